@@ -21,3 +21,12 @@ to 64 bits are converted back.
 
 **Cost.** Uploads that differ only in the type of their labels are one task, and the latest decides the type of later
 deliveries. CSV files, tasks of earlier releases, and groups that no row names have no type, so it is still inferred.
+
+## Fractional labels
+
+A model that read the code found that labels such as 0.5, as in a dementia rating, were predicted as strings, so none matched.
+Untyped names now become floats if each is its float's own spelling. scikit-learn's metrics refuse such labels, so the estimator
+has its own `score`. The test is `test_estimator_predicts_fractional_labels_as_floats_unless_they_are_text`.
+
+A buyer who reads such labels from a CSV file as strings now gets floats, as pandas would read them. The floats have 64 bits,
+so they differ from a 32-bit label such as 0.1.

@@ -64,6 +64,34 @@ def test_estimator_reproduces_the_network(tmp_path, hidden_units, class_names, l
 
 
 @pytest.mark.parametrize("hidden_units", [0, 16])
+@pytest.mark.parametrize(
+    ("class_names", "has_text_labels", "labels"),
+    [
+        (("0.5", "0"), False, [0.5, 0.0]),
+        (("10", "-0.25", "2.5", "1e-05"), False, [10.0, -0.25, 2.5, 1e-05]),
+        (("0.5", "1.5"), True, ["0.5", "1.5"]),
+        (("250.1", "250.10"), False, ["250.1", "250.10"]),
+        (("0.5", "inf"), False, ["0.5", "inf"]),
+        (("0.5", "9007199254740993"), False, ["0.5", "9007199254740993"]),
+    ],
+)
+def test_estimator_predicts_fractional_labels_as_floats_unless_they_are_text(
+    hidden_units, class_names, has_text_labels, labels
+):
+    model_file, features, probabilities = build_model(hidden_units, class_names)
+    model = dataclasses.replace(export.decode_model(model_file), has_text_labels=has_text_labels)
+
+    estimator = load_estimator(export.encode_model(model))
+
+    assert estimator.classes_.tolist() == sorted(labels)
+    expected_labels = np.array(labels)[probabilities.argmax(axis=1)]
+    assert estimator.predict(features).tolist() == expected_labels.tolist()
+    assert estimator.score(features, expected_labels) == 1.0
+    assert estimator.score(features, np.array(class_names)[probabilities.argmax(axis=1)]) == 1.0
+    assert estimator.score(features, np.array(labels)[probabilities.argmin(axis=1)]) == 0.0
+
+
+@pytest.mark.parametrize("hidden_units", [0, 16])
 @pytest.mark.parametrize("schema_names", [tuple("abcdefghijkl"), ()], ids=["named", "numbered"])
 def test_estimator_matches_reordered_columns(hidden_units, schema_names):
     model_file, features, probabilities = build_model(hidden_units, ("0", "1", "2"))

@@ -142,6 +142,7 @@ def test_receipt_names_the_quorum_size(client, quote):
         ["00", "01"],
         ["False", "True"],
         [2**62, 2**62 + 1],
+        [0.5, 1.0],
     ],
 )
 def test_estimator_predicts_the_spelling_of_the_uploaded_labels(cluster, client, labels):

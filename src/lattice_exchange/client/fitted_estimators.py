@@ -11,25 +11,35 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from sklearn import linear_model, neural_network
+from sklearn import linear_model, metrics, neural_network
 
 from lattice_exchange.client.errors import classify_errors
 from lattice_exchange.datasets.feature_order import find_feature_order
 from lattice_exchange.models.export import ExportedModel
 
 
-class LogisticRegression(linear_model.LogisticRegression):  # type: ignore[misc]
+class _FractionalLabelMixin:
+    """scikit-learn's metrics refuse labels such as 0.5, which they take for a regression's."""
+
+    def score(self: Any, X: Any, y: Any, sample_weight: Any = None) -> float:  # noqa: N803
+        predictions = self.predict(X)
+        if self.classes_.dtype.kind == "f":
+            y, predictions = np.asarray(y, float).astype(str), predictions.astype(str)
+        return float(metrics.accuracy_score(y, predictions, sample_weight=sample_weight))
+
+
+class LogisticRegression(_FractionalLabelMixin, linear_model.LogisticRegression):  # type: ignore[misc]
     """A delivered linear model. Its other prediction methods call `decision_function`."""
 
     def decision_function(self, X: Any) -> Any:  # noqa: N803
         return linear_model.LogisticRegression.decision_function(*_align_columns(self, X))
 
 
-class MLPClassifier(neural_network.MLPClassifier):  # type: ignore[misc]
+class MLPClassifier(_FractionalLabelMixin, neural_network.MLPClassifier):  # type: ignore[misc]
     """A delivered network."""
 
     def predict(self, X: Any) -> Any:  # noqa: N803
-        return neural_network.MLPClassifier.predict(*_align_columns(self, X))
+        return self.classes_[self.predict_proba(X).argmax(axis=1)]
 
     def predict_proba(self, X: Any) -> Any:  # noqa: N803
         return neural_network.MLPClassifier.predict_proba(*_align_columns(self, X))
@@ -51,7 +61,8 @@ def build_estimator(model: ExportedModel) -> LogisticRegression | MLPClassifier:
         hidden_weights, hidden_biases = model.layers[0]
         estimator = MLPClassifier(hidden_layer_sizes=(len(hidden_biases),))
         # One step creates the rest of the fitted state, part of which is private.
-        estimator.partial_fit(np.zeros((len(labels), len(hidden_weights))), labels, classes=labels)
+        targets = order if labels.dtype.kind == "f" else labels
+        estimator.partial_fit(np.zeros((len(order), len(hidden_weights))), targets, classes=targets)
         estimator.coefs_, estimator.intercepts_ = [hidden_weights, weights], [hidden_biases, biases]
     estimator.classes_, estimator.n_features_in_ = labels[order], len(model.layers[0][0])
     if model.feature_names:
@@ -71,11 +82,17 @@ def _align_columns(estimator: Any, features: Any) -> tuple[Any, Any]:
 
 
 def _convert_labels(class_names: Sequence[str]) -> NDArray[Any]:
-    """Return booleans or integers only if their own spelling is each of `class_names`."""
+    """Return booleans or numbers only if their own spelling is each of `class_names`."""
     if set(class_names) == {"False", "True"}:
         return np.array([name == "True" for name in class_names])
     if all(re.fullmatch(r"0|-?[1-9][0-9]{0,19}", name) for name in class_names):
         for integer_type in (np.int64, np.uint64):
             with suppress(OverflowError):
                 return np.array([int(name) for name in class_names], integer_type)
+    else:
+        with suppress(ValueError):
+            numbers = [float(name) for name in class_names]
+            spellings = [repr(number).removesuffix(".0") for number in numbers]
+            if spellings == list(class_names) and np.isfinite(numbers).all():
+                return np.array(numbers)
     return np.array(class_names)
