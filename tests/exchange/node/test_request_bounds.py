@@ -42,19 +42,25 @@ def sign_in(browser, api_key):
     return derive_csrf_token(browser.cookies[SESSION_COOKIE_NAME])
 
 
-def start_unfinished_requests(cluster, stack, path, request_count):
+def start_unfinished_request(cluster, stack, path, headers):
+    """Return once the node waits for the body."""
     context = ssl.create_default_context(cafile=cluster.state.ca_file)
+    address = cluster.state.api_urls[0].removeprefix("https://")
+    connection = http.client.HTTPSConnection(address, context=context, timeout=60)
+    stack.enter_context(closing(connection))
+    with suppress(OSError):  # The node may refuse the connection.
+        connection.putrequest("POST", path)
+        for name, value in (headers | {"Expect": "100-continue"}).items():
+            connection.putheader(name, value)
+        connection.endheaders()
+        connection.sock.recv(1)
+
+
+def start_unfinished_requests(cluster, stack, path, request_count):
+    authorization = f"Bearer {cluster.state.buyer_api_keys['b0001']}"
+    headers = {"Authorization": authorization, "Transfer-Encoding": "chunked"}
     for _ in range(request_count):
-        address = cluster.state.api_urls[0].removeprefix("https://")
-        connection = http.client.HTTPSConnection(address, context=context, timeout=60)
-        stack.enter_context(closing(connection))
-        with suppress(OSError):  # The node may refuse the connection.
-            connection.putrequest("POST", path)
-            connection.putheader("Authorization", f"Bearer {cluster.state.buyer_api_keys['b0001']}")
-            connection.putheader("Transfer-Encoding", "chunked")
-            connection.putheader("Expect", "100-continue")
-            connection.endheaders()
-            connection.sock.recv(1)
+        start_unfinished_request(cluster, stack, path, headers)
 
 
 @pytest.mark.parametrize("part", ["form", "query", "cookie"])
@@ -140,6 +146,27 @@ def test_compressed_upload_is_refused_where_it_passes_a_limit(
     files = dict.fromkeys(("train", "validation"), ("table", build_file()))
 
     assert expected_text in browser.post("/console/tasks", data=fields, files=files).text
+
+
+def test_compressed_upload_counts_at_its_decoded_size(cluster, browser):
+    fields = {"csrf_token": sign_in(browser, cluster.state.buyer_api_keys["b0001"])}
+    features = np.zeros((MAX_UPLOAD_BYTES // 2**10, 64), np.float32)
+    np.savez_compressed(
+        file := io.BytesIO(), features=features, labels=np.zeros(len(features), int)
+    )
+    files = dict.fromkeys(("train", "validation"), ("table", file.getvalue()))
+    assert "Wrong width" in browser.post("/console/tasks", data=fields, files=files).text
+    headers = {
+        "Origin": cluster.state.api_urls[0],
+        "Cookie": f"{SESSION_COOKIE_NAME}={browser.cookies[SESSION_COOKIE_NAME]}",
+        "Content-Length": str(MAX_UPLOAD_BYTES * 3 // 4),
+    }
+
+    with ExitStack() as stack:
+        start_unfinished_request(cluster, stack, "/console/tasks", headers)
+        response = browser.post("/console/tasks", data=fields, files=files)
+
+    assert response.status_code == 429
 
 
 def test_idle_uploads_of_one_buyer_block_no_other(cluster):

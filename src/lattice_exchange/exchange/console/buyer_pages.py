@@ -19,7 +19,7 @@ from lattice_exchange.exchange.console.context import (
 )
 from lattice_exchange.exchange.console.forms import parse_amount_cents
 from lattice_exchange.exchange.console.quote_states import read_quote_states
-from lattice_exchange.exchange.console.uploads import parse_uploads
+from lattice_exchange.exchange.console.uploads import count_dataset_bytes, parse_uploads
 from lattice_exchange.exchange.http.buyer_routes import admit_buyer_request
 from lattice_exchange.exchange.http.middleware import UploadBudget
 from lattice_exchange.protocol import api_routes
@@ -274,6 +274,7 @@ async def _submit_task(page: PageContext) -> Task:
         train, validation, has_text_labels = await page.call.services.workers.run_for_buyer(
             buyer_id, None, parse_uploads, *files, schema, excluded_columns, max_bytes
         )
+    page.reserve_decoded_bytes(count_dataset_bytes(train) + count_dataset_bytes(validation))
     request = page.convert_form(
         TaskRequest, model=model, train=train, validation=validation, label_groups=label_groups
     )

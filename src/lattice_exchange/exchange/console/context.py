@@ -17,6 +17,7 @@ from multipart import MultipartError, MultipartSegment, PushMultipartParser
 from lattice_exchange.exchange.console import sessions
 from lattice_exchange.exchange.console.forms import StructT, convert_fields
 from lattice_exchange.exchange.console.rendering import RESPONSE_HEADERS, render_template
+from lattice_exchange.exchange.http import middleware
 from lattice_exchange.exchange.http.app import ENDPOINTS
 from lattice_exchange.exchange.http.endpoints import ApiCall
 from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
@@ -67,6 +68,10 @@ class PageContext:
             self.upload_error = LatticeError(ErrorCode.BODY_TOO_LARGE, message)
         else:
             self.form = await read_verified_form(self._request, self.session_token)
+
+    def reserve_decoded_bytes(self, decoded_bytes: int) -> None:
+        """Count the upload at `decoded_bytes` in the node's budget, or raise `RateLimitError`."""
+        middleware.reserve_decoded_bytes(self._request.scope, decoded_bytes)
 
     def require_access(self, route: Route[Any]) -> None:
         """Raise `forbidden` unless the signed-in role may call `route`."""

@@ -26,3 +26,8 @@ def parse_uploads(
             excluded_columns=excluded_columns,
             max_value_count=max_feature_bytes // 4,
         )
+
+
+def count_dataset_bytes(dataset: Dataset) -> int:
+    """Return about the size that `dataset` has in an upload to the API."""
+    return len(dataset.features) + sum(map(len, [*dataset.labels, *(dataset.groups or ())]))

@@ -1,13 +1,15 @@
 """ASGI middleware: latency metrics, and bounds on the time and memory that request bodies take."""
 
 import asyncio
+import gc
 import time
 from collections import Counter
 
 from litestar._kwargs.extractors import create_query_default_dict
 from litestar._parsers import parse_cookie_string, parse_query_string
 from litestar.datastructures import Headers
-from litestar.types import ASGIApp, Message, Receive, ReceiveMessage, Scope, Send
+from litestar.types import ASGIApp, Empty, Message, Receive, ReceiveMessage, Scope, Send
+from litestar.utils.scope.state import ScopeState
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.metrics import NodeMetrics
@@ -18,6 +20,10 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 # share of the upload budget, or of its buyer's pending requests, for ever.
 MIN_UPLOAD_BYTES_PER_SECOND = 32_768
 UPLOAD_GRACE_SECONDS = 30.0
+_RESERVE_FUNCTION_KEY = "reserve_upload_bytes"
+# The garbage collector runs after uploads of this share of `max_upload_bytes` in all.
+_UNCOLLECTED_UPLOAD_SHARE = 1 / 4
+_COLLECTION_DELAY_SECONDS = 0.1
 _MAX_CACHED_HEADER_BYTES = 512
 _HEADER_CACHES = (parse_cookie_string, parse_query_string, create_query_default_dict)
 
@@ -66,6 +72,7 @@ class UploadBudget:
         self._max_total_bytes = upload_count * max_upload_bytes
         self._max_party_bytes = max(max_upload_bytes, self._max_total_bytes // 2)
         self._reserved_bytes: Counter[Identity | None] = Counter()
+        self._uncollected_bytes = 0
 
     def wrap_app(self, app: ASGIApp) -> ASGIApp:
         """Return `app` with a request's size reserved from its first read until its response."""
@@ -73,29 +80,56 @@ class UploadBudget:
         async def handle_request(scope: Scope, receive: Receive, send: Send) -> None:
             reservation: Counter[Identity | None] = Counter()
 
+            def record_decoding(decoded_bytes: int) -> None:
+                self._uncollected_bytes += decoded_bytes  # They exist even if they are refused.
+                self._reserve_bytes(scope, reservation, decoded_bytes)
+
             async def receive_message() -> ReceiveMessage:
                 if not reservation:  # The body is read only after authentication.
-                    reservation.update(self._reserve_bytes(scope))
+                    # A chunked body has no declared length, so it reserves the maximum.
+                    length = Headers.from_scope(scope).get("content-length", self._max_upload_bytes)
+                    self._reserve_bytes(scope, reservation, int(length))
                 return await receive()
 
+            scope.setdefault("state", {})[_RESERVE_FUNCTION_KEY] = record_decoding
             try:
                 await app(scope, receive_message, send)
             finally:
                 self._reserved_bytes -= reservation
+                self._release_body(scope, reservation.total())
 
         return handle_request
 
-    def _reserve_bytes(self, scope: Scope) -> dict[Identity | None, int]:
-        # A chunked body has no declared length, so it reserves the maximum.
-        declared_bytes = Headers.from_scope(scope).get("content-length", self._max_upload_bytes)
-        byte_count, identity = min(int(declared_bytes), self._max_upload_bytes), scope.get("user")
+    def _reserve_bytes(
+        self, scope: Scope, reservation: Counter[Identity | None], total_bytes: int
+    ) -> None:
+        """Raise `reservation` to `total_bytes`, or raise `RateLimitError`."""
+        identity = scope.get("user")
+        byte_count = max(0, min(total_bytes, self._max_upload_bytes) - reservation.total())
         if (
             self._reserved_bytes.total() + byte_count > self._max_total_bytes
             or self._reserved_bytes[identity] + byte_count > self._max_party_bytes
         ):
             raise RateLimitError("too many uploads are in progress", retry_after_seconds=2)
         self._reserved_bytes[identity] += byte_count
-        return {identity: byte_count}
+        reservation[identity] += byte_count
+
+    def _release_body(self, scope: Scope, byte_count: int) -> None:
+        """An idle connection keeps its last scope, and an error's traceback keeps its frames.
+
+        Those form reference cycles, and the garbage collector counts objects, not bytes.
+        """
+        state = ScopeState.from_scope(scope)
+        state.body = state.form = state.msgpack = Empty
+        self._uncollected_bytes += byte_count
+        if self._uncollected_bytes >= _UNCOLLECTED_UPLOAD_SHARE * self._max_upload_bytes:
+            self._uncollected_bytes = 0
+            asyncio.get_running_loop().call_later(_COLLECTION_DELAY_SECONDS, gc.collect)
+
+
+def reserve_decoded_bytes(scope: Scope, decoded_bytes: int) -> None:
+    """Count a compressed upload at `decoded_bytes` in its budget, or raise `RateLimitError`."""
+    scope["state"][_RESERVE_FUNCTION_KEY](decoded_bytes)
 
 
 def refuse_stalled_bodies(app: ASGIApp) -> ASGIApp:
