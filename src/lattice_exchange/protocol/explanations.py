@@ -34,7 +34,8 @@ def describe_no_sale(quote: Quote) -> str:
         payment_ids = sorted({seller.payment_id for seller in quote.omitted if seller.payment_id})
         return f"All that these sellers add was already purchased by {', '.join(payment_ids)}."
     if quote.no_sale_reason == "no_gain":
-        return f"No seller adds gain beyond the free alternative's {quote.free_gain:+.1f} points."
+        subject = "No available seller" if quote.status == "partial" else "No seller"
+        return f"{subject} adds gain beyond the free alternative's {quote.free_gain:+.1f} points."
     if originals := [text for key, text in COPY_REASONS.items() if key in quote.omitted_counts]:
         return f"Each available seller's table is a copy of {' or '.join(originals)}."
     return "No seller adds gain within the request's limits."

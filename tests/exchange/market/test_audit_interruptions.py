@@ -11,12 +11,21 @@ from lattice_exchange.exchange.audits import outcome_pilots, possession
 from lattice_exchange.exchange.gateway import outages
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.exchange.training import runner
+from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
+from lattice_exchange.protocol.signatures import decode_document
 from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.valuation.pilots.planning import compute_round_size
+from lattice_exchange.valuation.pricing.offers import OfferBuilder
 from tests.exchange.market import harness, test_audit_verdicts
-from tests.exchange.market.harness import NO_PILOTS, reply_with, run_with_market, wait_until
+from tests.exchange.market.harness import (
+    BUYER_ID,
+    NO_PILOTS,
+    reply_with,
+    run_with_market,
+    wait_until,
+)
 from tests.exchange.market.test_audit_verdicts import add_piloted_seller, count_offered_pilots
 from tests.exchange.market.test_consent import send_policy
 from tests.exchange.market.test_delivery import wait_for_heartbeat, wait_for_solo_pilots
@@ -84,6 +93,33 @@ async def test_pilots_are_not_sold_while_the_seller_stalls_their_audit(market, m
     assert await count_offered_pilots(market, seller) == 2
     assert (await market.pay_quote([seller], **quote_fields)).status == "settled"
     assert await list_failures(market) == []
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_seller_that_stalls_its_audit_is_not_called_gainless(market, monkeypatch):
+    seller, quote_fields = await add_piloted_seller(market)
+    node, other_id = market.nodes[0], (await market.add_listed_seller(policy=NO_PILOTS)).seller_id
+    monkeypatch.setitem(runner._MAX_ROUND_ATTEMPT_COUNTS, "outcome", 1)
+    seller.overrides[TrainingRound] = reply_with(Refusal(RefusalCode.UNAVAILABLE))
+    assert (await market.pay_quote([seller], **quote_fields)).void_reason == "audit_timeout"
+    assert await count_offered_pilots(market, seller) == 0
+    # No sketch has an offer, whatever its noise.
+    monkeypatch.setattr(OfferBuilder, "build_offer", lambda *_, **__: None)
+
+    async def request_quote(*seller_ids, **options):
+        request = QuoteRequest(quote_fields["task_id"], list(seller_ids), **options)
+        quote = decode_document(await node.quote_service.create_quote(BUYER_ID, request), Quote)
+        return quote.status, {x.seller_id: x.reason for x in quote.omitted}
+
+    expected_reasons = {seller.seller_id: "audit_overdue", other_id: "no_gain"}
+    assert await request_quote(seller.seller_id, other_id) == ("partial", expected_reasons)
+    with pytest.raises(LatticeError, match=r"seller_unavailable.*audit_overdue"):
+        await request_quote(seller.seller_id)
+    with pytest.raises(LatticeError, match=r"seller_unavailable.*audit_overdue"):
+        await request_quote(seller.seller_id, other_id, require_all=True)
+    seller.policy = NO_PILOTS
+    await wait_for_heartbeat(market, seller)
+    assert await request_quote(seller.seller_id) == ("complete", {seller.seller_id: "no_gain"})
 
 
 @run_with_market(outcome_audit_share=1.0)

@@ -124,6 +124,11 @@ class MarketCache:
         has_pilots = bool(profile.inputs.solo_pilot_ids)
         return has_pilots and self._pilot_offers.are_pilots_withheld(listing)
 
+    def find_stall_reason(self, listing: Listing, profile: CachedProfile) -> str | None:
+        """Return a reason to omit `listing`, if a stalled audit keeps pilots from `profile`."""
+        has_pilots = bool(profile.inputs.solo_pilot_ids)
+        return None if has_pilots else self._pilot_offers.find_stall_reason(listing)
+
     async def load_profile_files(
         self, sellers: Sequence[PurchasedSeller], snapshot: MarketSnapshot
     ) -> dict[str, CacheFile]:

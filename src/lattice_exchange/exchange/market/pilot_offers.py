@@ -37,3 +37,17 @@ class PilotOffers:
             and audit.table_id == self.evidence.get_table_id(listing.commitment_id)
             for audit in self.evidence.list_due_audits(listing.seller_id)
         )
+
+    def find_stall_reason(self, listing: Listing) -> str | None:
+        """Return why a profile of `listing` lacks its pilots, if a stalled audit is the cause."""
+        heartbeat = self.heartbeats.find_heartbeat(listing.seller_id)
+        if not (
+            any(x.stalled_pilot_id for x in self.evidence.list_due_audits(listing.seller_id))
+            and self.evidence.get_solo_pilot_ids(listing.commitment_id)
+            and heartbeat is not None
+            and "pilot" in heartbeat.policy.approved_purposes
+        ):
+            return None
+        if self.evidence.list_stalled_pilot_ids(listing.seller_id):
+            return "audit_overdue"
+        return None if self.are_pilots_withheld(listing) else "evidence_pending"

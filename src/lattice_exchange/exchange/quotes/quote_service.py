@@ -71,26 +71,15 @@ class QuoteService:
                 ),
                 self._find_purchases(cached.task, request),
             )
-        if request.require_all and selection.omitted:
-            raise selection.build_refusal()
         tariff = self._get_tariff()
-        with self.metrics.time_quote_stage("valuation"):
-            ownership, purchased_sellers = await self._load_ownership(purchases, selection)
-            valuation = await self.workers.run_for_buyer(
-                buyer_id,
-                os.fspath(cached.file),
-                quote_jobs.value_request,
-                selection.snapshot.files,
-                cached.file,
-                ValuationRequest(
-                    selection.available_ids,
-                    request.max_seller_count,
-                    request.budget_cents,
-                    is_whole_market=request.seller_ids is None,
-                ),
-                tariff,
-                ownership,
-                validation_row_count=cached.task.validation_row_count,
+        valuation, purchased_sellers = await self._value_selection(
+            cached, request, selection, purchases, tariff
+        )
+        gainless_ids = _list_gainless_ids(valuation, selection)
+        if reduced_selection := self.selector.omit_stalled_sellers(selection, gainless_ids):
+            selection = reduced_selection
+            valuation, purchased_sellers = await self._value_selection(
+                cached, request, selection, purchases, tariff
             )
         quote = self._build_quote(cached.task, request, valuation, selection, tariff)
         quote = _add_purchases(quote, purchases, purchased_sellers)
@@ -125,6 +114,36 @@ class QuoteService:
         ]
         sellers.sort(key=lambda seller: -seller.predicted_gain)
         return Ranking(request.task_id, results[0][0].baseline_score, sellers, selection.omitted)
+
+    async def _value_selection(
+        self,
+        cached: CachedTask,
+        request: QuoteRequest,
+        selection: SellerSelection,
+        purchases: Sequence[EarlierPurchase],
+        tariff: Tariff,
+    ) -> tuple[Valuation, list[PurchasedSeller]]:
+        if not selection.available_ids or (request.require_all and selection.omitted):
+            raise selection.build_refusal()
+        with self.metrics.time_quote_stage("valuation"):
+            ownership, purchased_sellers = await self._load_ownership(purchases, selection)
+            valuation = await self.workers.run_for_buyer(
+                cached.task.buyer_id,
+                os.fspath(cached.file),
+                quote_jobs.value_request,
+                selection.snapshot.files,
+                cached.file,
+                ValuationRequest(
+                    selection.available_ids,
+                    request.max_seller_count,
+                    request.budget_cents,
+                    is_whole_market=request.seller_ids is None,
+                ),
+                tariff,
+                ownership,
+                validation_row_count=cached.task.validation_row_count,
+            )
+        return valuation, purchased_sellers
 
     async def _value_sellers(
         self, cached: CachedTask, selection: SellerSelection, ownership: Ownership
@@ -234,6 +253,13 @@ class QuoteService:
             cents_per_point=tariff.cents_per_point,
             reserve_share=tariff.reserve_share,
         )
+
+
+def _list_gainless_ids(valuation: Valuation, selection: SellerSelection) -> Sequence[str]:
+    """Return the sellers for which a quote of `valuation` would state `no_gain`."""
+    if valuation.no_sale_reason == "no_gain":
+        return selection.available_ids
+    return [seller.seller_id for seller in valuation.omitted if seller.reason == "no_gain"]
 
 
 def _add_purchases(

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterable, Mapping, Sequence, Set
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import filterfalse
 
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
@@ -95,6 +95,27 @@ class SellerSelector:
         if not selection.available_ids:
             raise selection.build_refusal()
         return selection
+
+    def omit_stalled_sellers(
+        self, selection: SellerSelection, seller_ids: Iterable[str]
+    ) -> SellerSelection | None:
+        """Return `selection` without those of `seller_ids` that stall an audit, or None if none do.
+
+        Only their sketches were valued, so `no_gain` may be false for them.
+        """
+        listings, profiles = selection.snapshot.listings, selection.snapshot.profiles
+        reasons = {
+            key: reason
+            for key in seller_ids
+            if (reason := self._market_cache.find_stall_reason(listings[key], profiles[key]))
+        }
+        if not reasons:
+            return None
+        return replace(
+            selection,
+            available_ids=tuple(filterfalse(reasons.__contains__, selection.available_ids)),
+            omitted=[*selection.omitted, *(OmittedSeller(*item) for item in reasons.items())],
+        )
 
     async def get_listings(
         self, selection: SellerSelection, seller_ids: Iterable[str]
