@@ -178,6 +178,19 @@ def test_killing_every_process_loses_no_payment(cluster, client, task):
     assert client.wait_for_delivery(payment).realized_gain > 0
 
 
+def test_up_does_not_wait_for_a_clinic_that_retired_before_its_first_listing(cluster):
+    processes = {process["id"]: process for process in cluster.read_state()["processes"]}
+    options = "--config", processes["narrow"]["config_file"]
+    run_lattice("seller", "add", cluster.market.get_seller_path("s0000"), *options)
+    run_lattice("seller", "retire", *options)
+    cluster.kill_processes(["narrow"])
+
+    wait_until(
+        lambda: cluster.start()["rejected_sellers"]["narrow"] == "it offers no listing",
+        "the status of the killed node is replaced",
+    )
+
+
 def test_other_replica_count_is_refused(cluster):
     paths = ("--market", cluster.market.root, "--state", cluster.state_directory)
 

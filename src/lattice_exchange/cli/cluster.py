@@ -67,7 +67,7 @@ def start_cluster(
     with show_progress("Enrolling sellers") as update_progress:
         statuses = cluster.start(update_progress)
     unlisted = {
-        status.seller_id: status.connection_problem or status.reason
+        status.seller_id: status.connection_problem or status.reason or "it offers no listing"
         for status in statuses
         if status.state != "listed" or status.connection_problem
     }

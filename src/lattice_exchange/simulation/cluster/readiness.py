@@ -3,13 +3,15 @@
 import asyncio
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 from lattice_exchange.client import OperatorClient, UnavailableError
 from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
+from lattice_exchange.seller.config import load_config
+from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.simulation.cluster import processes
 from lattice_exchange.simulation.cluster.options import ClusterOptions
 from lattice_exchange.simulation.cluster.state import ClusterState, ProcessRecord
@@ -19,6 +21,8 @@ from lattice_exchange.store.replication.transport import SupervisorClient
 
 POLL_INTERVAL_SECONDS = 0.2
 SERVER_START_TIMEOUT_SECONDS = 300.0
+# After this time without progress, the pending sellers' own databases are read.
+_IDLE_CHECK_SECONDS = 2.0
 
 ProgressCallback = Callable[[int, int], None]
 
@@ -100,6 +104,9 @@ def _wait_at_node(
             for record in records
             if not (_is_seller_ready(statuses[record.id], options) or processes.is_paused(record))
         ]
+        is_idle = time.monotonic() - progress_time > _IDLE_CHECK_SECONDS
+        if is_idle and all(_offers_no_listing(record, statuses[record.id]) for record in pending):
+            pending = []
         report_progress(len(records) - len(pending), len(records))
         if not pending:
             return [statuses[record.id] for record in records]
@@ -126,6 +133,18 @@ def _is_seller_ready(status: SellerStatus, options: ClusterOptions) -> bool:
         return status.paused or status.state in ("rejected", "delisted", "locked")
     has_pending_pilots = options.wait_for_pilots and status.pending_pilot_count > 0
     return status.paused or (status.quotable and not has_pending_pilots)
+
+
+def _offers_no_listing(record: ProcessRecord, status: SellerStatus) -> bool:
+    """Return whether a clinic that was never listed has retired, or has not run `commit`.
+
+    The exchange cannot tell it from one that is about to enroll.
+    """
+    if not status.online or status.state not in ("admitted", "enrolling"):
+        return False
+    data_directory = Path(load_config(Path(record.config_file)).data_directory)
+    with closing(SellerState(data_directory)) as state, state.open_transaction():
+        return not (state.get_listing().is_offered or state.get_settings().enrollment_problem)
 
 
 def _is_node_ready(client: OperatorClient) -> bool:
