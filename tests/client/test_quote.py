@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lattice_exchange import LatticeError
 from lattice_exchange.client import verify_quote, verify_receipt, write_statement_csv
 from lattice_exchange.client.quote import require_unmodified
-from lattice_exchange.protocol.api_payments import StatementEntry
+from lattice_exchange.protocol.api_payments import Receipt, StatementEntry
 from lattice_exchange.protocol.api_quotes import (
     FreeAlternative,
     FreeModelSpec,
@@ -84,6 +84,19 @@ def test_saved_line_may_lack_a_newer_field_but_not_differ(
     assert run_lattice("buyer", "verify", *arguments, check=False).returncode == expected_exit_code
 
 
+def test_verification_names_the_fields_that_no_signature_covers(tmp_path):
+    fields = {"payment_id": "p", "quote_id": "q", "buyer_id": "b", "status": "settled"}
+    fields |= {"amount_cents": 9, "lines": []}
+    receipt = Receipt(**fields, journal_sequence=1, journal_hash="h", replica_count=1)
+    fields |= {"refunded_cents": 5, "receipt": SIGNER.sign_document(receipt)}
+    (path := tmp_path / "payment.json").write_bytes(msgspec.json.encode(fields))
+
+    process = run_lattice("buyer", "verify", path, "--public-key", SIGNER.public_key.hex())
+
+    assert process.stderr == "not signed, and so not verified: ['refunded_cents']\n"
+    assert "refunded_cents" not in process.stdout
+
+
 def format_quote(**changes):
     return str(msgspec.structs.replace(verify_quote(SIGNED_QUOTE, SIGNER.public_key), **changes))
 
@@ -92,6 +105,7 @@ def format_quote(**changes):
     ("reason", "changes", "expected_text"),
     [
         ("no_gain", {"free_alternative": FreeAlternative(5.8, None, "p")}, "alternative's +5.8"),
+        ("no_gain", {"status": "partial"}, "No available seller adds gain"),
         (None, {"omitted_counts": {"duplicate": 2}}, "is a copy of an earlier table."),
         ("over_budget", {"cheapest_price_cents": 4_000}, "cheapest offer, which costs 40.00"),
         (

@@ -1,6 +1,7 @@
 """`lattice buyer`: tasks, quotes, payments and models."""
 
 import json
+import sys
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
@@ -272,7 +273,10 @@ def verify_file(
     ],
     as_json: JsonOption = False,
 ) -> None:
-    """Verify a saved quote or receipt offline, and print what was signed."""
+    """Verify a saved quote or receipt offline, and print what was signed.
+
+    A receipt does not cover later events, such as a refund. Unsigned fields are named on stderr.
+    """
     try:
         # Unlike msgspec, `json` reads the UTF-16 that a redirection in PowerShell writes.
         fields = json.loads(file.read_bytes())
@@ -281,9 +285,11 @@ def verify_file(
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file}: {error}") from None
     if saved.signed is not None:
         _require_signed_fields(fields, quote := verify_quote(saved.signed, public_key))
+        _print_unsigned_names(fields.keys() - {"signed", *quote.__struct_fields__})
         _print_valuation(quote, as_json=as_json)
     elif saved.receipt is not None:
         _require_signed_fields(fields, receipt := verify_receipt(saved.receipt, public_key))
+        _print_unsigned_names(fields.keys() - {"receipt", *receipt.__struct_fields__})
         print_result(receipt, as_json=as_json)
     else:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file} holds no signed quote or receipt")
@@ -297,6 +303,11 @@ def _require_signed_fields(fields: dict[str, object], signed: msgspec.Struct) ->
     raise LatticeError(
         ErrorCode.INVALID_SIGNATURE, "the file's fields differ from its signed payload"
     )
+
+
+def _print_unsigned_names(names: set[str]) -> None:
+    if names:
+        print(f"not signed, and so not verified: {sorted(names)}", file=sys.stderr)
 
 
 def _merge_fields(signed: object, saved: object) -> object:
