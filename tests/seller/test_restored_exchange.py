@@ -4,8 +4,19 @@ import pytest
 
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.training_messages import (
+    GetPilotCopy,
+    ListPilotCopies,
+    PilotCopy,
+    PilotCopyList,
+)
 from lattice_exchange.seller.state.segments import list_offered_references
-from tests.seller.harness import add_new_records, erase_selection
+from tests.seller.harness import (
+    add_new_records,
+    build_open_request,
+    build_round_request,
+    erase_selection,
+)
 
 
 class RestoredVersions(dict):
@@ -97,3 +108,21 @@ def test_node_offers_a_lost_segment_with_its_receipt(node, gateway, commitment_i
 
     gateway.wait_for_heartbeat(lambda _: len(gateway.manifests) > offered_count)
     assert gateway.offered_receipt == b"receipt"
+
+
+def test_node_keeps_only_its_own_pilots_and_drops_withdrawn_ones(node, gateway, commitment_id):
+    request = build_open_request(commitment_id)
+    copy = PilotCopy(request.pilot_id, commitment_id, b"result")
+    gateway.send_request(request)
+    assert gateway.send_request(copy) == messages.RefusalCode.UNKNOWN_PILOT
+    gateway.send_request(build_round_request(0))
+    gateway.send_request(copy)
+
+    assert gateway.send_request(ListPilotCopies()) == PilotCopyList((copy.pilot_id,))
+    assert gateway.send_request(GetPilotCopy(copy.pilot_id)) == copy
+
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, batch_ids=[1], withdraws_evidence=True)
+
+    assert gateway.send_request(ListPilotCopies()) == PilotCopyList(())
+    assert gateway.send_request(GetPilotCopy(copy.pilot_id)) == messages.RefusalCode.UNKNOWN_PILOT

@@ -124,6 +124,7 @@ def drill(request, tmp_path_factory):
         run_seller_command(cluster, RELISTING, "approve", "--buyer", "b0000")
         cluster.start()
 
+        statuses = get_statuses(cluster)
         cluster.kill_process("exchange-0")
         erase_row(
             cluster, ERASING, get_seller_path(ERASING), 3, "--timeout-seconds", 0, check=False
@@ -136,7 +137,11 @@ def drill(request, tmp_path_factory):
         run_lattice("ledger", "restore", backup_file, *get_config_option(cluster))
         cluster.start()
         yield SimpleNamespace(
-            cluster=cluster, task=task, old_quotes=old_quotes, expected_states=expected_states
+            cluster=cluster,
+            task=task,
+            old_quotes=old_quotes,
+            expected_states=expected_states,
+            statuses=statuses,
         )
 
 
@@ -162,6 +167,20 @@ def test_clinic_relists_its_segments_after_a_restore_without_spending(drill, sel
     assert state.published.segments == expected.references
     assert len(expected.references) == (2 if seller_id == APPENDING else 1)
     assert state.spending == expected.spending
+
+
+@pytest.mark.parametrize("seller_id", [APPENDING, LATE])
+def test_pilots_return_after_a_restore_without_spending(drill, seller_id):
+    cluster, expected_count = drill.cluster, drill.statuses[seller_id].completed_pilot_count
+
+    def find_status_after_pilots():
+        status = get_statuses(cluster)[seller_id]
+        return status.quotable and not status.pending_pilot_count and status
+
+    status = wait_until(find_status_after_pilots, f"{seller_id} has no pending pilot")
+
+    assert status.completed_pilot_count == expected_count >= 2
+    assert read_node_state(cluster, seller_id).spending == drill.expected_states[seller_id].spending
 
 
 def test_outdated_version_is_delisted_if_its_erasure_cannot_be_proven_again(drill):

@@ -215,6 +215,7 @@ class ExchangeNode:
             schemas=self.schemas,
             router=self.router,
             runner=self.runner,
+            signer=self.signer,
         )
 
     def _build_audits(self) -> None:

@@ -18,6 +18,7 @@ MAX_ROUND_COUNT = 2_000
 MAX_STEP_COUNT = 20_000
 MAX_EXPECTED_BATCH_SIZE = 65_536
 MAX_INPUT_MAP_BYTES = 2 * 257 * 256
+MAX_PILOT_COPY_COUNT = 256
 MAX_RESIDUAL_SCALE = 1e3
 MAX_MAGNITUDE = 1e6  # Of a model parameter, a learning rate or a weight decay.
 PARAMETER_DTYPE = "<f4"
@@ -133,4 +134,41 @@ class CloseTraining(Message, frozen=True):
     pilot_id: Identifier
 
 
-AnyTrainingMessage = OpenTraining | TrainingOpened | TrainingRound | TrainingUpdate | CloseTraining
+class PilotCopy(Message, frozen=True):
+    """A solo pilot's result, which the seller keeps for an exchange that loses it.
+
+    As a request, its reply is `Acknowledgement`. Only the exchange reads `content`.
+    """
+
+    pilot_id: Identifier
+    table_id: Identifier
+    content: bytes
+
+
+class ListPilotCopies(Message, frozen=True):
+    """Ask which pilots of its listed segments the seller keeps. Reply: `PilotCopyList`."""
+
+
+class PilotCopyList(Message, frozen=True):
+    """The seller's copies, oldest first."""
+
+    pilot_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_PILOT_COPY_COUNT)]
+
+
+class GetPilotCopy(Message, frozen=True):
+    """Ask for one of `PilotCopyList.pilot_ids`. Reply: `PilotCopy`."""
+
+    pilot_id: Identifier
+
+
+AnyTrainingMessage = (
+    OpenTraining
+    | TrainingOpened
+    | TrainingRound
+    | TrainingUpdate
+    | CloseTraining
+    | PilotCopy
+    | ListPilotCopies
+    | PilotCopyList
+    | GetPilotCopy
+)

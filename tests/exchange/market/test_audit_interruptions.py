@@ -177,3 +177,19 @@ async def test_pilots_that_a_withdrawn_approval_ended_run_after_the_next_approva
 
     await wait_until(lambda: not node.presence.sellers[seller.seller_id].has_pilots_due)
     assert len(node.evidence.get_solo_pilot_ids(seller.commitment_id)) == 2
+
+
+@run_with_market()
+async def test_pilots_whose_ids_the_seller_has_used_run_under_new_ids(market):
+    seller, node = await market.add_seller(policy=Policy()), market.nodes[0]
+
+    async def refuse_first_attempt(request):
+        if "." not in request.pilot_id:
+            return Refusal(RefusalCode.UNKNOWN_PILOT)
+        return await seller.answer_honestly(request)
+
+    seller.overrides[OpenTraining] = refuse_first_attempt
+    await seller.enroll_table()
+
+    await wait_until(lambda: node.presence.sellers[seller.seller_id].piloted_commitment_id)
+    assert len(node.evidence.get_solo_pilot_ids(seller.commitment_id)) == 2

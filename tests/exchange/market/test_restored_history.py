@@ -8,9 +8,11 @@ from msgspec.structs import replace
 
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.settlement import owned_models
+from lattice_exchange.exchange.training.pilot_copies import PilotCopies
 from lattice_exchange.ledger.backup import restore_backup, write_backup
 from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
 from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.training_messages import GetPilotCopy, ListPilotCopies, PilotCopyList
 from lattice_exchange.store.sqlite import SqliteStore
 from tests.exchange.market.harness import BUYER_ID, run_with_market, wait_until
 from tests.exchange.market.test_market_cache import restart_cache
@@ -95,3 +97,39 @@ async def test_buyer_has_one_earlier_purchase_measured_at_a_time(market, monkeyp
     await models.find_purchases(SimpleNamespace(buyer_id=BUYER_ID, task_id="task"), "abcd")
 
     assert running_counts == [1, 1, 1, 1]
+
+
+@run_with_market()
+async def test_only_an_unchanged_copy_of_the_sellers_own_pilot_is_restored(market):
+    node, copies = market.nodes[0], []
+    seller = await market.add_listed_seller(policy=Policy())
+    await wait_until(lambda: node.presence.sellers[seller.seller_id].piloted_commitment_id)
+    pilot_ids = node.evidence.get_solo_pilot_ids(seller.commitment_id)
+
+    async def answer_request(request, *_, **__):
+        if isinstance(request, ListPilotCopies):
+            return PilotCopyList(tuple(copy.pilot_id for copy in copies))
+        if isinstance(request, GetPilotCopy):
+            return next(copy for copy in copies if copy.pilot_id == request.pilot_id)
+        return copies.append(request)
+
+    def build_copies(evidence, seller_id):
+        channel = SimpleNamespace(send_request=answer_request)
+        session = SimpleNamespace(seller_id=seller_id, session_number=1, channel=channel)
+        return PilotCopies(evidence, node.signer, session, 1.0)
+
+    await build_copies(node.evidence, seller.seller_id).send_results(seller.commitment_id)
+    copies[1] = replace(copies[1], content=copies[1].content[:-1] + b"\2")
+    store = await SqliteStore.open(market.directory / "restored.db")
+    try:
+        evidence = EvidenceStore(store)
+        sketch = await node.evidence.get_segment_sketch(seller.segments[0].version.segment_id)
+        await evidence.record_segment(seller._manifest.encoded, sketch)
+        await build_copies(evidence, "other").restore_results()
+        assert evidence.get_pilot_entry(pilot_ids[0]) is None
+        await build_copies(evidence, seller.seller_id).restore_results()
+    finally:
+        await store.close()
+
+    expected_entry = node.evidence.get_pilot_entry(pilot_ids[0])
+    assert list(map(evidence.get_pilot_entry, pilot_ids)) == [expected_entry, None]

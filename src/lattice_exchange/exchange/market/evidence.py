@@ -390,7 +390,7 @@ class EvidenceStore:
         self,
         kind: PilotKind,
         result: PilotResult,
-        fence: Fence,
+        fence: Fence | None,
         listed_commitment_id: str | None = None,
         job_commitment_ids: tuple[str, ...] = (),
     ) -> None:

@@ -21,14 +21,9 @@ from lattice_exchange.valuation.pilots.coordinator import Participant, PilotPlan
 _MIN_GRACE_SECONDS = 10.0
 _GRACE_FACTOR = 4.0
 _CLOSE_TIMEOUT_SECONDS = 2.0
+_USED_ID_REFUSALS = frozenset({messages.RefusalCode.UNKNOWN_PILOT, messages.RefusalCode.CONFLICT})
 # An erasure, a retirement, or a restore of either side ends a seller's sessions.
-_LOST_SESSION_REFUSALS = frozenset(
-    {
-        messages.RefusalCode.UNKNOWN_PILOT,
-        messages.RefusalCode.UNKNOWN_COMMITMENT,
-        messages.RefusalCode.CONFLICT,
-    }
-)
+_LOST_SESSION_REFUSALS = _USED_ID_REFUSALS | {messages.RefusalCode.UNKNOWN_COMMITMENT}
 
 
 class Federation:
@@ -63,6 +58,10 @@ class Federation:
     def has_lost_session(self) -> bool:
         """Return whether a seller has refused only because it cannot continue under this ID."""
         return not _LOST_SESSION_REFUSALS.isdisjoint(self.refusals.values())
+
+    def has_used_id(self) -> bool:
+        """Return whether a seller has closed this ID or used it for another plan."""
+        return not _USED_ID_REFUSALS.isdisjoint(self.refusals.values())
 
     async def reserve_budgets(self) -> None:
         """Have each participant that can be reached reserve the pilot's whole privacy cost."""

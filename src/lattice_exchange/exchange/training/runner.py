@@ -236,6 +236,8 @@ class PilotRunner:
                 result = await asyncio.to_thread(
                     credit_pilot, result, round_count, sketch, job.remainder
                 )
+            elif job.kind == "solo":
+                result = msgspec.structs.replace(result, is_interrupted=federation.has_used_id())
             elif job.kind == "outcome" and not result.is_complete:
                 if not federation.refusals:
                     await store.put_object(_build_state_key(plan.pilot_id), state, fence=fence)

@@ -11,10 +11,12 @@ from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.training.pilot_copies import PilotCopies
 from lattice_exchange.exchange.training.pilot_credit import subtract_costs
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.exchange.training.slots import limit_hold_time
 from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.protocol.signatures import DocumentSigner
 from lattice_exchange.valuation.pilots.planning import (
     GENERATION_GROWTH,
     build_architecture,
@@ -36,6 +38,7 @@ class SoloPilotScheduler:
     schemas: SchemaRegistry
     router: SellerRouter
     runner: PilotRunner
+    signer: DocumentSigner
 
     def __post_init__(self) -> None:
         self._slots = asyncio.Semaphore(self.config.max_concurrent_pilots)
@@ -60,6 +63,8 @@ class SoloPilotScheduler:
 
     async def _run_pilots(self, session: SellerSession, commitment_id: str) -> None:
         schema, policy_change_count = self.schemas.get_schema(), session.policy_change_count
+        copies = PilotCopies(self.evidence, self.signer, session, self.config.round_timeout_seconds)
+        await copies.restore_results()
         await self._run_stored_jobs(session.seller_id)
         await self.evidence.refresh_index()
         candidate = self.runner.build_candidate(session.seller_id, commitment_id, "pilot")
@@ -75,18 +80,24 @@ class SoloPilotScheduler:
                         "solo", attempt, remainder=remainder, listed_commitment_id=commitment_id
                     )
                 )
-        await self._run_stored_jobs(session.seller_id)
+        failed_ids = await self._run_stored_jobs(session.seller_id)
+        await copies.send_results(commitment_id)
+        if any(x.is_interrupted for x in await self.evidence.get_pilot_results(failed_ids)):
+            return  # The pilots are still due, and their next attempt has a new ID.
         session.has_missing_pilots = not plans or any(
             self._is_pilot_due(commitment_id, plan.architecture.hidden_units) for plan in plans
         )
         if not session.has_missing_pilots or session.policy_change_count == policy_change_count:
             session.update_presence(piloted_commitment_id=commitment_id)
 
-    async def _run_stored_jobs(self, seller_id: str) -> None:
+    async def _run_stored_jobs(self, seller_id: str) -> list[str]:
+        """Return the IDs of the pilots that have ended without a model."""
+        entries = []
         if jobs := await self.runner.list_jobs("solo", seller_id):
             async with limit_hold_time(self._slots):
                 for job in sorted(jobs, key=lambda job: job.plan.architecture.hidden_units):
-                    await self.runner.run_job(job)
+                    entries.append(await self.runner.run_job(job))
+        return [entry.pilot_id for entry in entries if not entry.has_checkpoints]
 
     def _is_pilot_due(self, commitment_id: str, hidden_units: int) -> bool:
         evidence = self.evidence

@@ -12,7 +12,15 @@ from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
+from lattice_exchange.protocol.training_messages import (
+    CloseTraining,
+    GetPilotCopy,
+    ListPilotCopies,
+    OpenTraining,
+    PilotCopy,
+    PilotCopyList,
+    TrainingRound,
+)
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.failures import WorkerError
 from lattice_exchange.seller.node import membership
@@ -28,7 +36,7 @@ from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.signals import ChangeSignal
 from lattice_exchange.seller.node.training import TrainingService
 from lattice_exchange.seller.node.worker import DEFAULT_ENGINE_NAME, Worker
-from lattice_exchange.seller.state import segments
+from lattice_exchange.seller.state import pilot_copies, segments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.state.database import SellerState
@@ -102,6 +110,14 @@ class SellerNode:
                 return self.training.open_session(request)
             case CloseTraining():
                 return self.training.close_session(request)
+            case PilotCopy():
+                pilot_copies.store_pilot_copy(self.state, request)
+                return messages.Acknowledgement()
+            case ListPilotCopies():
+                copies = pilot_copies.list_pilot_copies(self.state)
+                return PilotCopyList(tuple(copy.pilot_id for copy in copies))
+            case GetPilotCopy():
+                return pilot_copies.get_pilot_copy(self.state, request.pilot_id)
             case messages.PossessionChallenge():
                 answer = await self.listing.answer_challenge(request)
                 # The payments of this audit are checked against the heartbeat's policy.

@@ -13,7 +13,7 @@ from lattice_exchange.protocol.seller_messages import (
     Spending,
     Statement,
 )
-from lattice_exchange.protocol.training_messages import OpenTraining
+from lattice_exchange.protocol.training_messages import OpenTraining, PilotCopy
 
 # offered: the manifest is paid for. challenged: its seed is stored and its verdict is paid for.
 # verified: the exchange has accepted its answer. ended: it can never be listed again.
@@ -211,6 +211,13 @@ class TrainingSession(msgspec.Struct):
     cost_shares: tuple[float, ...] = ()
     mean_row_weight: float = 1.0
     unsent_erasure_count: int | None = None
+
+
+class StoredPilotCopy(msgspec.Struct):
+    """A solo pilot's result. `sequence_number` increases with each one."""
+
+    sequence_number: int
+    copy: PilotCopy
 
 
 class Reservation(msgspec.Struct):

@@ -141,7 +141,7 @@ class PilotResult(msgspec.Struct, frozen=True):
             pilots, and in results of release 0.2.0 and earlier.
         auditable_generation_count: By the exchange's own record, the seller can afford an outcome
             audit of it after up to this many generations of solo pilots, counted from its own.
-        is_interrupted: It is an outcome pilot whose session the seller no longer had.
+        is_interrupted: It is a solo or outcome pilot whose session the seller no longer had.
     """
 
     pilot_id: str

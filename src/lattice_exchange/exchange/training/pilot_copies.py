@@ -1,0 +1,102 @@
+"""Keeps each solo pilot's result at its seller too, since repeating it would cost privacy budget.
+
+A store that was restored from a backup gets its lost pilots from there. A keyed hash shows that
+this market computed the result for that seller.
+"""
+
+import hashlib
+import hmac
+from contextlib import suppress
+from dataclasses import dataclass
+
+import msgspec
+
+from lattice_exchange.exchange.gateway.session import SellerSession, send_request
+from lattice_exchange.exchange.market.evidence import CommitmentEntry, EvidenceStore
+from lattice_exchange.protocol.message_types import Message
+from lattice_exchange.protocol.seller_channel import RefusedError, ReplyT
+from lattice_exchange.protocol.seller_messages import Acknowledgement
+from lattice_exchange.protocol.signatures import DocumentSigner
+from lattice_exchange.protocol.training_messages import (
+    GetPilotCopy,
+    ListPilotCopies,
+    PilotCopy,
+    PilotCopyList,
+)
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
+
+_CODE_BYTES = 32
+
+
+class _Content(msgspec.Struct, frozen=True):
+    """A result, and the commitment for which it was planned."""
+
+    result: PilotResult
+    commitment: CommitmentEntry
+    format_version: int = 1
+
+
+@dataclass(frozen=True)
+class PilotCopies:
+    """The copies at the seller of one session. A node of release 0.2.0 keeps none.
+
+    Its methods raise `SellerUnresponsiveError`, and ignore a refusal.
+    """
+
+    evidence: EvidenceStore
+    signer: DocumentSigner
+    session: SellerSession
+    timeout_seconds: float
+
+    async def restore_results(self) -> None:
+        """Record the seller's pilots that the evidence log lacks."""
+        await self.evidence.refresh_index()
+        for pilot_id in await self._list_copied_ids() or ():
+            if self.evidence.get_pilot_entry(pilot_id) is None:
+                with suppress(RefusedError):
+                    copy = await self._request_seller(GetPilotCopy(pilot_id), PilotCopy)
+                    await self._record_copy(copy.content)
+
+    async def send_results(self, commitment_id: str) -> None:
+        """Send the seller each pilot of `commitment_id` that it lacks."""
+        pilot_ids = self.evidence.get_solo_pilot_ids(commitment_id)
+        if not pilot_ids or (copied_ids := await self._list_copied_ids()) is None:
+            return
+        missing_ids = [key for key in pilot_ids if key not in copied_ids]
+        for result in await self.evidence.get_pilot_results(missing_ids):
+            entry, table_id = (
+                self.evidence.get_pilot_entry(result.pilot_id),
+                result.commitment_ids[0],
+            )
+            planned_id = (entry and entry.listed_commitment_id) or table_id
+            encoded = msgspec.msgpack.encode(
+                _Content(result, await self.evidence.get_commitment(planned_id))
+            )
+            copy = PilotCopy(result.pilot_id, table_id, self._compute_code(encoded) + encoded)
+            with suppress(RefusedError):
+                await self._request_seller(copy, Acknowledgement)
+
+    async def _list_copied_ids(self) -> tuple[str, ...] | None:
+        if not self.session.session_number:
+            return None
+        try:
+            return (await self._request_seller(ListPilotCopies(), PilotCopyList)).pilot_ids
+        except RefusedError:
+            return None
+
+    async def _record_copy(self, signed: bytes) -> None:
+        code, encoded = signed[:_CODE_BYTES], signed[_CODE_BYTES:]
+        if not hmac.compare_digest(code, self._compute_code(encoded)):
+            return
+        content = msgspec.msgpack.decode(encoded, type=_Content)
+        commitment = content.commitment
+        if all([await self.evidence.find_version(item) for item in commitment.segments]):
+            await self.evidence.record_commitment(commitment)
+            await self.evidence.record_pilot("solo", content.result, None, commitment.commitment_id)
+
+    def _compute_code(self, encoded: bytes) -> bytes:
+        digest = hashlib.sha256(encoded).hexdigest()
+        return self.signer.derive_secret("pilot-copy", self.session.seller_id, digest)
+
+    async def _request_seller(self, request: Message, reply_type: type[ReplyT]) -> ReplyT:
+        return await send_request(self.session.channel, request, reply_type, self.timeout_seconds)
