@@ -18,6 +18,7 @@ from lattice_exchange.exchange.settlement.sold_documents import (
     find_missing_documents,
     repair_buyer_store,
 )
+from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
 from lattice_exchange.ledger.backup import (
     restore_backup,
     restore_buyer_store,
@@ -128,9 +129,14 @@ async def _add_missing_documents(
 ) -> VerificationReport:
     if report.problems:
         return report
-    missing = await find_missing_documents(store, buyer_stores)
-    problems = list(map(_describe_missing, missing[:MAX_PROBLEM_COUNT]))
-    return msgspec.structs.replace(report, problems=problems)
+    problems = [
+        f"{describe_store(name)} lacks {description}"
+        for name, source in {"": store, **buyer_stores}.items()
+        for description in await describe_broken_references(source)
+    ]
+    if not problems:
+        problems += map(_describe_missing, await find_missing_documents(store, buyer_stores))
+    return msgspec.structs.replace(report, problems=problems[:MAX_PROBLEM_COUNT])
 
 
 def _describe_missing(missing: MissingDocument) -> str:

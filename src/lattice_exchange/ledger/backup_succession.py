@@ -9,6 +9,7 @@ from lattice_exchange.store.base import Document
 _IMMUTABLE_PREFIXES = (
     "blob-chunk/",
     "blob/evidence/",
+    "blob/purchased-model/",
     "blob/schema/",
     "directory/action/",
     "directory/log/",

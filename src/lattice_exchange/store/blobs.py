@@ -8,6 +8,7 @@ from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import Document, Fence, Store, StoreError
 
 CHUNK_BYTES = 2 * 1024 * 1024
+MANIFEST_PREFIX = "blob/"
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -64,13 +65,20 @@ async def get_blob(store: Store, key: str, *, allow_stale: bool = False) -> byte
     return data
 
 
+def list_chunk_keys(manifest_document: Document) -> list[str]:
+    """Return the keys of the other documents of a blob."""
+    key = manifest_document.key.removeprefix(MANIFEST_PREFIX)
+    manifest = manifest_document.decode(_Manifest)
+    return [_build_chunk_key(key, manifest.sha256, x) for x in range(1, manifest.chunk_count)]
+
+
 async def _get_document(store: Store, key: str, allow_stale: bool) -> Document | None:
     document = await store.get_document(key, allow_stale=True) if allow_stale else None
     return document or await store.get_document(key)
 
 
 def _build_manifest_key(key: str) -> str:
-    return f"blob/{key}"
+    return MANIFEST_PREFIX + key
 
 
 def _build_chunk_key(key: str, digest: str, index: int) -> str:

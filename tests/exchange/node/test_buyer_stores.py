@@ -69,7 +69,7 @@ def test_backup_and_restore_cover_every_buyer_store_or_fail(tmp_path):
     async def fill_stores():
         main, one, two = [await SqliteStore.open(tmp_path / x) for x in ("main", "one", "two")]
         await Directory(main, "", ["one"]).admit_party(AdmissionRequest("b0", "buyer"))
-        await one.put_many([Put("task/b0/t", b"")])
+        await one.put_many([Put("task/b0/t", b"", expires_at=4e9)])
         await two.put_many([Put("quote/b1/q", b"")])
         await asyncio.gather(main.close(), one.close(), two.close())
 

@@ -30,7 +30,7 @@ from lattice_exchange.protocol.api_operator import (
     SettingsUpdate,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Document, Put, Store, StoreError
+from lattice_exchange.store.base import DamagedStoreError, Document, Put, Store, StoreError
 from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.logs import LogFollower
 
@@ -40,6 +40,8 @@ JOIN_TOKEN_LIFETIME_SECONDS = 7 * 86_400
 
 LOG_PREFIX = "directory/log/"
 _HISTORY_PREFIX = "directory/action/"
+# The actions that have an entry under both prefixes.
+_LOGGED_ACTIONS = ("admit_party", "redeem_join_token", "update_party", "update_settings")
 _REVOKED_KEY_HASH = "revoked"  # It is the hash of no key.
 
 
@@ -404,6 +406,9 @@ class Directory:
         )
 
     def _apply_entries(self, documents: list[Document]) -> None:
+        for number, document in enumerate(documents, self.version + 1):
+            if document.key != (expected_key := _build_log_key(number)):
+                raise DamagedStoreError(f"it lacks {expected_key!r}")
         for entry in [document.decode(_LogEntry) for document in documents]:
             if entry.settings is not None:
                 # Its other fields can hold the defaults of the release that wrote it.
@@ -430,6 +435,16 @@ def hash_request(request_id: str | None, *arguments: object) -> str | None:
 def build_action_put(action: str, target: str, **parameters: object) -> Put:
     """Return an entry of the action log, for the write that has the action's effect."""
     return _build_history_put(_build_action(action, target, **parameters))
+
+
+def describe_logged_action(document: Document) -> str | None:
+    """Identify the action of an entry, if both the log and the history must have one for it."""
+    if not document.key.startswith((LOG_PREFIX, _HISTORY_PREFIX)):
+        return None
+    action = document.decode(_HistoryEntry).action
+    if action.action not in _LOGGED_ACTIONS:
+        return None
+    return f"{action.action} for {action.target} at {action.created_at:.6f}"
 
 
 def _get_changed_fields(update: msgspec.Struct) -> dict[str, object]:

@@ -53,6 +53,12 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
         return buyer_store
 
     purchases, tasks, lost = PurchaseStore(store), TaskStore(get_store, purge_delay_seconds=0), []
+    directory = Directory(store, operator_key_hash="")
+    await directory.refresh_state()
+    party_ids = (party.party_id for party in directory.list_parties())
+    buyer_ids = [key for key in party_ids if directory.get_store_name(key) == name]
+    for buyer_id in buyer_ids:
+        await tasks.delete_incomplete_tasks(buyer_id)
     for missing in await find_missing_documents(store, {name: buyer_store}):
         if missing.store_name != name:
             continue
@@ -63,14 +69,9 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
             await buyer_store.put_document(LOST_PREFIX + missing.key, b"")
             lost.append(missing)
     # An upload to the emptied store may have replaced the backup's record of its training sets.
-    directory, lineages = (
-        Directory(store, operator_key_hash=""),
-        LineageRegistry(store, get_store, tasks),
-    )
-    await directory.refresh_state()
-    for party in directory.list_parties():
-        if directory.get_store_name(party.party_id) == name:
-            await lineages.register_stored_tasks(party.party_id)
+    lineages = LineageRegistry(store, get_store, tasks)
+    for buyer_id in buyer_ids:
+        await lineages.register_stored_tasks(buyer_id)
     return lost
 
 

@@ -41,7 +41,7 @@ class TaskStore:
         if task is None or task.lineage_id is not None:
             return task
         # Release 0.1.0 stored no lineage.
-        if (encoded_request := await get_blob(store, _build_request_key(task))) is None:
+        if (encoded_request := await get_blob(store, build_request_key(task))) is None:
             return None
         request = decode_record(encoded_request, TaskRequest)
         lineage_id = await asyncio.to_thread(derive_lineage_id, request, task.label_groups)
@@ -63,13 +63,13 @@ class TaskStore:
         store = await self._get_store(buyer_id)
         async for document in store.iterate_documents(_build_history_prefix(buyer_id)):
             task = await self.find_task(buyer_id, document.decode(Task).task_id)
-            if task and (encoded_request := await get_blob(store, _build_request_key(task))):
+            if task and (encoded_request := await get_blob(store, build_request_key(task))):
                 yield task, encoded_request
 
     async def get_request(self, task: Task) -> bytes:
         """Return the encoded `TaskRequest` of `task`, or raise `not_found` if it was purged."""
         # The request is large and immutable, so concurrent callers share one read of any replica.
-        store, key = await self._get_store(task.buyer_id), _build_request_key(task)
+        store, key = await self._get_store(task.buyer_id), build_request_key(task)
         read = self._request_reads.start_task(key, partial(get_blob, allow_stale=True), store, key)
         if (encoded_request := await asyncio.shield(read)) is None:
             raise build_not_found_error(task.buyer_id, task.task_id)
@@ -82,7 +82,7 @@ class TaskStore:
         if task.expires_at is not None and await store.get_document(LOST_PREFIX + key):
             task = msgspec.structs.replace(task, expires_at=None)
         purge_at = task.expires_at and task.expires_at + self._purge_delay_seconds
-        await put_blob(store, _build_request_key(task), encoded_request, expires_at=purge_at)
+        await put_blob(store, build_request_key(task), encoded_request, expires_at=purge_at)
         history_key = _build_history_key(task)
         while True:
             document = await store.get_document(key)
@@ -117,6 +117,13 @@ class TaskStore:
             retained = msgspec.structs.replace(task, expires_at=None)
             await self.save_task(retained, await self.get_request(task))
 
+    async def delete_incomplete_tasks(self, buyer_id: str) -> None:
+        """Delete the tasks that have lost their request, so that an upload stores them again."""
+        store = await self._get_store(buyer_id)
+        async for document in store.iterate_documents(build_task_key(buyer_id, "")):
+            if await get_blob(store, build_request_key(task := document.decode(Task))) is None:
+                await store.write_documents(deletes=[document.key, _build_history_key(task)])
+
 
 def is_expired(task: Task, after_seconds: float = 0.0) -> bool:
     """Return whether `task` can no longer be quoted, now or in `after_seconds`."""
@@ -134,7 +141,8 @@ def build_not_found_error(buyer_id: str, task_id: str) -> LatticeError:
     return LatticeError(ErrorCode.NOT_FOUND, message)
 
 
-def _build_request_key(task: Task) -> str:
+def build_request_key(task: Task) -> str:
+    """Return the blob key of the task's request."""
     # Each version has its own copy, so a concurrent writer cannot shorten another's retention.
     return f"{build_task_key(task.buyer_id, task.task_id)}/{task.expires_at or 'retained'}"
 
