@@ -129,7 +129,7 @@ def drill(request, tmp_path_factory):
         erase_row(
             cluster, ERASING, get_seller_path(ERASING), 3, "--timeout-seconds", 0, check=False
         )
-        expected_states = {key: read_node_state(cluster, key) for key in SELLER_IDS}
+        expected_states = {key: read_node_state(cluster, key) for key in (*SELLER_IDS, PROOFLESS)}
         assert expected_states[ERASING].references != expected_states[ERASING].published.segments
         data_directory = Path(cluster.state.get_process(PROOFLESS).data_directory)
         next(data_directory.rglob("update-1.bin")).unlink()  # As release 0.2.0 did.
@@ -189,6 +189,25 @@ def test_outdated_version_is_delisted_if_its_erasure_cannot_be_proven_again(dril
     status = run_seller_command(drill.cluster, PROOFLESS, "status", "--json")
 
     assert "the exchange has lost it" in status.stdout
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="release 0.2.0 deleted an acknowledged update"
+)
+def test_clinic_relists_a_segment_whose_erasure_was_made_on_release_0_2_0(drill):
+    def find_final_state():
+        status = get_statuses(drill.cluster)[PROOFLESS]
+        published = read_node_state(drill.cluster, PROOFLESS).published
+        expected = (status.commitment_id, drill.expected_states[PROOFLESS].references)
+        if (
+            status.quotable
+            and published
+            and (published.commitment_id, published.segments) == expected
+        ):
+            return "relisted"
+        return status.state == "delisted" and "delisted"
+
+    assert wait_until(find_final_state, "it is relisted or delisted") == "relisted"
 
 
 def test_narrowed_approval_stands_after_a_restore(drill):
