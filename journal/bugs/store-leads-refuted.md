@@ -15,3 +15,15 @@ the runs without a crash. It quarantines only damaged files, though. A quarantin
 The other suspicions were bugs: [the `KeyError`](journal-statistics-key-error.md), [misjudged crashes](crash-cause-misjudged.md),
 [repeated elections](minority-of-nodes-deposes-primary.md), [`voting` too early](old-disk-in-read-quorum.md) and
 [a node that was not restarted](node-resumes-on-lost-catalogue.md).
+
+## The operator's suspicions
+
+Each has its own entry.
+
+| Suspicion | Result |
+| --- | --- |
+| A relative SQLite `path` restores into the working directory | [Fixed](relative-store-path.md) |
+| `cluster up` on a copy changes the original; `replica provision` resets its settings; `download` replaces a link | [Fixed](local-cluster-and-provisioning.md) |
+| A payment whose task was lost stays held | [Fixed](lost-task-keeps-payment-held.md) |
+| A held payment is voided if its clinic upgrades 40 s late | [Fixed](upgrade-delays-buyers.md) |
+| A payment's `rate_limited` is not stored for its key | [Intended](ineffective-party-updates.md): the SDK retries it with that key |

@@ -17,6 +17,7 @@ fit MongoDB's timeouts of 20 s for a new connection, and 30 s for a request on a
 | `replSetStepUp` | The election fails, in 2 of 2 |
 | `dropConnections`, when the status shows no source | No effect: the status already names the candidate |
 | `dropConnections` to a silent source | Ends the wait of 20 s, and not that of 30 s |
+| `replSetReconfig` on the new primary, so that the secondary chooses again | Refused in 4 of 4 stalls among 30 trials, because nothing has committed since the last configuration. With `force` it is accepted, and the stall still takes 31 s |
 
 **Fix.** A secondary's supervisor drops the connections to a silent source once there is a new primary. Of 22 trials, 19 then took under 3 s, and 3 took 30 s.
 
@@ -26,6 +27,12 @@ Restarting the server would end the other wait. But every start is untrusted, an
 `test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen` remains an expected failure.
 
 **Cost.** One command in each supervisor step while the source is silent.
+
+## Two stalls without a test
+
+A pause of settlement for over 5 s appeared in 3 of 29 losses of the primary on separate machines, and no fail point is known to produce it. Its only
+symptom is a duration, on which no test may assert. The replacement of a saturated primary took 37 nodes with 16 pilots each. A test could
+slow a primary down, but replacing a slow primary is intended, so it would have no right behavior to assert.
 
 ## A paused SQLite writer
 

@@ -1,8 +1,9 @@
 # A node that started with a wrong clock purged a SQLite store
 
-**Found by** an independent model that read [the fix of the purge](one-clock-purges-open-quotes.md), and reproduced with a replaced clock.
+**Found by** an independent model that read [the fix of the purge](one-clock-purges-open-quotes.md), and reproduced on a cluster, with one node's clock replaced.
 
-**How it showed.** A node started with its clock ahead, and at once deleted every unsold quote and task, and voided every hold.
+**How it showed.** A node ran for 20 s with its clock 40 days ahead. After a restart with the right clock, an open quote was `not_found`.
+In one process, such a start also voided an open hold.
 
 **Cause.** `PurgeClock` accepted the wall clock at the process's start, and SQLite has no server to ask.
 
