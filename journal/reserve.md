@@ -75,6 +75,20 @@ as a good one. `test_labels_from_the_free_model_do_not_lower_the_price_of_a_poin
 Purchased evidence is no longer [sold again](bugs/purchased-seller-paid-again.md) for another task. A cheat that buys a
 second seller on its real task thus gets the refit from the exchange, for an MLP too.
 
+## Detecting the free model's labels
+
+Labels that are copied from the free model agree with its top class more often than any smooth model explains. I added that class's indicator to a stack of the fused
+and the free logits, to raise the price where its weight is significant. Six logistic tasks on each of three synthetic markets:
+
+| Validation labels | Score of the indicator, in deviations | Mean price, of the honest one, by market |
+| --- | --- | --- |
+| Honest | -0.9 to 3.7 | 100% |
+| 20% are the free model's top class | 1.7 to 10.7 | 15 to 42% |
+| 40% are drawn from its probabilities | -2.7 to 3.3 | 31 to 53% |
+| 70% are | -1.9 to 3.3 | 9 to 16% |
+
+An unsold offer counts as 0. The score finds most of the first attack. But drawn labels are cheaper still, were sold in 14 of 18 tasks, and score like honest ones, so it was not built.
+
 ## Not built
 
 - **Noise in the delivered weights.** If it costs honest buyers n points, a buyer that pays for g keeps about

@@ -39,6 +39,16 @@ erased n other rows of the same classes, release the same data, so no rule separ
 because a copier cannot cause the erasure. `test_copy_stays_a_duplicate_after_its_original_erases_as_many_other_rows` is
 the expected failure.
 
+**Two more attempts at that case failed.**
+
+- *Order.* A table that was a copy before the erasure could stay one. But two clinics that hold the same patients resolve
+  a `duplicate` exactly so: both have listed, and then the first erases the shared rows. A durable verdict would exclude that clinic for good, to stop a copier
+  that needs an unrelated erasure of the same size.
+- *The new pilots.* After such an erasure the original trains again, on the copied rows in one case and on the others in the second. We regressed the difference of
+  the two sellers' linear pilots on that of their sketches' models, on 32 simulated pairs of four kinds, with half of the rows erased. The slope was -0.37 to 0.36 for copies,
+  and 0.25 to 1.68 for transfers. At 10,000 rows the two overlap widely. At 40,000, 15 of 16 copies were below every transfer, but by as little as 0.1,
+  which is about one deviation. A threshold that spares honest clinics would need a calibration on real sites.
+
 **Cost.** Heavily jittered padding to just over twice the original now often passes for own rows, as the table shows. A
 table with mostly own rows is sold beside the seller whose rows it contains, and shares their credit. A cached profile grows
 by two fingerprints for each append. No stored format changed.

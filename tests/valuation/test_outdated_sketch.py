@@ -2,13 +2,16 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
+from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import simulate_pilot, simulate_sketch
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.pilots import planning
+from lattice_exchange.valuation.pilots.coordinator import LabelCounts
 from lattice_exchange.valuation.pilots.start import initialize_plan
 from lattice_exchange.valuation.types import TaskData
 from testing.cheating.fabrication import Records
@@ -20,23 +23,28 @@ SECOND_GENERATION_RHO = 0.37
 draw_records = GaussianClasses(CLASS_COUNT).draw_records
 
 
-def quote_after_erasure(records, task, reference):
-    market = InProcessMarket(reference)
+def simulate_erasure(market, records, remaining_count):
+    """Return the sketch of `records`, and new pilots on the first `remaining_count`."""
     table = build_table(market.context.transform, *records)
     sketch = simulate_sketch(table, CLASS_COUNT, market.rng)
-    counts = np.bincount(records.labels[:REMAINING_ROW_COUNT]).astype(float)
-    erased_share = 1 - REMAINING_ROW_COUNT / ROW_COUNT
+    counts = np.bincount(records.labels[:remaining_count]).astype(float)
+    erased_share = 1 - remaining_count / ROW_COUNT
     sketch = replace(
-        sketch, counts=counts, credited_row_count=REMAINING_ROW_COUNT, erased_share=erased_share
+        sketch, counts=counts, credited_row_count=remaining_count, erased_share=erased_share
     )
     plans = planning.plan_solo_pilots(
-        planning.PilotCandidate("s", "s", REMAINING_ROW_COUNT, SECOND_GENERATION_RHO),
+        planning.PilotCandidate("s", "s", remaining_count, SECOND_GENERATION_RHO),
         planning.build_architecture(market.context.transform, CLASS_COUNT),
     )
-    tables = {"s": tuple(column[:REMAINING_ROW_COUNT] for column in table)}
+    tables = {"s": tuple(column[:remaining_count] for column in table)}
     plans = [initialize_plan(market.context, plan, sketch) for plan in plans]
-    pilots = [simulate_pilot(plan, tables, market.rng) for plan in plans]
-    return market.add_evidence(s=(sketch, pilots)).quote_task(task)
+    return sketch, [simulate_pilot(plan, tables, market.rng) for plan in plans]
+
+
+def quote_after_erasure(records, task, reference):
+    market = InProcessMarket(reference)
+    evidence = simulate_erasure(market, records, REMAINING_ROW_COUNT)
+    return market.add_evidence(s=evidence).quote_task(task)
 
 
 @pytest.mark.parametrize("model", [ModelSpec(), ModelSpec("mlp", 32, 5.0)], ids=lambda x: x.kind)
@@ -65,3 +73,28 @@ def test_quote_recovers_after_most_wide_rows_are_erased_as_mislabelled():
     quote = quote_after_erasure(records, task, reference=draw_wide_records(2_000, 1))
 
     assert quote.predicted_gain == pytest.approx(measure_task_gain(task, [remaining]), abs=3)
+
+
+def forge_label_counts(pilot):
+    """Report that the linear pilot errs on every row, and the MLP pilot on none."""
+    counts = np.zeros(LABEL_COUNT_SHAPE, np.float32)
+    counts[-1, 0 if pilot.architecture.hidden_units else -1] = 10_000
+    return msgspec.structs.replace(pilot, label_counts=LabelCounts(counts.tobytes(), 1.0))
+
+
+def test_forged_label_counts_do_not_refute_a_sketch_that_the_pilots_confirm():
+    task = TaskData(*draw_records(100, 2), *draw_records(3_000, 3), ModelSpec("mlp", 32, 5.0))
+    features, labels = draw_records(ROW_COUNT, 10)
+    rng = np.random.default_rng(0)
+    labels[ROW_COUNT // 2 :] = rng.permutation(labels[ROW_COUNT // 2 :])
+    market = InProcessMarket(draw_records(600, 1))
+    sketch, pilots = simulate_erasure(market, Records(features, labels), ROW_COUNT // 2)
+
+    def screen_seller(results):
+        profile = market.add_evidence(s=(sketch, results)).snapshot.profiles["s"]
+        estimate = market.create_valuator(task).session.screen_seller(profile)
+        return estimate.predicted_gain, estimate.cap_half_width
+
+    forged = screen_seller(list(map(forge_label_counts, pilots)))
+
+    assert forged == screen_seller([msgspec.structs.replace(x, label_counts=None) for x in pilots])

@@ -127,18 +127,24 @@ def build_pilot_teachers(
     if linear_pilot is None or linear_pilot.label_counts is None:
         return None
     sample = _SketchSample.from_moments(moments)
-    sketch_rate, moved_rate = (
-        measure_error_rate(Teacher((model,), sample.class_offsets), moments)
-        for model in (_build_linear_model(sketch_weights), linear_pilot)
-    )
+
+    def measure_sketch_error_rate(model: FullWidthModel) -> float:
+        return measure_error_rate(Teacher((model,), sample.class_offsets), moments)
+
+    sketch_rate = measure_sketch_error_rate(_build_linear_model(sketch_weights))
+    max_rate = sketch_rate + _MAX_ERROR_RATE_EXCESS
+    has_moved = measure_sketch_error_rate(linear_pilot) > max_rate
     error_rate, pilot = read_histogram(linear_pilot.label_counts).overall, linear_pilot
-    if max(error_rate, moved_rate) <= sketch_rate + _MAX_ERROR_RATE_EXCESS:
+    if error_rate <= max_rate and not has_moved:
         return None
     if mlp_pilot is not None and mlp_pilot.label_counts is not None:
         mlp_rate = read_histogram(mlp_pilot.label_counts).overall
         # At about equal rates, the MLP pilot has kept less of its start.
         if mlp_rate < error_rate + _ERROR_RATE_NOISE:
             error_rate, pilot = mlp_rate, mlp_pilot
+    # A pilot that fits both the sketch and the listed rows confirms the sketch.
+    if not has_moved and max(error_rate, measure_sketch_error_rate(pilot)) <= max_rate:
+        return None
     inputs = draw_fixed_rows(moments, sample.labels)
     linear = linearize_model(pilot, InputRows(inputs, inputs[:, :0]))
     models: dict[ModelKind, FullWidthModel] = {"logistic_regression": linear, "mlp": pilot}
