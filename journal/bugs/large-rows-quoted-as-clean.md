@@ -64,17 +64,20 @@ No site of the five synthetic families or of the real embeddings reached 1% of t
 
 The tester found the needlessly wide interval for 1 of 192 generated sellers.
 
-## A clean second file was refused beside rare flags
+## Token scalings misjudged a batch's scale, and short files escaped
 
 **Found by.** An independent model tester of the clinic's files.
 
-**Symptom.** With 3 measurements near 100 and 37 rare flags, `add` called the first batch far larger than a second file of the same distribution.
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| With 3 measurements near 100 and 37 rare flags, a clean second file was refused | A token scaling gives each column without a spread the median scale of the others | `test_first_batch_with_rare_flags_beside_large_measurements_is_not_extreme` |
+| A standardized first file passed beside features of 0.01: 8.8 (7.9 to 9.7) for a true -13.2 | Scales of 1 were taken for a sparse table's | `test_standardized_first_batch_is_extreme_beside_small_features` |
+| Of two extreme files, only the first had to be erased | Only batch 1 was compared | `test_refusal_names_every_batch_on_a_larger_scale` |
+| After 1,000 committed rows at 255 times the scale, 19,000 ordinary ones were quoted 8.2 (6.7 to 9.8) for -15.3 | A saturated segment widens the interval only by its share of the rows | `test_committed_batch_on_a_larger_scale_refuses_ordinary_files` |
+| 250 files of 40 rows, each with one extreme row, passed: 8.4 (7.4 to 9.5) for 3.8 | Each file had the allowance of 1,000 rows | `test_short_files_share_one_allowance_of_extreme_rows` |
 
-**Cause.** A token scaling gives each column without a spread the median scale of the others. The flags had no spread in the first
-file, but had one in the second file's sample, which is balanced by class.
+**Fix.** Each batch now stores its median magnitude and its mean excess, both rounded to a power of √2. A file is compared with every stored
+batch, and its extreme rows count towards one allowance for the whole table.
 
-**Fix.** The first batch must also be larger in its largest column, which that rule does not affect.
-
-**Test.** `test_first_batch_with_rare_flags_beside_large_measurements_is_not_extreme`.
-
-**Cost.** A first batch that is too large only in its small-unit columns is not noticed.
+**Cost.** Two numbers for each batch. They outlive an erasure, so erased extreme rows still count, but only against a file that has such rows itself.
+Batches of 0.2.0 have neither.

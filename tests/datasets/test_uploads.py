@@ -5,6 +5,7 @@ from decimal import Decimal
 import msgspec
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 from lattice_exchange.datasets.reader import read_table
@@ -162,3 +163,9 @@ def test_labels_are_text_only_if_their_source_stores_strings(tmp_path, labels, i
     ]
 
     assert flags == [is_text, is_text, is_text, False]
+
+
+def test_arrow_table_with_separate_labels_is_matched_by_name():
+    table = pa.Table.from_pandas(ROTATED_FRAME.drop(columns="label"))
+
+    assert read_datasets((table, [0, 1]), FRAME) == read_datasets(FRAME, FRAME)

@@ -6,8 +6,11 @@ import pytest
 from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.datasets.transform import PublicTransform
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.seller.records.extreme_rows import FeatureSummary, describe_extreme_rows
-from lattice_exchange.seller.records.tokens import fit_token_scaling
+from lattice_exchange.seller.records.extreme_rows import (
+    FeatureSummary,
+    describe_extreme_rows,
+    find_extreme_batches,
+)
 from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.sites import draw_seller_site
@@ -177,17 +180,64 @@ def test_first_batch_on_a_larger_scale_refuses_ordinary_files_until_it_is_erased
         assert add_selection(state, indices).record_count == len(indices)
 
 
+def test_refusal_names_every_batch_on_a_larger_scale(state):
+    for indices in np.split(ALL_ROWS[:600], 2):
+        add_selection(state, indices, features=255 * FEATURES[indices])
+
+    with pytest.raises(LatticeError, match="`erase --batch 1 --batch 2`"):
+        add_selection(state, ALL_ROWS[600:])
+    erase_selection(state, batch_ids=[1])
+    with pytest.raises(LatticeError, match="`erase --batch 2`"):
+        add_selection(state, ALL_ROWS[600:])
+
+
+def test_committed_batch_on_a_larger_scale_refuses_ordinary_files(state):
+    add_selection(state, ALL_ROWS[:300], features=255 * FEATURES[:300])
+    (batch,) = state.get_all(Batch)
+    batch.is_committed = True
+    state.put_document(batch, batch.batch_id)
+
+    with pytest.raises(LatticeError, match="`erase --batch 1`"):
+        add_selection(state, ALL_ROWS[300:])
+
+
+def test_short_files_share_one_allowance_of_extreme_rows(state):
+    features = scale_rows(slice(None, None, 40), 25)
+
+    def add_short_files():
+        for indices in np.split(ALL_ROWS[:400], 10):
+            add_selection(state, indices, features=features[indices])
+
+    with pytest.raises(LatticeError, match="1 rows are over 6 times"):
+        add_short_files()
+
+    assert 0 < len(state.get_all(Batch)) < 5
+    assert add_selection(state, ALL_ROWS[400:440]).record_count == 40
+
+
+def is_first_file_extreme(first, later, labels):
+    """The reference set is like the `later` file."""
+    magnitudes = []
+    for features in (first, later):
+        summary = FeatureSummary()
+        summary.add_block(features, labels)
+        magnitudes.append(summary.compute_magnitude())
+    batch = Batch(1, "first", 0, len(first), len(first), None, magnitude=magnitudes[0])
+    transform = build_schema(later, labels).transform
+    return bool(find_extreme_batches([batch], magnitudes[1], transform, 2 * len(first)))
+
+
+def test_standardized_first_batch_is_extreme_beside_small_features():
+    assert is_first_file_extreme(FEATURES / FEATURES.std(), FEATURES / 100, LABELS)
+
+
 def test_sparse_first_batch_of_small_values_is_not_extreme():
     rng = np.random.default_rng(0)
     labels = rng.integers(2, size=2_000)
     first, later = (rng.random((2_000, 64)) * (rng.random((2_000, 64)) < x) for x in (0.05, 0.2))
-    transform = build_schema(later / 1_000, labels).transform
-    summary = FeatureSummary()
-    summary.add_block(later / 1_000, labels)
 
-    scalings = fit_token_scaling(first / 1_000)[None]
-
-    assert not summary.has_extreme_first_batch(transform, scalings, 2_000, 4_000)
+    assert not is_first_file_extreme(first / 1_000, later / 1_000, labels)
+    assert not is_first_file_extreme(later / 1_000, first / 1_000, labels)
 
 
 def test_first_batch_with_rare_flags_beside_large_measurements_is_not_extreme():
@@ -195,14 +245,9 @@ def test_first_batch_with_rare_flags_beside_large_measurements_is_not_extreme():
     labels = rng.choice(5, 5_000, p=[0.7, 0.1, 0.08, 0.07, 0.05])
     probabilities = np.where(labels[:, None] == 1 + np.arange(37) % 4, 0.6, 0.02)
     features = np.hstack([rng.normal(120, 30, (5_000, 3)), rng.random((5_000, 37)) < probabilities])
-    transform = build_schema(features, labels).transform
-    summary = FeatureSummary()
-    summary.add_block(features, labels)
 
-    scalings = fit_token_scaling(features)[None]
-
-    assert not summary.has_extreme_first_batch(transform, scalings, 5_000, 10_000)
-    assert summary.has_extreme_first_batch(transform, 256 * scalings, 5_000, 10_000)
+    assert not is_first_file_extreme(features, features, labels)
+    assert is_first_file_extreme(256 * features, features, labels)
 
 
 @pytest.mark.parametrize("factor", [0, 1e-30, 1e-3, 1e3, 1e30])

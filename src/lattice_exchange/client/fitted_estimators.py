@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from sklearn import linear_model, metrics, neural_network
 
 from lattice_exchange.client.errors import classify_errors
-from lattice_exchange.datasets.feature_order import find_feature_order
+from lattice_exchange.datasets.feature_order import find_column_names, find_feature_order
 from lattice_exchange.models.export import ExportedModel
 
 
@@ -74,10 +74,10 @@ def _align_columns(estimator: Any, features: Any) -> tuple[Any, Any]:
     """Return a copy of `estimator` without feature names, and `features` in the schema's order."""
     unnamed = copy.copy(estimator)
     schema_names = list(vars(unnamed).pop("feature_names_in_", ()))
-    if (columns := getattr(features, "column_names", getattr(features, "columns", None))) is None:
+    if (names := find_column_names(features)) is None:
         return unnamed, features
     with classify_errors():
-        order = find_feature_order(list(map(str, columns)), unnamed.n_features_in_, schema_names)
+        order = find_feature_order(names, unnamed.n_features_in_, schema_names)
     return unnamed, np.asarray(features)[:, order]
 
 

@@ -117,3 +117,10 @@ def _parse_column_numbers(names: Sequence[str]) -> list[int]:
         return []
     numbers = list(map(int, varying_parts[0]))
     return numbers if len(set(numbers)) == len(numbers) else []
+
+
+def find_column_names(features: object) -> list[str] | None:
+    """Return the column names of a data frame. An Arrow table's `columns` are its values."""
+    attribute = "column_names" if hasattr(type(features), "column_names") else "columns"
+    columns = getattr(features, attribute, None)
+    return None if columns is None else list(map(str, columns))

@@ -13,7 +13,11 @@ from lattice_exchange.datasets.columns import (
     find_role_indices,
     normalize_name,
 )
-from lattice_exchange.datasets.feature_order import list_feature_names, sort_feature_indices
+from lattice_exchange.datasets.feature_order import (
+    find_column_names,
+    list_feature_names,
+    sort_feature_indices,
+)
 from lattice_exchange.datasets.table import (
     ROLES,
     ColumnNames,
@@ -35,7 +39,7 @@ def read_array_blocks(
         if values is not None or role == "label"
     }
     validate_shapes(matrix.shape, {role: values.shape for role, values in categories.items()})
-    names = [str(name) for name in getattr(features, "columns", ())]
+    names = find_column_names(features) or []
     excluded_keys = set(map(normalize_name, excluded_names))
     indices = [i for i, name in enumerate(names) if normalize_name(name) not in excluded_keys]
     order = sort_feature_indices(names, indices)

@@ -8,13 +8,14 @@ So no row is projected. The transform contributes two norms, which are rounded t
 can only raise the node's own units.
 """
 
-from collections.abc import Iterable
+import math
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
 from lattice_exchange.datasets.transform import WITHIN_CLASS_RMS_NORM, PublicTransform
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
-from lattice_exchange.seller.records.tokens import fit_token_scaling
+from lattice_exchange.seller.state.documents import Batch
 
 # In the units of `FeatureSummary.measure_distances`.
 MAX_ORDINARY_DISTANCE = 6
@@ -89,33 +90,33 @@ class FeatureSummary:
             )
         )
 
-    def has_extreme_first_batch(
-        self,
-        transform: PublicTransform,
-        earlier_scalings: FloatArray,
-        first_row_count: int,
-        table_row_count: int,
-    ) -> bool:
-        """Return whether the node's first batch is extreme for this file and the reference set.
-
-        That batch was accepted if it was homogeneous. Only its token scaling shows its scale.
-        """
+    def compute_magnitude(self) -> float:
+        """Return a typical row's rounded distance from zero, or 0 if the file has too few rows."""
         sample = np.concatenate([sample for _, sample in self._samples.values()])
-        if min(first_row_count, len(sample)) < _MIN_CLASS_ROW_COUNT or not len(earlier_scalings):
-            return False
-        # Columns without a spread, as in a sparse table, get the scale 1 in any unit.
-        if (earlier_scalings[:, 1] == 1).all(axis=1).any():
-            return False
-        scaling = fit_token_scaling(sample)[None]
-        unit = max(_compute_scaling_magnitude(scaling), _compute_reference_norms(transform)[1])
-        # A column without a spread gets the median scale of the others, which differs between
-        # samples. The largest column does not depend on that.
-        ratio = min(
-            _compute_scaling_magnitude(earlier_scalings) / unit,
-            _compute_largest_magnitude(earlier_scalings) / _compute_largest_magnitude(scaling),
-        )
-        excess = ratio - MAX_ORDINARY_DISTANCE
-        return first_row_count * excess > _compute_max_excess(table_row_count)
+        if len(sample) < _MIN_CLASS_ROW_COUNT:
+            return 0.0
+        return _round_to_grid(float(np.median(_compute_capped_norms(sample))))
+
+
+def find_extreme_batches(
+    batches: Sequence[Batch], magnitude: float, transform: PublicTransform, table_row_count: int
+) -> list[Batch]:
+    """Return the stored batches that are extreme for the reference set and a new file.
+
+    Each was accepted because it was homogeneous. The new file has `magnitude`.
+    """
+    if not magnitude:
+        return []
+    unit = max(magnitude, _compute_reference_norms(transform)[1])
+    extreme = [x for x in batches if x.record_count and x.magnitude > MAX_ORDINARY_DISTANCE * unit]
+    excess = sum(x.record_count * (x.magnitude / unit - MAX_ORDINARY_DISTANCE) for x in extreme)
+    return extreme if excess > _compute_max_excess(table_row_count) else []
+
+
+def _round_to_grid(value: float) -> float:
+    if not 0 < value < math.inf:
+        return value
+    return math.exp2(round(_GRID_STEPS_PER_OCTAVE * math.log2(value)) / _GRID_STEPS_PER_OCTAVE)
 
 
 def _compute_max_excess(row_count: int) -> float:
@@ -125,11 +126,6 @@ def _compute_max_excess(row_count: int) -> float:
 def _compute_scaling_magnitude(scalings: FloatArray) -> float:
     """Return the smallest distance from zero of an ordinary row under the token `scalings`."""
     return float(_compute_capped_norms(np.hypot(scalings[:, 0], scalings[:, 1])).min())
-
-
-def _compute_largest_magnitude(scalings: FloatArray) -> float:
-    """Return the smallest, over the token `scalings`, of an ordinary row's largest value."""
-    return float(np.hypot(scalings[:, 0], scalings[:, 1]).max(axis=1).min())
 
 
 def _compute_capped_norms(rows: FloatArray) -> FloatArray:
@@ -148,8 +144,7 @@ def _compute_reference_norms(transform: PublicTransform) -> tuple[float, float]:
     norms = _compute_capped_norms(np.stack([deviations, np.hypot(deviations, transform.mean)]))
     if not norms.all():
         return 0.0, np.inf
-    steps = np.rint(_GRID_STEPS_PER_OCTAVE * np.log2(norms))
-    distance, magnitude = np.exp2(steps / _GRID_STEPS_PER_OCTAVE).tolist()
+    distance, magnitude = map(_round_to_grid, norms.tolist())
     return distance, magnitude
 
 
@@ -178,10 +173,26 @@ def _compute_magnitude_units(
     return units
 
 
-def describe_extreme_rows(distances: FloatArray, is_selected: BoolArray) -> str | None:
-    """Name the extreme rows among the selected ones, or return None if they have little effect."""
+def compute_mean_excess(distances: FloatArray) -> float:
+    """Return the rounded mean by which `distances` exceed an ordinary one."""
+    return _round_to_grid(float(np.maximum(distances - MAX_ORDINARY_DISTANCE, 0).mean()))
+
+
+def describe_extreme_rows(
+    distances: FloatArray, is_selected: BoolArray, earlier_batches: Sequence[Batch] = ()
+) -> str | None:
+    """Name the extreme rows among the selected ones, or return None if they have little effect.
+
+    Their effect adds to that of `earlier_batches`, so that short files share one allowance.
+    """
     excesses = np.where(is_selected, np.maximum(distances - MAX_ORDINARY_DISTANCE, 0), 0)
-    if excesses.sum() <= _compute_max_excess(int(is_selected.sum())):
+    excess, row_count = excesses.sum(), int(is_selected.sum())
+    earlier_excess = sum(batch.record_count * batch.mean_excess for batch in earlier_batches)
+    table_row_count = row_count + sum(batch.record_count for batch in earlier_batches)
+    if not excess or (
+        excess <= _compute_max_excess(row_count)
+        and excess + earlier_excess <= _compute_max_excess(table_row_count)
+    ):
         return None
     row_numbers = np.flatnonzero(excesses) + 1
     return (

@@ -13,7 +13,11 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT
 from lattice_exchange.seller.records import patient_links
 from lattice_exchange.seller.records.delisting import DelistingReporter
-from lattice_exchange.seller.records.extreme_rows import describe_extreme_rows
+from lattice_exchange.seller.records.extreme_rows import (
+    compute_mean_excess,
+    describe_extreme_rows,
+    find_extreme_batches,
+)
 from lattice_exchange.seller.records.matching import (
     find_new_identities,
     match_records,
@@ -380,13 +384,16 @@ class _Ingestion:
         distances = self._records.summary.measure_distances(
             self._read_labelled_blocks(), self._store.schema.transform, self._earlier_scalings
         )
-        if description := describe_extreme_rows(distances, self._is_kept):
+        if description := describe_extreme_rows(distances, self._is_kept, self._batches):
             raise build_file_error(
                 f"{description}, as from corrupt images or another preprocessing. Quotes cannot "
                 "predict training on them: correct or remove them, or pass --clip-extreme-rows "
                 "to list them scaled down"
             )
-        self._require_ordinary_first_batch()
+        if self._is_kept.any():
+            self._batch.magnitude = self._records.summary.compute_magnitude()
+            self._batch.mean_excess = compute_mean_excess(distances[self._is_kept])
+            self._require_ordinary_batches()
         row_indices = self._matches.row_indices
         is_stored = row_indices >= 0
         is_stored[is_stored] = self._index.metadata["label"][row_indices[is_stored]] != NO_LABEL
@@ -394,22 +401,18 @@ class _Ingestion:
             return [f"{description}. They are stored scaled down; `erase --records` removes them"]
         return []
 
-    def _require_ordinary_first_batch(self) -> None:
-        """Refuse new rows that would share a segment with a first batch of a far larger scale."""
-        if not (self._batches and self._is_kept.any()) or self._batches[0].is_committed:
-            return
-        batch, is_live = self._batches[0], self._index.metadata["label"] != NO_LABEL
-        if self._records.summary.has_extreme_first_batch(
-            self._store.schema.transform,
-            self._earlier_scalings,
-            first_row_count=int(is_live[batch.row_range].sum()),
-            table_row_count=int(is_live.sum()),
+    def _require_ordinary_batches(self) -> None:
+        """Refuse new rows that would share a table with batches of a far larger scale."""
+        row_count = int((self._index.metadata["label"] != NO_LABEL).sum())
+        if batches := find_extreme_batches(
+            self._batches, self._batch.magnitude, self._store.schema.transform, row_count
         ):
+            options = " ".join(f"--batch {batch.batch_id}" for batch in batches)
             raise build_file_error(
-                f"batch {batch.batch_id} ({batch.source}) has a far larger scale than this file "
-                "and the reference set, as from another preprocessing. Quotes cannot predict "
-                f"training on both: run `erase --batch {batch.batch_id}` first, or pass "
-                "--clip-extreme-rows to list that batch scaled down"
+                f"batch {batches[0].batch_id} ({batches[0].source}) has a far larger scale than "
+                "this file and the reference set, as from another preprocessing. Quotes cannot "
+                f"predict training on both: run `erase {options}` first, or pass "
+                "--clip-extreme-rows to list all rows scaled down"
             )
 
     def _read_labelled_blocks(self) -> Iterator[tuple[FloatArray, IntArray]]:

@@ -88,6 +88,8 @@ class Batch(msgspec.Struct):
         is_committed: Whether the clinic has asked to list it. `noisy_size` is then paid for.
         buffered_cost: What releases have cost a unit whose records are in no live segment.
         buffered_delta: The reserved delta that those releases have taken from one such record.
+        magnitude: A typical row's distance from zero, rounded to a power of the root of 2.
+        mean_excess: See `compute_mean_excess`. Both are 0 if they were not measured.
     """
 
     batch_id: int
@@ -102,6 +104,8 @@ class Batch(msgspec.Struct):
     noisy_size: NoisySize | None = None
     buffered_cost: Curve = ZERO_CURVE
     buffered_delta: float = 0.0
+    magnitude: float = 0.0
+    mean_excess: float = 0.0
 
     @property
     def row_range(self) -> slice:
