@@ -26,6 +26,21 @@ class GaussianClasses:
         return Records(rng.normal(self.means[labels]).astype(np.float32), labels)
 
 
+class BimodalClasses:
+    """Each class has two modes, so an MLP gains more than a linear model."""
+
+    def __init__(self, class_count=12, width=32, seed=0):
+        shape = 2, class_count, width
+        self.means, self.modes = 0.3 * np.random.default_rng(seed).normal(size=shape)
+
+    def draw_records(self, row_count, seed, classes=None):
+        """See `GaussianClasses.draw_records`."""
+        rng = np.random.default_rng(seed)
+        labels = rng.permutation(np.resize(classes or range(len(self.means)), row_count))
+        offsets = 1.3 * self.modes[labels] * rng.choice([-1, 1], size=(row_count, 1))
+        return Records(rng.normal(self.means[labels] + offsets).astype(np.float32), labels)
+
+
 class InProcessMarket:
     """Sellers are listed in the order of `evidence`."""
 

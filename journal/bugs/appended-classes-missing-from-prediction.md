@@ -21,3 +21,4 @@ their share. The fusion is measured on the validation rows, so it keeps the pilo
 **Cost.** Until the append's pilots end, an MLP's interval is about ±15 points if half of the rows are in new classes,
 and ±28 if the table grew over tenfold. Its prediction stays low for classes with several modes: 19 to 22 for a true 30
 to 34. In simulated appends, logistic predictions were within 0.5 points of the truth.
+[A later correction](sketch-hides-nonlinear-gain.md) recovers a part of the difference.

@@ -11,20 +11,16 @@ from lattice_exchange.valuation.market.profile import build_seller_profile
 from lattice_exchange.valuation.statistics.segments import add_sketches
 from lattice_exchange.valuation.types import TaskData
 from testing.cheating.fabrication import Records
-from testing.in_process_market import InProcessMarket, measure_interval_miss, measure_task_gain
+from testing.in_process_market import (
+    BimodalClasses,
+    InProcessMarket,
+    measure_interval_miss,
+    measure_task_gain,
+)
 
 CLASS_COUNT, SEED = 12, 0
 
-
-def draw_records(row_count, seed, classes=range(CLASS_COUNT)):
-    """Each class has two modes, so an MLP gains more than the sketch shows."""
-    means, modes = 0.3 * np.random.default_rng(SEED).normal(size=(2, CLASS_COUNT, 32))
-    rng = np.random.default_rng(seed)
-    labels = rng.permutation(np.resize(classes, row_count))
-    offsets = 1.3 * modes[labels] * rng.choice([-1, 1], size=(row_count, 1))
-    return Records(rng.normal(means[labels] + offsets).astype(np.float32), labels)
-
-
+draw_records = BimodalClasses(CLASS_COUNT, seed=SEED).draw_records
 REFERENCE = draw_records(360, 3)
 SEGMENTS = draw_records(16_000, 20, range(8)), draw_records(8_000, 21, range(8, CLASS_COUNT))
 
@@ -103,8 +99,6 @@ def test_quote_predicts_the_loss_from_an_append_of_one_mislabelled_class(first_e
     assert quote.predicted_gain == pytest.approx(true_gain, abs=3)
 
 
-# With some draws of the noise, which differ between processors, the interval holds.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the earlier pilots decide")
 def test_quote_predicts_the_loss_from_an_append_with_random_labels(first_evidence):
     features, labels = draw_records(64_000, 22, range(8))
     appended = Records(features, np.random.default_rng(SEED).permutation(labels))
@@ -115,3 +109,25 @@ def test_quote_predicts_the_loss_from_an_append_with_random_labels(first_evidenc
 
     true_gain = measure_task_gain(task, [SEGMENTS[0], appended])
     assert quote.gain_interval[0] <= true_gain <= quote.gain_interval[1]
+
+
+@pytest.mark.parametrize("random_share", [0.3, 1])
+def test_error_rates_include_the_random_labels_of_an_append(first_evidence, random_share):
+    features, labels = draw_records(32_000, 22, range(8))
+    random_count = int(random_share * len(labels))
+    labels[:random_count] = np.random.default_rng(SEED).permutation(labels[:random_count])
+
+    market = build_appended_market(first_evidence, Records(features, labels))
+
+    expected_rate = random_share * 32_000 / 48_000 * 7 / 8
+    error_rates = market.snapshot.profiles["clinic"].error_rates
+    assert error_rates.confident == pytest.approx(expected_rate, abs=0.06)
+
+
+@pytest.mark.parametrize(("scale", "offset"), [(1, 0), (0.6, 0), (1.4, 0), (1, 0.5)])
+def test_append_from_another_device_has_no_random_labels(first_evidence, scale, offset):
+    features, labels = draw_records(32_000, 22, range(8))
+
+    market = build_appended_market(first_evidence, Records(scale * features + offset, labels))
+
+    assert market.snapshot.profiles["clinic"].appended_error_share < 0.06

@@ -7,6 +7,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.estimation.class_shift import estimate_class_shift
 from lattice_exchange.valuation.estimation.classifiers import (
     FINAL_STAGES,
@@ -15,9 +16,12 @@ from lattice_exchange.valuation.estimation.classifiers import (
     Stage,
 )
 from lattice_exchange.valuation.estimation.constants import StageConstants
+from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.covariates import describe_mix
 from lattice_exchange.valuation.estimation.error_sources import TaskNoise
+from lattice_exchange.valuation.estimation.ignored_features import estimate_ignored_signal
 from lattice_exchange.valuation.estimation.label_purity import estimate_weak_signal
+from lattice_exchange.valuation.estimation.nonlinear_gain import estimate_nonlinear_gain
 from lattice_exchange.valuation.estimation.prediction import predict_score
 from lattice_exchange.valuation.estimation.rare_classes import estimate_rare_classes
 from lattice_exchange.valuation.estimation.row_model import (
@@ -26,12 +30,14 @@ from lattice_exchange.valuation.estimation.row_model import (
 )
 from lattice_exchange.valuation.estimation.scaling_law import interpolate_learning_curve
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS, score_classifiers
+from lattice_exchange.valuation.estimation.strict_threshold import estimate_threshold_noise
 from lattice_exchange.valuation.estimation.untested_rows import (
     add_unlisted_classes,
     estimate_untested_rows,
 )
 from lattice_exchange.valuation.estimation.wide_features import estimate_wide_overfitting
 from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.statistics.sketch import compute_clipping_scales
 from lattice_exchange.valuation.tasks.conditioning import estimate_conditioning_loss
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -45,6 +51,8 @@ _UNKNOWN_SCALE_LOSS = 0.5
 _VALIDATION_CLIPPING_FACTORS = (0.7, 0.9)
 # An MLP avoids up to about this share of the errors predicted from a sketch without its pilot.
 _UNTRAINED_ERROR_SHARE = 0.55
+# Multiply the score's spread, and the squared share of appended rows with random labels.
+_APPENDED_ERROR_LOSSES: dict[ModelKind, float] = {"logistic_regression": 0.12, "mlp": 0.4}
 
 
 @dataclass(frozen=True)
@@ -86,6 +94,8 @@ def estimate_gain(
     classifiers: Classifiers,
     constants: StageConstants,
     baseline: BaselineTerms,
+    *,
+    cache: ResultCache,
 ) -> Estimate:
     """Predict the gain of training with the full tables of `mix`."""
     untested = estimate_untested_rows(task, mix)
@@ -115,11 +125,17 @@ def estimate_gain(
         voter_values=voter_values,
         predicted_score=prediction.score,
     )
-    corrections = (
+    corrections = [
         rare_classes,
         estimate_weak_signal(task, mix, classifiers, scores),
         estimate_wide_overfitting(scorer.metric, description.covariates, prediction.score),
-    )
+    ]
+    if classifiers.stage in FINAL_STAGES.values():
+        corrections.append(_correct_appended_errors(task, mix, prediction.score))
+        corrections.append(estimate_threshold_noise(scorer, classifiers))
+        corrections.append(estimate_ignored_signal(task, mix, cache, prediction.score))
+    if classifiers.stage == "mlp":
+        corrections.append(estimate_nonlinear_gain(task, mix, cache, prediction.score))
     shift = sum(x.shift for x in (class_shift, *corrections))
     score = min(max(prediction.score + shift, 0.0), 1.0)
     if scorer.metric in RANKING_METRICS:
@@ -158,6 +174,13 @@ def _compute_outdated_share(mix: Mix) -> float:
         for profile, loss_share in zip(mix.profiles, mix.loss_shares, strict=True)
         if profile.erased_share > MAX_ERASED_SHARE
     )
+
+
+def _correct_appended_errors(task: PreparedTask, mix: Mix, score: float) -> Correction:
+    """A pilot from before an append of random labels has better boundaries than training finds."""
+    share = float(mix.loss_shares @ [profile.appended_error_share for profile in mix.profiles])
+    loss = _APPENDED_ERROR_LOSSES[task.model.kind] * share**2 * score * (1 - score)
+    return Correction(-loss, loss)
 
 
 def _compute_avoidable_error_share(task: PreparedTask, mix: Mix) -> float:

@@ -92,7 +92,7 @@ class TaskSession:
                 ("baseline_terms", stage), lambda: BaselineTerms.from_task(self.task, stage)
             )
             constants = load_constants().stages[stage]
-            return estimate_gain(self.task, mix, classifiers, constants, baseline)
+            return estimate_gain(self.task, mix, classifiers, constants, baseline, cache=self.cache)
 
         return self.cache.get_or_compute(("estimate", stage, mix.key), compute_estimate)
 

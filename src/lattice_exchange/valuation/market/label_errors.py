@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.coordinator import LabelCounts
 from lattice_exchange.valuation.pilots.models import SellerPilots
 
@@ -22,6 +23,11 @@ class ErrorRates(NamedTuple):
 
     overall: float
     confident: float
+
+    def add_random_labels(self, row_share: float, class_shares: FloatArray) -> "ErrorRates":
+        """Return the rates if `row_share` of the rows have a label drawn from `class_shares`."""
+        chance_rate = 1 - float(class_shares @ class_shares)
+        return ErrorRates(*(rate + row_share * max(chance_rate - rate, 0) for rate in self))
 
 
 def estimate_error_rates(pilots: SellerPilots) -> ErrorRates | None:

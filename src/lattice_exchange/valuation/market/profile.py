@@ -12,6 +12,7 @@ from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import compute_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.market.appended_errors import estimate_appended_error_share
 from lattice_exchange.valuation.market.label_errors import ErrorRates, estimate_error_rates
 from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, draw_synthetic_table
 from lattice_exchange.valuation.market.teachers import (
@@ -74,7 +75,8 @@ class SellerProfile:
         mlp_untrained_share: See `compute_mlp_untrained_share`.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
-        error_rates: Unproven. None without label counts.
+        error_rates: Unproven. None without label counts. They include `appended_error_share`.
+        appended_error_share: See `estimate_appended_error_share`.
         operator_gain: See `measure_operator_gain`.
         pilot_share_errors: The result of `compute_share_error` for each kind that has a pilot.
         sketch_model: The logistic model of this sketch without the market prior, which would
@@ -101,6 +103,7 @@ class SellerProfile:
     teachers: dict[ModelKind, Teacher]
     synthetic_table: QuantizedTable
     error_rates: ErrorRates | None
+    appended_error_share: float
     operator_gain: float
     pilot_share_errors: dict[ModelKind, float]
     pilots: SellerPilots
@@ -154,6 +157,7 @@ def build_seller_profile(
         and (pilot_teachers := build_pilot_teachers(moments, weights, seller_pilots))
     ):
         teachers, sketch_error_rate = pilot_teachers, error_rates.overall
+    error_share = estimate_appended_error_share(seller_pilots, sketch, pilot_sketches or {})
     sketch_model = train_sketch_model(context, noisy)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
     class_row_counts = sketch.counts.astype(np.float64)
@@ -182,7 +186,8 @@ def build_seller_profile(
         synthetic_table=draw_synthetic_table(
             moments, class_row_counts, teachers["logistic_regression"]
         ),
-        error_rates=error_rates,
+        error_rates=error_rates and error_rates.add_random_labels(error_share, moments.shares),
+        appended_error_share=error_share,
         operator_gain=measure_operator_gain(context, linear_models, moments.counts),
         pilot_share_errors=_compute_share_errors(seller_pilots, moments, prior, pilot_sketches),
         pilots=seller_pilots,

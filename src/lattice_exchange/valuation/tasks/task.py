@@ -46,6 +46,7 @@ from lattice_exchange.valuation.tasks.validation_checks import compare_with_trai
 from lattice_exchange.valuation.types import TaskData
 
 _MAX_SPECTRUM_ROW_COUNT = 1_000
+_MAX_IGNORED_FEATURE_COUNT = 128
 # At 0.5 the surrogate's inputs are the buyer's standardized features, where the penalty is
 # isotropic. Slightly whiter inputs let it reach the weak directions that full training reaches.
 _STANDARDIZATION_EXPONENT = 0.375
@@ -65,6 +66,7 @@ class PreparedTask:
         validation_inputs: Shape (row_count, dimension + 1), with a bias column.
         validation_blocks: Those rows without the bias column, for evaluating models.
         validation_residuals: What the projection drops of those rows.
+        validation_ignored_features: Their standard scores in features that even the residuals lack.
         validation_classes: Their classes in the schema. See `infer_schema_classes`.
         baseline_probabilities: Shape (seed_count, class_count, row_count), from the buyer's model
             trained on the buyer's rows alone.
@@ -85,6 +87,7 @@ class PreparedTask:
     validation_inputs: FloatArray
     validation_blocks: BlockedRows
     validation_residuals: FixedPointRows
+    validation_ignored_features: FloatArray
     validation_classes: IntArray
     validation_groups: IntArray | None
     validation_moments: ClassMoments
@@ -185,6 +188,7 @@ def prepare_task(
         validation_residuals=FixedPointRows.from_rows(
             context.transform.compute_residuals(task.validation_features)
         ),
+        validation_ignored_features=_select_ignored_features(context, task.validation_features),
         validation_classes=classes,
         validation_groups=task.validation_groups,
         validation_moments=validation_moments,
@@ -202,6 +206,15 @@ def prepare_task(
         reference_variance=context.reference_variance,
         scale_imbalance=measure_scale_imbalance(rows[True].features[len(task.train_labels) :]),
     )
+
+
+def _select_ignored_features(context: MarketContext, features: FloatArray) -> FloatArray:
+    """Standardize the `features` that vary most among those constant in the reference set."""
+    reference = context.reference_features
+    is_ignored = reference.max(axis=0) == reference.min(axis=0)
+    ignored = features[:, is_ignored & (features.max(axis=0) > features.min(axis=0))].astype(float)
+    ignored = ignored[:, np.argsort(-ignored.std(axis=0))[:_MAX_IGNORED_FEATURE_COUNT]]
+    return np.asarray((ignored - ignored.mean(axis=0)) / ignored.std(axis=0), np.float32)
 
 
 def _estimate_task_spectrum(context: MarketContext, rows: FreeRows) -> Spectrum:

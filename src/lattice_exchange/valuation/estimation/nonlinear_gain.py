@@ -1,0 +1,69 @@
+"""Corrects an MLP task for sellers' rows that no MLP pilot, or only a very noisy one, has seen.
+
+Their teacher is about linear, so it hides what an MLP gains on classes of different shapes.
+A classifier with a covariance for each class measures that gain on the validation rows.
+The factors are fitted: see journal/bugs/sketch-hides-nonlinear-gain.md.
+"""
+
+import math
+from functools import partial
+
+import numpy as np
+
+from lattice_exchange.valuation.estimation.correction import Correction
+from lattice_exchange.valuation.estimation.gaussian_classifiers import (
+    Advantage,
+    cross_validate_logits,
+    predict_logits,
+)
+from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.market.synthetic_table import get_quantization_step
+from lattice_exchange.valuation.result_cache import ResultCache
+from lattice_exchange.valuation.tasks.task import PreparedTask
+
+_RANKS = (0, 2, 8)
+# Between these numbers of noise-free rows, an MLP pilot learns the classes' shapes.
+_LOG_PILOT_ROW_COUNTS = math.log(300), math.log(1_500)
+# Multiply the gain that the sketches show, and the further gain that the validation rows show.
+_SKETCH_WIDTH, _HIDDEN_WIDTH = 0.7, 1.5
+
+
+def estimate_nonlinear_gain(
+    task: PreparedTask, mix: Mix, cache: ResultCache, predicted_score: float
+) -> Correction:
+    """Add the sketches' gain. Widen by the validation set's, which privacy noise cannot hide."""
+    shift = hidden_gain = 0.0
+    for profile, loss_share in zip(mix.profiles, mix.loss_shares.tolist(), strict=True):
+        if share := loss_share * _compute_unseen_share(profile):
+            sketch_gain = cache.get_or_compute(
+                ("sketch_advantage", profile.evidence_id), partial(_measure_sketch, task, profile)
+            ).compute_shortfall(predicted_score)
+            validation_gain = cache.get_or_compute(
+                ("validation_advantage",), partial(_measure_validation_rows, task)
+            ).compute_shortfall(predicted_score)
+            shift += share * sketch_gain
+            hidden_gain += share * max(validation_gain - sketch_gain, 0)
+    return Correction(shift, math.hypot(_SKETCH_WIDTH * shift, _HIDDEN_WIDTH * hidden_gain))
+
+
+def _compute_unseen_share(profile: SellerProfile) -> float:
+    """Return the share of the nonlinear gain that the seller's MLP pilot does not show."""
+    if (pilot := profile.pilots.mlp) is None:
+        return 1.0
+    seen_share = np.interp(math.log1p(pilot.effective_row_count), _LOG_PILOT_ROW_COUNTS, (0, 1))
+    return float(1 - seen_share * (1 - profile.mlp_untrained_share))
+
+
+def _measure_sketch(task: PreparedTask, profile: SellerProfile) -> Advantage:
+    table, inputs = profile.synthetic_table, task.validation_inputs[:, :-1]
+    dimension, labels = inputs.shape[1], table.labels.astype(np.int64)
+    codes = table.inputs[:, :dimension].swapaxes(1, 2).reshape(-1, dimension)
+    rows = codes * np.float32(get_quantization_step(dimension))
+    logits = predict_logits(rows, labels, profile.class_row_counts, inputs, _RANKS)
+    return Advantage.from_logits(task, logits)
+
+
+def _measure_validation_rows(task: PreparedTask) -> Advantage:
+    logits = cross_validate_logits(task, task.validation_inputs[:, :-1], _RANKS)
+    return Advantage.from_logits(task, logits)

@@ -1,0 +1,90 @@
+"""Quotes for which the validation rows show signal, or noise, that the sellers' evidence lacks."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
+from lattice_exchange.simulation.evidence import simulate_sketch
+from lattice_exchange.simulation.ground_truth import fit_models
+from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.types import TaskData
+from testing.in_process_market import (
+    BimodalClasses,
+    GaussianClasses,
+    InProcessMarket,
+    measure_interval_miss,
+    measure_task_gain,
+)
+
+SEED = 0
+
+draw_bimodal_records = BimodalClasses(seed=SEED).draw_records
+draw_gaussian_records = GaussianClasses().draw_records
+
+
+def build_task(draw_records, model):
+    return TaskData(*draw_records(240, SEED + 2), *draw_records(4_000, SEED + 3), model)
+
+
+def quote_without_pilots(draw_records, records):
+    market = InProcessMarket(draw_records(400, SEED + 1), SEED)
+    table = build_table(market.context.transform, *records)
+    market.add_evidence(clinic=(simulate_sketch(table, market.context.class_count, market.rng), []))
+    task = build_task(draw_records, ModelSpec("mlp", 64))
+    return market.quote_task(task), task
+
+
+def test_quote_without_pilots_predicts_the_nonlinear_gain():
+    records = draw_bimodal_records(15_000, SEED + 10)
+
+    quote, task = quote_without_pilots(draw_bimodal_records, records)
+
+    true_gain = measure_task_gain(task, [records])
+    assert measure_interval_miss(quote.gain_interval, true_gain) == 0
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=12)
+
+
+def test_quote_without_pilots_is_not_widened_for_classes_of_one_shape():
+    quote, _ = quote_without_pilots(draw_gaussian_records, draw_gaussian_records(15_000, SEED + 10))
+
+    assert np.ptp(quote.gain_interval) < 17
+
+
+def test_interval_holds_if_the_mlp_pilot_is_too_noisy_for_the_nonlinear_gain():
+    records = draw_bimodal_records(2_000, SEED + 10)
+    task = build_task(draw_bimodal_records, ModelSpec("mlp", 64))
+    market = InProcessMarket(draw_bimodal_records(400, SEED + 1), SEED)
+
+    quote = market.add_sellers(clinic=records).quote_task(task)
+
+    assert measure_interval_miss(quote.gain_interval, measure_task_gain(task, [records])) == 0
+
+
+@pytest.mark.parametrize("is_constant_for_seller", [False, True])
+def test_interval_holds_with_features_that_are_constant_in_the_reference_set(
+    is_constant_for_seller,
+):
+    reference, records = map(draw_gaussian_records, (1_000, 8_000), (SEED + 1, SEED + 10))
+    reference.features[:, :12] = 0
+    if is_constant_for_seller:
+        records.features[:, :12] = 0
+    task = build_task(draw_gaussian_records, ModelSpec())
+
+    quote = InProcessMarket(reference, SEED).add_sellers(clinic=records).quote_task(task)
+
+    assert measure_interval_miss(quote.gain_interval, measure_task_gain(task, [records])) == 0
+
+
+def test_intervals_cover_sensitivity_at_a_specificity_that_allows_no_false_positive():
+    train, records = map(draw_gaussian_records, (240, 6_000), (SEED + 2, SEED + 10))
+    market = InProcessMarket(draw_gaussian_records(400, SEED + 1), SEED).add_sellers(clinic=records)
+    fits, misses = [fit_models(train, sellers, ModelSpec()) for sellers in ([], [records])], []
+    for index in range(48):
+        validation = draw_gaussian_records(1_000, 100 * (SEED + 1) + index)
+        point = OperatingPoint(index % 12, 0.999)
+        task = TaskData(*train, *validation, ModelSpec(), "sensitivity", operating_point=point)
+        baseline, pooled = (fit.score_rows(validation, point).sensitivity for fit in fits)
+        interval = market.quote_task(task).gain_interval
+        misses.append(measure_interval_miss(interval, pooled - baseline))
+
+    assert misses.count(0) >= 0.8 * len(misses)
