@@ -5,6 +5,8 @@
 **Symptom.** A clinic listed after the backup. After `ledger restore` it had no pilots while it stayed connected, and a complete MLP
 quote cost 10,000 cents instead of 162,000. Its next connection repeated them, for 60% of its remaining pilot budget.
 
+The same tester restored an older backup and then the newest. The repeated pilots had used the budget of an outcome audit, which the clinic then failed.
+
 **Cause.** Only the exchange had the results. The clinic refused their IDs as used, and the gateway made no second attempt.
 
 **Fix.** Retrying alone would make a restore cost privacy. The gateway now gives each solo pilot's result to its clinic, with a keyed hash, and

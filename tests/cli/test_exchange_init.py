@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
+from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.provisioning import MarketKeys
 from lattice_exchange.protocol.certificates import create_signing_request, get_expiry_time
 from lattice_exchange.protocol.errors import LatticeError
@@ -157,3 +158,25 @@ def test_relative_store_path_does_not_depend_on_the_working_directory(tmp_path, 
     (tmp_path / "db").touch()
     with pytest.raises(LatticeError, match="give the absolute path"):
         load_config(config_file)
+
+
+@pytest.mark.parametrize("node_id", ["node-0", "node-1"])
+def test_changed_operator_key_is_refused_until_the_nodes_have_it(
+    initialize_node, tmp_path, node_id
+):
+    store_option = ("--store", tmp_path / "store" / "client" / "store.toml")
+    config_file = tmp_path / "nodes" / "node-0" / "config.toml"
+    old_hash, new_hash = load_config(config_file).operator_key_hash, hash_secret("lxk_new")
+    (tmp_path / "keys" / "operator-api-key").write_text("lxk_new")
+
+    assert new_hash in initialize_node(node_id, *store_option).stderr
+
+    config_file.write_text(config_file.read_text().replace(old_hash, new_hash))
+    assert initialize_node(node_id, *store_option).returncode == 0
+
+
+def test_renewal_with_other_replica_addresses_is_refused(initialize_node, tmp_path):
+    store_file = tmp_path / "store" / "client" / "store.toml"
+    store_file.write_text(store_file.read_text().replace("db2", "db3"))
+
+    assert "db3" in initialize_node("node-0", "--store", store_file).stderr

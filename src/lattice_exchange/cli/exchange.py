@@ -18,7 +18,7 @@ from lattice_exchange.exchange.provisioning import (
 )
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.config import SqliteConfig, StoreConfig, load_store_config
+from lattice_exchange.store.config import MongoConfig, SqliteConfig, StoreConfig, load_store_config
 
 app = typer.Typer()
 
@@ -48,7 +48,7 @@ def initialize_node(
     embedded_store = SqliteConfig(str(directory / "lattice.sqlite3"))
     store = load_store_config(store_file) if store_file else embedded_store
     _require_same_store(directory / "nodes", store)
-    settings = _read_settings(directory / "nodes" / node_id / CONFIG_FILE_NAME, host)
+    settings = _read_settings(directory / "nodes" / node_id / CONFIG_FILE_NAME, host, store)
     node_config_files = list(directory.glob(f"nodes/*/{CONFIG_FILE_NAME}"))
     keys = MarketKeys.load_or_create(directory / "keys", node_config_files)
     endpoint = NodeEndpoint(host, api_port, gateway_port, listen_host or host)
@@ -100,12 +100,23 @@ def _require_same_store(nodes_directory: Path, store: StoreConfig) -> None:
             )
 
 
-def _read_settings(config_file: Path, host: str) -> dict[str, object]:
+def _read_settings(config_file: Path, host: str, store: StoreConfig) -> dict[str, object]:
     """Return the settings of an existing node, whose new certificate must be for its own host."""
     if not config_file.exists():
         return {}
     if (advertised_host := load_config(config_file).advertised_host) != host:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, f"{config_file} has {advertised_host=}, got --host {host}"
+        )
+    other = load_store_config(config_file)
+    if (
+        isinstance(store, MongoConfig)
+        and isinstance(other, MongoConfig)
+        and {*other.addresses} != {*store.addresses}
+    ):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{config_file} has the store addresses {', '.join(other.addresses)}, but --store has "
+            f"{', '.join(store.addresses)}; correct the outdated file",
         )
     return read_config_file(config_file, dict[str, object])

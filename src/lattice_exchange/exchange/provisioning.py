@@ -136,6 +136,14 @@ def _require_node_keys(directory: Path, config_file: Path) -> None:
             ErrorCode.INVALID_FILE,
             f"{key_file} {problem}; copy the market's keys to {directory}. Nothing was changed",
         )
+    key_file = directory / "operator-api-key"
+    key_hash = hash_secret(key_file.read_text().strip())
+    if read_config_file(config_file, dict[str, object]).get("operator_key_hash") != key_hash:
+        raise LatticeError(
+            ErrorCode.INVALID_FILE,
+            f"{config_file} does not accept the key in {key_file}. Restore that file, or set "
+            f'operator_key_hash = "{key_hash}" on every node. Nothing was changed',
+        )
 
 
 def _copy_private_file(source: Path, destination: Path) -> str:

@@ -13,6 +13,7 @@ import msgspec
 
 from lattice_exchange.exchange.gateway.session import SellerSession, send_request
 from lattice_exchange.exchange.market.evidence import CommitmentEntry, EvidenceStore
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import RefusedError, ReplyT
 from lattice_exchange.protocol.seller_messages import Acknowledgement
@@ -88,7 +89,7 @@ class PilotCopies:
         code, encoded = signed[:_CODE_BYTES], signed[_CODE_BYTES:]
         if not hmac.compare_digest(code, self._compute_code(encoded)):
             return
-        content = msgspec.msgpack.decode(encoded, type=_Content)
+        content = decode_record(encoded, _Content)
         commitment = content.commitment
         if all([await self.evidence.find_version(item) for item in commitment.segments]):
             await self.evidence.record_commitment(commitment)
