@@ -131,3 +131,30 @@ def test_append_from_another_device_has_no_random_labels(first_evidence, scale, 
     market = build_appended_market(first_evidence, Records(scale * features + offset, labels))
 
     assert market.snapshot.profiles["clinic"].appended_error_share < 0.06
+    assert market.snapshot.profiles["clinic"].teachers["mlp"].confusion is None
+
+
+@pytest.mark.parametrize("model", [ModelSpec(), ModelSpec("mlp", 64)], ids=lambda x: x.kind)
+def test_quote_predicts_the_loss_from_an_append_that_merges_pairs_of_labels(first_evidence, model):
+    features, labels = draw_records(32_000, 22, range(8))
+    appended = Records(features, labels // 2 * 2)
+    task = TaskData(*draw_records(160, 4, range(8)), *draw_records(4_000, 5, range(8)), model)
+
+    quote = build_appended_market(first_evidence, appended).quote_task(task, ["clinic"])
+
+    true_gain = measure_task_gain(task, [SEGMENTS[0], appended])
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=12)
+    assert measure_interval_miss(quote.gain_interval, true_gain) < 1
+    assert not quote.lines
+
+
+def test_confusion_of_an_append_has_the_rows_of_each_label_and_class(first_evidence):
+    features, labels = draw_records(32_000, 22, range(8))
+    appended = Records(features, np.where(labels == 1, 0, labels))
+
+    market = build_appended_market(first_evidence, appended)
+
+    expected = np.eye(8)
+    expected[:2, 1] = 2 / 3, 1 / 3
+    confusion = market.snapshot.profiles["clinic"].teachers["mlp"].confusion
+    assert confusion[:8, :8] == pytest.approx(expected, abs=0.2)

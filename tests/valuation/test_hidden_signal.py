@@ -88,3 +88,13 @@ def test_intervals_cover_sensitivity_at_a_specificity_that_allows_no_false_posit
         misses.append(measure_interval_miss(interval, pooled - baseline))
 
     assert misses.count(0) >= 0.8 * len(misses)
+
+
+def test_narrow_mlp_is_not_quoted_the_gain_of_a_wide_pilot():
+    records = draw_bimodal_records(30_000, SEED + 10)
+    task = build_task(draw_bimodal_records, ModelSpec("mlp", 16))
+    market = InProcessMarket(draw_bimodal_records(400, SEED + 1), SEED)
+
+    quote = market.add_sellers(clinic=records).quote_task(task)
+
+    assert quote.predicted_gain == pytest.approx(measure_task_gain(task, [records]), abs=4.5)

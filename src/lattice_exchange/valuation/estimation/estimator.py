@@ -21,6 +21,7 @@ from lattice_exchange.valuation.estimation.covariates import describe_mix
 from lattice_exchange.valuation.estimation.error_sources import TaskNoise
 from lattice_exchange.valuation.estimation.ignored_features import estimate_ignored_signal
 from lattice_exchange.valuation.estimation.label_purity import estimate_weak_signal
+from lattice_exchange.valuation.estimation.narrow_network import estimate_capacity_loss
 from lattice_exchange.valuation.estimation.nonlinear_gain import estimate_nonlinear_gain
 from lattice_exchange.valuation.estimation.prediction import predict_score
 from lattice_exchange.valuation.estimation.rare_classes import estimate_rare_classes
@@ -53,6 +54,12 @@ _VALIDATION_CLIPPING_FACTORS = (0.7, 0.9)
 _UNTRAINED_ERROR_SHARE = 0.55
 # Multiply the score's spread, and the squared share of appended rows with random labels.
 _APPENDED_ERROR_LOSSES: dict[ModelKind, float] = {"logistic_regression": 0.12, "mlp": 0.4}
+# Multiply that spread, and the further share of appended rows with another class's label.
+_CONFUSION_FACTORS: dict[ModelKind, Correction] = {
+    "logistic_regression": Correction(0.0, 1.0),
+    "mlp": Correction(-1.8, 1.8),
+}
+_MAX_CONFUSED_SHARE = 0.3
 
 
 @dataclass(frozen=True)
@@ -129,12 +136,14 @@ def estimate_gain(
         rare_classes,
         estimate_weak_signal(task, mix, classifiers, scores),
         estimate_wide_overfitting(scorer.metric, description.covariates, prediction.score),
+        _correct_confused_labels(task, mix, prediction.score),
     ]
     if classifiers.stage in FINAL_STAGES.values():
         corrections.append(_correct_appended_errors(task, mix, prediction.score))
         corrections.append(estimate_threshold_noise(scorer, classifiers))
         corrections.append(estimate_ignored_signal(task, mix, cache, prediction.score))
     if classifiers.stage == "mlp":
+        corrections.append(estimate_capacity_loss(task.model.hidden_units, scores))
         corrections.append(estimate_nonlinear_gain(task, mix, cache, prediction.score))
     shift = sum(x.shift for x in (class_shift, *corrections))
     score = min(max(prediction.score + shift, 0.0), 1.0)
@@ -181,6 +190,17 @@ def _correct_appended_errors(task: PreparedTask, mix: Mix, score: float) -> Corr
     share = float(mix.loss_shares @ [profile.appended_error_share for profile in mix.profiles])
     loss = _APPENDED_ERROR_LOSSES[task.model.kind] * share**2 * score * (1 - score)
     return Correction(-loss, loss)
+
+
+def _correct_confused_labels(task: PreparedTask, mix: Mix, score: float) -> Correction:
+    """The row model takes the errors of a teacher's confusion matrix for privacy noise."""
+    shares = [
+        profile.teachers[task.model.kind].confused_share - profile.appended_error_share
+        for profile in mix.profiles
+    ]
+    share = min(float(mix.loss_shares @ np.maximum(shares, 0)), _MAX_CONFUSED_SHARE)
+    factors, scale = _CONFUSION_FACTORS[task.model.kind], share * score * (1 - score)
+    return Correction(factors.shift * scale, factors.half_width * scale)
 
 
 def _compute_avoidable_error_share(task: PreparedTask, mix: Mix) -> float:

@@ -13,6 +13,7 @@ from lattice_exchange.models.network import compute_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.appended_errors import estimate_appended_error_share
+from lattice_exchange.valuation.market.label_confusion import build_confused_teachers
 from lattice_exchange.valuation.market.label_errors import ErrorRates, estimate_error_rates
 from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, draw_synthetic_table
 from lattice_exchange.valuation.market.teachers import (
@@ -148,6 +149,7 @@ def build_seller_profile(
     seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), moments.means)
     class_masks = find_trained_classes(seller_pilots, sketch, pilot_sketches or {})
     teachers = build_teachers(moments, weights, seller_pilots, class_masks)
+    teachers |= build_confused_teachers(context, prior, seller_pilots, sketch, pilot_sketches or {})
     error_rates = estimate_error_rates(seller_pilots)
     sketch_error_rate = measure_error_rate(teachers["logistic_regression"], moments)
     if (

@@ -50,14 +50,22 @@ class Teacher:
 
     Attributes:
         class_offsets: Shape (class_count, 1). Zero for a listed class.
+        confusion: The probability of each (label, class), if `models` predict only the class.
+        confused_share: The share of the rows whose label is not their class under `confusion`.
     """
 
     models: tuple[FullWidthModel, ...]
     class_offsets: FloatArray
+    confusion: FloatArray | None = None
+    confused_share: float = 0.0
 
     def compute_projected_logits(self, rows: BlockedRows) -> FloatArray:
         """Return logits of shape (class_count, row_count) for rows whose residual is zero."""
-        return sum((_compute_logits(model, rows) for model in self.models), self.class_offsets)
+        logits = sum((_compute_logits(model, rows) for model in self.models), self.class_offsets)
+        if self.confusion is None:
+            return logits
+        probabilities = self.confusion @ compute_softmax(logits)
+        return np.asarray(np.log(probabilities + np.float32(math.exp(_ABSENT_CLASS_LOGIT))))
 
     def compute_residual_logits(self, residuals: FixedPointRows) -> FloatArray | None:
         """Return what the dropped columns add to those logits, or None if no model reads them."""

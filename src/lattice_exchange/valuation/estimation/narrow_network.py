@@ -1,0 +1,23 @@
+"""Corrects an MLP task with fewer hidden units than any in the calibration.
+
+The teachers vote with their own 128 units, whose nonlinear gain such a network cannot all reach.
+The factors are fitted: see journal/bugs/narrow-mlp-is-overestimated.md.
+"""
+
+import math
+
+import numpy as np
+
+from lattice_exchange.valuation.estimation.correction import Correction
+from lattice_exchange.valuation.estimation.scores import ClassifierScores
+
+# The share of the teachers' advantage over the linear surrogate that is lost at these widths.
+_LOG_WIDTHS, _LOST_SHARES = (math.log(16), math.log(32)), (0.36, 0.0)
+_HALF_WIDTH = 0.5
+
+
+def estimate_capacity_loss(hidden_units: int, scores: ClassifierScores) -> Correction:
+    """Lower the score by a share of the nonlinear gain that the teachers show."""
+    advantage = max(scores.scores["teachers"] - scores.scores["linear"], 0)
+    loss = advantage * float(np.interp(math.log(hidden_units), _LOG_WIDTHS, _LOST_SHARES))
+    return Correction(-loss, _HALF_WIDTH * loss)
