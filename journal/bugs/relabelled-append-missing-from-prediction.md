@@ -38,10 +38,12 @@ Gaussians, bimodal classes and Fashion-MNIST:
 
 | Accuracy and AUROC, 72 quotes each | Intervals that hold | Accuracy: bias | Half-width |
 |---|---|---|---|
-| Logistic | 58 → 72 | 1.5 → -0.2 | 1.6 → 1.7 |
-| MLP | 44 → 68 | 6.3 → 0.8 | 5.6 → 9.6 |
+| Logistic | 58 → 68 | 1.5 → -0.6 | 1.6 → 2.0 |
+| MLP | 44 → 69 | 6.3 → -0.6 | 5.6 → 10.1 |
+
+These figures include the [confusion matrix](merged-labels-in-an-append.md).
 
 **Test.** `test_quote_predicts_the_loss_from_an_append_with_random_labels`, `test_error_rates_include_the_random_labels_of_an_append`.
 
-**Cost.** No price changed. Of 480 honest appends, also with another offset, scale, noise or class shares, none measured over 9% random
+**Cost.** Prices for such appends fell by under 1%. Of 480 honest appends, also with another offset, scale, noise or class shares, none measured over 9% random
 rows, and only those at 0.6 times the scale over 2%. An append of harder cases, with nearer class means, looks like one with wrong labels.
