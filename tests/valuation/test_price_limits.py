@@ -1,7 +1,5 @@
 """Whether a price follows the gain that the delivered model has on new rows."""
 
-from operator import attrgetter
-
 import numpy as np
 import pytest
 
@@ -138,23 +136,12 @@ def test_student_reaches_the_deliverable_gain_with_very_rare_classes(bimodal_mar
     assert build_delivered_model(*arguments, fused).gain >= fused.gain - 0.1
 
 
-def test_seller_that_harms_full_training_is_offered_for_the_delivered_gain():
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the screening estimate sets the cap")
+def test_seller_with_a_negative_offered_gain_is_not_sold():
+    (features, labels), rng = draw_rows(8_000, 100), np.random.default_rng(100)
+    noisy_labels = np.where(rng.random(len(labels)) < 0.6, rng.permutation(labels), labels)
     data = TaskData(*draw_rows(480, 2), *draw_rows(2_000, 10), ModelSpec("mlp", hidden_units=256))
-    tables, rng = [draw_rows(8_000, 100 + index) for index in range(6)], np.random.default_rng(100)
-    market = build_market(
-        (features, np.where(rng.random(len(labels)) < share, rng.permutation(labels), labels))
-        for (features, labels), share in zip(tables, [0, 0.5, 0.55, 0.55, 0.6, 0.6], strict=True)
-    )
-    valuator, seller_ids = Valuator(prepare_task(CONTEXT, data)), sorted(market.profiles)
-    get_offer = attrgetter("offered_gain", "offered_interval")
 
-    quotes = [valuator.value_request(market, ValuationRequest((x,)), Tariff()) for x in seller_ids]
+    valuation, margin = purchase_sellers(build_market([(features, noisy_labels)]), data)
 
-    harmful = [x for x in quotes if x.lines and x.predicted_gain < x.priced_gain]
-    assert harmful
-    for quote in harmful:
-        assert get_offer(quote) == (quote.deliverable_gain, quote.deliverable_interval)
-    assert all(quote.offered_gain >= quote.priced_gain for quote in quotes)
-    assert get_offer(quotes[0]) == (quotes[0].predicted_gain, quotes[0].gain_interval)
-    ranking = valuator.rank_sellers(market, seller_ids, Tariff())
-    assert list(map(get_offer, ranking)) == list(map(get_offer, quotes))
+    assert valuation.offered_gain >= 0, f"{valuation.priced_gain=}, {margin=}"

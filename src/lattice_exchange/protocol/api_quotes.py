@@ -233,8 +233,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         group_gains: Metric gain by subgroup name.
         learning_curve: (row_count, gain) points of the scaling law for this mix.
         validation_defect: The check that the validation set fails, which raises the reserve.
-        offered_gain: Gain of full-scale training with `lines` and `purchased_sellers`. If that is
-            below `priced_gain`, it is `deliverable_gain`.
+        offered_gain: Gain of full-scale training with `lines` and `purchased_sellers`.
         offered_interval: Its 90% interval.
         deliverable_interval: The 90% interval of the delivered model's gain on new rows.
         free_alternative: Its gain is not priced, and no delivery gains less.

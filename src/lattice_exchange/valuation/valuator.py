@@ -137,29 +137,16 @@ class Valuator:
         )
         if offer is None:
             return valuation
-        offered_gain, offered_interval = self._compute_offered_gain(offer, selection_bias)
+        estimate = offer.entry.estimate
         return replace(
             valuation,
-            offered_gain=offered_gain,
-            offered_interval=offered_interval,
+            offered_gain=round_figure(estimate.predicted_gain),
+            offered_interval=self._compute_interval(estimate, selection_bias),
             deliverable_gain=round_figure(offer.deliverable.gain),
             priced_gain=offer.priced_gain,
             price_cents=offer.price_cents,
             lines=offer.lines,
         )
-
-    def _compute_offered_gain(
-        self, offer: Offer, selection_bias: float
-    ) -> tuple[float, tuple[float, float]]:
-        """Describe full training, or the delivered model if only that supports `priced_gain`.
-
-        Noisy labels can harm training on the rows, and still improve a fusion of models.
-        """
-        estimate = offer.entry.estimate
-        if (gain := round_figure(estimate.predicted_gain)) >= offer.priced_gain:
-            return gain, self._compute_interval(estimate, selection_bias)
-        interval = predict_delivered_interval(self.session, offer.deliverable, selection_bias)
-        return round_figure(offer.deliverable.gain), self._round_interval(*interval)
 
     def _add_delivery(
         self, valuation: Valuation, offer: Offer, selection_bias: float = 0.0
