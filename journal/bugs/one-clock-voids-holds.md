@@ -34,3 +34,17 @@ after its whole duration.
 **Test.** `test_payment_is_resumed_although_the_sweeping_nodes_clock_is_ahead`.
 
 **Cost.** While a single node has such a payment, it sweeps every 3.5 s instead of every second.
+
+## A slow clock's holds expired at once
+
+**Found by** an independent model tester of request histories, on a cluster.
+
+**How it showed.** A node whose clock was over `hold_seconds` behind held payments that a healthy node voided after 3 s.
+
+**Cause.** The expiry is the holding node's time plus the duration, and both of the sweeper's clocks agreed that it had passed.
+
+**Fix.** A hold is no older than the node's last sweep that did not find it, so it does not expire before its duration has passed since then.
+
+**Test.** `test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration`.
+
+**Cost.** A node that has just taken over the sweep has no such bound, and can still void that hold. No money is lost.

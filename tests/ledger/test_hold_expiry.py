@@ -71,6 +71,19 @@ async def test_node_whose_clock_steps_ahead_voids_no_current_hold(store, clock):
     assert (await ledger.settle_payment(held.payment_id, ["c"])).status == "settled"
 
 
+async def test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration(store, clock):
+    ledger, wrong_ledger = Ledger(store, lambda: clock.time()), Ledger(store, lambda: 0.0)
+    assert await ledger.void_expired_payments() == []
+    held = await hold_for_ten_minutes(wrong_ledger)
+
+    assert await ledger.void_expired_payments() == []
+    with pytest.raises(LatticeError, match="clock"):
+        await ledger.settle_payment(held.payment_id, ["c"])
+
+    clock.monotonic, clock.time = lambda: 600.0, lambda: 1600.0
+    assert [item.payment_id for item in await ledger.void_expired_payments()] == [held.payment_id]
+
+
 async def test_hold_expires_after_its_duration_while_the_clocks_disagree(store, clock):
     """After a suspended machine resumes, its wall clock has stepped and is right."""
     ledger = Ledger(store, lambda: clock.time())

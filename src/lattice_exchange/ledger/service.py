@@ -1,6 +1,7 @@
 """The ledger as an exchange node uses it."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
@@ -57,6 +58,8 @@ class Ledger(LedgerReader):
         self._earlier_transfer_keys: set[str] | None = None
         # By payment ID, the monotonic time of the first sweep that found the payment held.
         self._observation_times: dict[str, float] = {}
+        self._earliest_hold_times: dict[str, float] = {}
+        self._sweep_time = -math.inf
 
     async def close(self) -> None:
         """Cancel pending calls. The store stays open."""
@@ -168,7 +171,12 @@ class Ledger(LedgerReader):
 
     async def void_expired_payments(self) -> list[Payment]:
         """Void the held payments past `expires_at`, and return them. Needs no lease."""
+        sweep_time = time.monotonic()
         now, held = self._clock(), await self.list_held_payments()
+        self._earliest_hold_times = {
+            item.payment_id: self._get_earliest_hold_time(item) for item in held
+        }
+        self._sweep_time = sweep_time
         self._observation_times = {
             item.payment_id: self._observation_times.get(item.payment_id, time.monotonic())
             for item in held
@@ -184,11 +192,22 @@ class Ledger(LedgerReader):
             )
         return [payment for payment in results if payment.void_reason == EXPIRY_VOID_REASON]
 
+    def _get_earliest_hold_time(self, payment: Payment) -> float:
+        """Return the monotonic time of this node's last sweep that did not find `payment`."""
+        return self._earliest_hold_times.get(payment.payment_id, self._sweep_time)
+
     async def _confirm_expiry(self, payments: Sequence[Payment]) -> list[Payment]:
         """Return those of `payments`, all expired by this node's clock, for which another agrees.
 
         The monotonic clock ends a hold if it is the store's clock that is wrong.
         """
+        # A holding node whose clock is behind writes an expiry that has already passed.
+        payments = [
+            item
+            for item in payments
+            if time.monotonic() - self._get_earliest_hold_time(item)
+            >= item.expires_at - item.created_at
+        ]
         if not payments:
             return []
         lead_seconds = time.time() - await self._store.read_purge_time()

@@ -10,11 +10,24 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.settlement import owned_models
 from lattice_exchange.exchange.training.pilot_copies import PilotCopies
 from lattice_exchange.ledger.backup import restore_backup, write_backup
+from lattice_exchange.protocol.api_quotes import QuoteLine
 from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
-from lattice_exchange.protocol.seller_messages import Policy
-from lattice_exchange.protocol.training_messages import GetPilotCopy, ListPilotCopies, PilotCopyList
+from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
+from lattice_exchange.protocol.training_messages import (
+    GetPilotCopy,
+    ListPilotCopies,
+    OpenTraining,
+    PilotCopyList,
+)
 from lattice_exchange.store.sqlite import SqliteStore
-from tests.exchange.market.harness import BUYER_ID, run_with_market, wait_until
+from tests.exchange.market.harness import (
+    BUYER_ID,
+    LINE_CENTS,
+    reply_with,
+    run_with_market,
+    wait_until,
+)
+from tests.exchange.market.test_delivery import wait_for_heartbeat
 from tests.exchange.market.test_market_cache import restart_cache
 
 
@@ -133,3 +146,18 @@ async def test_only_an_unchanged_copy_of_the_sellers_own_pilot_is_restored(marke
 
     expected_entry = node.evidence.get_pilot_entry(pilot_ids[0])
     assert list(map(evidence.get_pilot_entry, pilot_ids)) == [expected_entry, None]
+
+
+@run_with_market()
+async def test_payment_for_a_lost_pilot_is_voided(market):
+    seller = await market.add_listed_seller()
+    line = QuoteLine(
+        seller.seller_id, seller.commitment_id, 0.5, 1.0, LINE_CENTS, pilot_ids=("lost",)
+    )
+    seller.overrides[OpenTraining] = reply_with(Refusal(RefusalCode.BUDGET_EXCEEDED))
+    seller.policy = Policy()
+    await wait_for_heartbeat(market, seller)
+
+    payment = await market.pay_quote([seller], lines=[line])
+
+    assert (payment.void_reason, payment.void_seller_id) == ("pilots_lost", seller.seller_id)

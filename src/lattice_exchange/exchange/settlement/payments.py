@@ -6,7 +6,7 @@ can therefore drive any held payment from the top, also while another node is st
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -36,7 +36,7 @@ from lattice_exchange.ledger.types import (
     derive_payment_id,
 )
 from lattice_exchange.protocol.api_payments import PaymentRequest
-from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.protocol.api_quotes import PurchasedSeller, Quote, QuoteLine
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_no_sale
 from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
@@ -249,6 +249,7 @@ class PaymentService:
             await asyncio.gather(audit, return_exceptions=True)
         cause = (
             audit_cause
+            or await self._check_pilots(purchase.decode_quote())
             or await self._audit_outcome(payment, purchase)
             or await self._check_parties(payment)
         )
@@ -271,6 +272,26 @@ class PaymentService:
         else:
             await self.deliveries.cancel_job(payment_id)
         return payment
+
+    async def _check_pilots(self, quote: Quote) -> _VoidCause | None:
+        """Return a cause if a restore has lost a quoted pilot that its seller lacks too."""
+        evidence = self.outcome_auditor.evidence
+        deadline = time.monotonic() + self.config.audit_timeout_seconds
+
+        def has_pilots(pilot_ids: Sequence[str]) -> bool:
+            entries = map(evidence.get_pilot_entry, pilot_ids)
+            return all(entry is not None and entry.has_checkpoints for entry in entries)
+
+        sellers: list[QuoteLine | PurchasedSeller] = [*quote.lines, *quote.purchased_sellers]
+        for seller in sellers:
+            while not has_pilots(pilot_ids := seller.pilot_ids or ()):
+                presence = self.presence_feed.view.sellers.get(seller.seller_id)
+                is_pending = presence and presence.has_pilots_due and time.monotonic() < deadline
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                await evidence.refresh_index()
+                if not (is_pending or has_pilots(pilot_ids)):
+                    return _VoidCause("pilots_lost", seller.seller_id)
+        return None
 
     async def _audit_outcome(self, payment: Payment, purchase: Purchase) -> _VoidCause | None:
         """Return a cause if the purchase needs an outcome audit and does not pass it."""
