@@ -14,7 +14,11 @@ The audit compared two pilots that had trained on different rows.
 The first test of the last row had asserted the void. Classes were also counted as erased since the enrollment, so a seller that had erased a third of each
 before its pilots could never be locked. They are now counted since the pilot (`test_erasure_before_the_solo_pilot_excuses_no_class`).
 
-**Limit.** A heartbeat has only the least and the most budget of any batch. If the least cannot pay for an informative audit, the audit includes
+An independent model tester of these fixes showed that a clinic of 60,000 rows then owed an audit that it could never afford, once it had withdrawn the append.
+If the exchange's own record, with the append's running pilots, leaves too little budget for the earlier rows, the audit is now excused as for a small table
+(`test_append_that_uses_up_the_audit_budget_excuses_the_earlier_pilot`).
+
+**Limit.** A heartbeat has only the least and the most budget of any batch. If the least cannot pay for an informative audit although that record says it can, the audit includes
 the appended rows. A shortfall then voids the payment, marks nobody and leaves the audit due. Excusing it would let a seller waive audits by
 appending. A node of 0.2.0 does not withhold its updates, so it can still race with its own erasure.
 

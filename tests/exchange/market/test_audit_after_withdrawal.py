@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.training import solo_pilots
 from lattice_exchange.valuation.pilots import planning, shortfall
 from tests.exchange.market import harness
 from tests.exchange.market.harness import run_with_market, wait_until
@@ -34,3 +35,20 @@ async def test_only_recorded_spending_excuses_an_empty_budget(
     payment = await market.pay_quote([seller], **quote_fields)
 
     assert payment.void_reason == expected_void_reason
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_append_that_uses_up_the_audit_budget_excuses_the_earlier_pilot(market, monkeypatch):
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
+    monkeypatch.setattr(planning, "MIN_RHO", 0.25 * planning._OUTCOME_BUDGET_SHARE)
+    monkeypatch.setattr(harness, "BUDGET", replace(harness.BUDGET, fresh_pilot_rho=1.5))
+    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+    monkeypatch.setattr(solo_pilots, "GENERATION_GROWTH", 1e9)  # The append's pilots never end.
+    monkeypatch.setattr(harness, "BUDGET", replace(harness.BUDGET, pilot_rho=0.1))
+    await append_segment(seller)
+    await wait_for_heartbeat(market, seller)
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert payment.status == "settled"
+    assert market.nodes[0].evidence.list_due_audits(seller.seller_id) == []

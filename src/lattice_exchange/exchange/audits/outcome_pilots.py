@@ -20,6 +20,7 @@ from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.protocol.api_quotes import QuoteLine
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
 from lattice_exchange.valuation.pilots.planning import (
+    GENERATION_GROWTH,
     PilotCandidate,
     compute_earlier_rho,
     plan_outcome_pilot,
@@ -108,12 +109,12 @@ class OutcomePilots:
             attempt, is_affordable = await asyncio.to_thread(
                 _plan_repetition, candidate, solo, attempt.pilot_id
             )
-        if not is_affordable and attempt.pilot_id not in started_ids:
-            due_ids = {x.solo_pilot_id for x in self.evidence.list_due_audits(line.seller_id)}
-            generation_count = self.evidence.count_generations(solo.pilot_id)
-            if generation_count > solo.auditable_generation_count and solo.pilot_id not in due_ids:
+        if attempt.pilot_id not in started_ids:
+            is_repetition = is_affordable and candidate.commitment_id == solo.commitment_ids[0]
+            if not is_repetition and self._is_excused(line, solo):
                 return MissingPilot.TOO_SMALL
-            return await self._record_refusal(line, solo)
+            if not is_affordable:
+                return await self._record_refusal(line, solo)
         await self.record_state(line, solo, is_due=True)
         if not self._are_pilots_approved(line):
             return MissingPilot.NOT_APPROVED
@@ -125,6 +126,20 @@ class OutcomePilots:
             return MissingPilot.UNANSWERED
         (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
         return result
+
+    def _is_excused(self, line: QuoteLine, solo: PilotResult) -> bool:
+        """Return whether the exchange's own record leaves too little budget to repeat `solo`."""
+        evidence, table_id = self.evidence, self.evidence.get_table_id(line.commitment_id)
+        if any(x.solo_pilot_id == solo.pilot_id for x in evidence.list_due_audits(line.seller_id)):
+            return False
+        entries = map(evidence.get_pilot_entry, evidence.get_solo_pilot_ids(line.commitment_id))
+        piloted_row_count = max(
+            evidence.get_row_count(item.commitment_ids[0]) for item in (solo, *entries) if item
+        )
+        # An append's pilots spend the budget before the log has them.
+        is_piloting = evidence.get_row_count(table_id) >= GENERATION_GROWTH * piloted_row_count
+        generation_count = evidence.count_generations(solo.pilot_id) + is_piloting
+        return generation_count > solo.auditable_generation_count
 
     async def _find_attempt(self, line: QuoteLine, plan: PilotPlan) -> PilotResult | PilotPlan:
         """Return the first complete attempt at `plan`, or else `plan` with an unused ID.
