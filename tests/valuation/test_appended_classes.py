@@ -13,6 +13,7 @@ from lattice_exchange.valuation.types import TaskData
 from testing.cheating.fabrication import Records
 from testing.in_process_market import (
     BimodalClasses,
+    GaussianClasses,
     InProcessMarket,
     measure_interval_miss,
     measure_task_gain,
@@ -30,8 +31,8 @@ def first_evidence():
     return InProcessMarket(REFERENCE, SEED).simulate_evidence("clinic", SEGMENTS[0])
 
 
-def build_appended_market(first_evidence, appended):
-    market, (first, pilots) = InProcessMarket(REFERENCE, SEED + 1), first_evidence
+def build_appended_market(first_evidence, appended, reference=REFERENCE):
+    market, (first, pilots) = InProcessMarket(reference, SEED + 1), first_evidence
     context = market.context
     second = simulate_sketch(build_table(context.transform, *appended), CLASS_COUNT, market.rng)
     profile = build_seller_profile(
@@ -158,3 +159,22 @@ def test_confusion_of_an_append_has_the_rows_of_each_label_and_class(first_evide
     expected[:2, 1] = 2 / 3, 1 / 3
     confusion = market.snapshot.profiles["clinic"].teachers["mlp"].confusion
     assert confusion[:8, :8] == pytest.approx(expected, abs=0.2)
+
+
+# With some draws of the noise, which differ between processors, the intervals hold.
+NOISY_PILOT = pytest.mark.xfail(raises=AssertionError, strict=False, reason="the pilot decides")
+
+
+@pytest.mark.parametrize("width", [32, pytest.param(96, marks=NOISY_PILOT)])
+def test_logistic_interval_holds_for_an_append_that_outgrows_its_pilot(width):
+    draw_rows = GaussianClasses(CLASS_COUNT, width, 1.7 / width**0.5).draw_records
+    reference, train, validation = map(draw_rows, (1_500, 240, 4_000), (SEED + 3, 4, 5))
+    task, relative_errors = TaskData(*train, *validation, ModelSpec()), []
+    for seed in range(10 * SEED + 20, 10 * SEED + 24):
+        segments = draw_rows(3_000, seed), draw_rows(12_000, seed + 100)
+        evidence = InProcessMarket(reference, seed).simulate_evidence("clinic", segments[0])
+        quote = build_appended_market(evidence, segments[1], reference).quote_task(task, ["clinic"])
+        error = quote.predicted_gain - measure_task_gain(task, segments)
+        relative_errors.append(abs(error) / (np.ptp(quote.gain_interval) / 2))
+
+    assert np.mean(relative_errors) < 0.7

@@ -60,6 +60,8 @@ _CONFUSION_FACTORS: dict[ModelKind, Correction] = {
     "mlp": Correction(-1.8, 1.8),
 }
 _MAX_CONFUSED_SHARE = 0.3
+# Multiply the calibrated half-width, and the share of rows that no linear pilot has trained on.
+_OUTGROWN_SHIFT, _OUTGROWN_WIDTH = 1.5, 2.0
 
 
 @dataclass(frozen=True)
@@ -132,6 +134,7 @@ def estimate_gain(
         voter_values=voter_values,
         predicted_score=prediction.score,
     )
+    half_width = prediction.compute_half_width(constants.intervals[scorer.metric])
     corrections = [
         rare_classes,
         estimate_weak_signal(task, mix, classifiers, scores),
@@ -142,6 +145,8 @@ def estimate_gain(
         corrections.append(_correct_appended_errors(task, mix, prediction.score))
         corrections.append(estimate_threshold_noise(scorer, classifiers))
         corrections.append(estimate_ignored_signal(task, mix, cache, prediction.score))
+    if classifiers.stage == "logistic":
+        corrections.append(_correct_outgrown_pilots(task, mix, prediction.score, half_width))
     if classifiers.stage == "mlp":
         corrections.append(estimate_capacity_loss(task.model.hidden_units, scores))
         corrections.append(estimate_nonlinear_gain(task, mix, cache, prediction.score))
@@ -153,7 +158,6 @@ def estimate_gain(
         row_values = row_accuracies = _adjust_row_values(row_accuracies, scorer.row_weights, score)
     gain = 100 * score - task.baseline_score
     pilots = (pilot for profile in mix.profiles for pilot in profile.pilots.get_models().values())
-    half_width = prediction.compute_half_width(constants.intervals[scorer.metric])
     half_width = math.hypot(half_width, *(x.half_width for x in corrections))
     max_score = max(score, task.baseline_score / 100)
     if classifiers.stage in FINAL_STAGES.values():  # A price is for the clipped rows.
@@ -190,6 +194,21 @@ def _correct_appended_errors(task: PreparedTask, mix: Mix, score: float) -> Corr
     share = float(mix.loss_shares @ [profile.appended_error_share for profile in mix.profiles])
     loss = _APPENDED_ERROR_LOSSES[task.model.kind] * share**2 * score * (1 - score)
     return Correction(-loss, loss)
+
+
+def _correct_outgrown_pilots(
+    task: PreparedTask, mix: Mix, score: float, half_width: float
+) -> Correction:
+    """A linear pilot from before an append is noisier than one on the whole table would be."""
+    shares = [
+        x.linear_untrained_share
+        - max(x.appended_error_share, x.teachers[task.model.kind].confused_share)
+        for x in mix.profiles
+    ]
+    error = half_width * float(mix.loss_shares @ np.maximum(shares, 0))
+    # Only a helpful seller gains from less noise.
+    helpfulness = min(max((score - task.baseline_score / 100) / half_width, 0), 1)
+    return Correction(_OUTGROWN_SHIFT * helpfulness * error, _OUTGROWN_WIDTH * error)
 
 
 def _correct_confused_labels(task: PreparedTask, mix: Mix, score: float) -> Correction:

@@ -23,6 +23,7 @@ from lattice_exchange.valuation.market.teachers import (
     measure_error_rate,
 )
 from lattice_exchange.valuation.market.trained_classes import (
+    compute_linear_untrained_share,
     compute_mlp_untrained_share,
     find_trained_classes,
 )
@@ -73,6 +74,7 @@ class SellerProfile:
             class.
         erased_share: See `ReleasedSketch`.
         saturated_share: The share of the rows in segments that may have a far larger scale.
+        linear_untrained_share: See `compute_linear_untrained_share`.
         mlp_untrained_share: See `compute_mlp_untrained_share`.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
@@ -97,6 +99,7 @@ class SellerProfile:
     sketch_noise: float
     erased_share: float
     saturated_share: float
+    linear_untrained_share: float
     mlp_untrained_share: float
     sketch_error_rate: float
     embedding: Embedding
@@ -178,6 +181,9 @@ def build_seller_profile(
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         erased_share=sketch.erased_share,
         saturated_share=_compute_saturated_share(context, [x for _, x in segments] or [sketch]),
+        linear_untrained_share=compute_linear_untrained_share(
+            seller_pilots, sketch, pilot_sketches or {}
+        ),
         mlp_untrained_share=compute_mlp_untrained_share(
             seller_pilots, sketch, pilot_sketches or {}
         ),

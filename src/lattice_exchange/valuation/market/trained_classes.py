@@ -44,6 +44,15 @@ def compute_mlp_untrained_share(
     return float(sketch.counts[~is_valid].sum() / sketch.counts.sum())
 
 
+def compute_linear_untrained_share(
+    pilots: SellerPilots, sketch: ReleasedSketch, pilot_sketches: Mapping[str, ReleasedSketch]
+) -> float:
+    """Return the share of rows that were appended after the linear pilot."""
+    if pilots.linear is None or (trained := pilot_sketches.get(pilots.linear.pilot_id)) is None:
+        return 0.0
+    return max(float(1 - trained.counts.sum() / sketch.counts.sum()), 0.0)
+
+
 def _find_valid_classes(
     listed: ReleasedSketch, trained: ReleasedSketch, min_relabelled_share: float
 ) -> BoolArray:

@@ -1,0 +1,19 @@
+# A grown table was quoted too low until its next pilots
+
+**Found by.** The developers, in the controls for [appends with random labels](relabelled-append-missing-from-prediction.md).
+
+**Symptom.** After honest appends of 0.2 to 4 times the table, logistic quotes were 1 to 4 points too low, and 27 of 48 intervals held.
+
+**Cause.** The teacher follows a pilot that saw only the first rows, and the calibration has no such pilot.
+
+**What failed.** Only widening the interval: 42 of 48 held, with all errors on one side.
+
+**Fix.** The share of correctly labelled rows that the linear pilot has not seen, times the calibrated half-width, raises a helpful seller's gain and widens
+the interval. All 48 intervals then held, on Gaussians, bimodal classes and Fashion-MNIST, and 24 of 24 on two other seeds (15 before).
+
+**Test.** `test_logistic_interval_holds_for_an_append_that_outgrows_its_pilot`.
+
+**Cost.** Until the next pilots end, the mean half-width for accuracy is 2.0 points instead of 1.4. No price changed.
+
+**Still open.** With 12,000 rows appended to 3,000, on 96 features with a weak signal, the error is still about one half-width. Giving the pilot half of the
+teacher instead of 85% removed 2 of its 3 points in two draws. That changes prices, and I did not measure it on real rows.
