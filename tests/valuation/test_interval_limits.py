@@ -8,13 +8,12 @@ import pytest
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import TrueScores
 from calibration.simulate import MarketSimulation
-from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.simulation.sites import draw_buyer_site
+from lattice_exchange.valuation.estimation import estimator
 from lattice_exchange.valuation.estimation.class_shift import estimate_class_shift
 from lattice_exchange.valuation.estimation.classifiers import ClassifierBuilder
-from lattice_exchange.valuation.estimation.constants import load_constants
-from lattice_exchange.valuation.estimation.covariates import Covariates
-from lattice_exchange.valuation.estimation.wide_features import estimate_wide_overfitting
+from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.result_cache import LocalResultCache
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -207,15 +206,26 @@ def test_auroc_intervals_cover_85_percent_of_one_market():
     [("sensitivity", 2_048, True), ("auroc", 512, False), ("accuracy", 2_048, False)],
 )
 def test_logit_noise_widens_only_ranking_metrics_on_wide_features(
-    metric, feature_count, is_widened
+    metric, feature_count, is_widened, monkeypatch
 ):
-    ranges = load_constants().stages["logistic"].covariates
-    means = {name: values.mean for name, values in ranges.items()}
-    covariates = Covariates(**means | {"log_feature_count": np.log(feature_count)})
+    draw_wide_records = GaussianClasses(2, feature_count, 1.5 / feature_count**0.5).draw_records
+    market = InProcessMarket(draw_wide_records(400, 1))
+    market.add_sellers(clinic=draw_wide_records(3_000, 10))
+    task = TaskData(
+        *draw_wide_records(100, 2),
+        *draw_wide_records(1_000, 3),
+        ModelSpec(),
+        metric,
+        operating_point=OperatingPoint(1, 0.9) if metric == "sensitivity" else None,
+    )
 
-    correction = estimate_wide_overfitting(metric, covariates, 0.8)
+    quote = market.quote_task(task)
+    monkeypatch.setattr(estimator, "estimate_wide_overfitting", lambda *_: Correction())
+    uncorrected_quote = market.quote_task(task)
 
-    assert (correction.shift, correction.half_width > 0.01) == (0, is_widened)
+    added_width = np.ptp(quote.gain_interval) - np.ptp(uncorrected_quote.gain_interval)
+    assert quote.predicted_gain == uncorrected_quote.predicted_gain
+    assert added_width > 1 if is_widened else added_width == 0
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="a market's errors are correlated")
