@@ -36,14 +36,45 @@ _RECALL_WIDTHS: dict[Metric, tuple[float, float]] = {
     "accuracy": (0.2, 1.2),
     "balanced_accuracy": (0.7, 0.2),
 }
-# The exponent of the class weights that an MLP cancels beyond its surrogate is linear in the
-# square root of `Covariates.capacity`. The interval spans the margin on both sides of it.
-_CANCELLED_EXPONENTS, _CANCELLED_EXPONENT_MARGIN = (-0.1, 0.55), 0.25
-_CANCELLED_RANGE_WIDTH = 0.35
+# The correction of class weights counts a class fully from this rarity.
+_FULL_RARITY = 0.25
 # The surrogate has only the buyer's rows of an unlisted class, and already memorizes those.
 _UNLISTED_EXPONENT_SHARE = 0.25
-# From this share of the surrogate's errors in rare classes, that correction applies fully.
-_MAX_RARE_ERROR_SHARE = 2 / 3
+# A class counts as listed from this share of its rows at sellers that list it.
+_MIN_LISTED_SHARE = 0.5
+# Even without a gap, the threshold is uncertain. This is a factor of sqrt(score * (1 - score)).
+_THRESHOLD_WIDTH = 0.09
+
+
+class _WeightFactors(NamedTuple):
+    """How memorization changes one metric of an MLP with class weights.
+
+    Attributes:
+        sign: The direction of the change.
+        exponents: The power of the weights that it cancels, at a capacity of 0 and of 1.
+        imbalance_range: The shift grows from none to full between these imbalances. The imbalance
+            is the log ratio of the mean class's rows to the smallest one's, plus the next two.
+        capacity_slope: The factor of the square root of `Covariates.capacity`.
+        second_class_offset: For a second rare class. Long-tailed tasks show little of the change.
+        shift_shares: The full shift, as a share of the gap, for an unlisted and a listed class.
+        width_shares: The same for the half-width.
+    """
+
+    sign: int
+    exponents: tuple[float, float]
+    imbalance_range: tuple[float, float]
+    capacity_slope: float
+    second_class_offset: float
+    shift_shares: tuple[float, float]
+    width_shares: tuple[float, float]
+
+
+_WEIGHT_FACTORS: dict[Metric, _WeightFactors] = {
+    "accuracy": _WeightFactors(1, (-0.1, 0.5), (3.3, 4.3), 2.9, -1.0, (0.9, 1.0), (0.4, 0.4)),
+    "balanced_accuracy": _WeightFactors(
+        -1, (0.2, 0.9), (2.1, 5.1), 2.5, -2.5, (0.1, 0.45), (0.8, 0.35)
+    ),
+}
 
 
 class _RareClasses(NamedTuple):
@@ -93,11 +124,13 @@ def estimate_rare_classes(
     widening = _widen_recalls(classes, class_values, scorer.metric)
     if task.model.kind != "mlp" or task.model.class_weight is None:
         return widening
-    listed_shares = counts.sellers.sum(axis=0) / sizes
-    exponents = np.interp(math.sqrt(description.covariates.capacity), (0, 1), _CANCELLED_EXPONENTS)
-    exponents = exponents * np.interp(listed_shares, (0, 1), (_UNLISTED_EXPONENT_SHARE, 1))
     shift, half_width = _correct_class_weights(
-        scorer, classifiers, rarity, np.asarray(exponents), predicted_score
+        scorer,
+        classifiers,
+        sizes=sizes,
+        rarity=rarity,
+        capacity=description.covariates.capacity,
+        predicted_score=predicted_score,
     )
     return Correction(shift, math.hypot(half_width, widening.half_width))
 
@@ -138,29 +171,39 @@ def _widen_recalls(classes: _RareClasses, recalls: FloatArray, metric: Metric) -
 def _correct_class_weights(
     scorer: Scorer,
     classifiers: Classifiers,
+    *,
+    sizes: FloatArray,
     rarity: FloatArray,
-    exponents: FloatArray,
+    capacity: float,
     predicted_score: float,
 ) -> Correction:
     """Move a weighted MLP's `predicted_score` towards its surrogate's with weaker class weights.
 
     A memorized row has no gradient, whatever its weight. The surrogate's rows have soft labels,
-    so it keeps the weighted threshold. Each class's weight is divided by its power of `exponents`.
+    so it keeps the weighted threshold. Weaker weights raise accuracy and lower balanced accuracy,
+    so a gap between the two scores in the other direction is the surrogate's error, and is ignored.
     """
-    logits, labels = classifiers.voters[SURROGATE], scorer.labels
-    choices = logits.argmax(axis=0)
-    errors = scorer.row_weights * (choices != labels)
-    rare_error_share = (
-        errors @ np.maximum(rarity[labels], rarity[choices]) / max(errors.sum(), 1e-9)
+    counts, factors = classifiers.counts, _WEIGHT_FACTORS[scorer.metric]
+    listed_shares, root_capacity = counts.sellers.sum(axis=0) / sizes, math.sqrt(capacity)
+    offsets = np.log(counts.loss_weights) * np.interp(root_capacity, (0, 1), factors.exponents)
+    offsets *= np.interp(listed_shares, (0, 1), (_UNLISTED_EXPONENT_SHARE, 1))
+    is_correct = scorer.find_correct_rows(classifiers.voters[SURROGATE] - offsets[:, None])
+    gap = max(factors.sign * (float(is_correct @ scorer.row_weights) - predicted_score), 0)
+    # A class without a known row has no weight.
+    smallest, second = np.argsort(np.where(counts.pooled > 0, sizes, np.inf))[:2]
+    rare_shares = np.minimum(rarity / _FULL_RARITY, 1)
+    imbalance = (
+        math.log(sizes.mean() / sizes[smallest])
+        + factors.capacity_slope * root_capacity
+        + factors.second_class_offset * rare_shares[second]
     )
-    strength = min(float(rare_error_share) / _MAX_RARE_ERROR_SHARE, 1)
-    log_weights, scores = np.log(classifiers.counts.loss_weights), []
-    for margin in (0, -_CANCELLED_EXPONENT_MARGIN, _CANCELLED_EXPONENT_MARGIN):
-        offsets = (exponents + margin) * log_weights
-        scores.append(
-            float(scorer.find_correct_rows(logits - offsets[:, None]) @ scorer.row_weights)
-        )
+    strength = np.interp(imbalance, factors.imbalance_range, (0, 1))
+    shift, half_width = (
+        gap * np.interp(listed_shares[smallest], (0, _MIN_LISTED_SHARE), x)
+        for x in (factors.shift_shares, factors.width_shares)
+    )
+    deviation = math.sqrt(predicted_score * (1 - predicted_score))
     return Correction(
-        strength * (scores[0] - predicted_score),
-        math.sqrt(strength) * _CANCELLED_RANGE_WIDTH * (max(scores) - min(scores)),
+        float(rare_shares[smallest] * factors.sign * strength * shift),
+        float(rare_shares[smallest] * math.hypot(half_width, _THRESHOLD_WIDTH * deviation)),
     )

@@ -1,0 +1,60 @@
+"""Quotes for an MLP with `class_weight="balanced"`, against scikit-learn's score."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation import sites
+from lattice_exchange.simulation.families import FAMILIES
+from lattice_exchange.simulation.ground_truth import measure_scores
+from lattice_exchange.valuation.estimation import estimator
+from lattice_exchange.valuation.estimation.correction import Correction
+from lattice_exchange.valuation.types import TaskData
+from testing.in_process_market import GaussianClasses, InProcessMarket
+
+SEED = 0
+
+
+def draw_long_tailed_tables():
+    rng = np.random.default_rng(SEED)
+    family = FAMILIES["dermatology"](rng)
+    reference = sites.draw_reference_site(family, rng).sample_rows(2_000, rng)
+    seller, buyer = (sites.draw_buyer_site(family, rng) for _ in range(2))
+    tables = buyer.sample_rows(500, rng), buyer.sample_rows(3_000, rng)
+    return reference, *tables, seller.sample_rows(40_000, rng)
+
+
+def draw_binary_tables(negatives_per_positive, seller_row_count, separation):
+    draw_records = GaussianClasses(2, 32, separation).draw_records
+    return draw_records(2_000, SEED + 1, [0, 0, 0, 1]), *(
+        draw_records(row_count, SEED + index, [1] + [0] * negatives_per_positive)
+        for index, row_count in enumerate((1_000, 10_000, seller_row_count), start=2)
+    )
+
+
+@pytest.mark.parametrize(
+    ("draw_tables", "hidden_units", "metric"),
+    [
+        pytest.param(draw_long_tailed_tables, 256, "balanced_accuracy", id="long_tail"),
+        pytest.param(
+            lambda: draw_binary_tables(19, 100_000, 0.2), 64, "accuracy", id="large_seller"
+        ),
+    ],
+)
+def test_memorization_correction_does_not_increase_the_error(
+    draw_tables, hidden_units, metric, monkeypatch
+):
+    reference, train, validation, records = draw_tables()
+    model = ModelSpec("mlp", hidden_units, class_weight="balanced")
+    task = TaskData(*train, *validation, model, metric)
+    market = InProcessMarket(reference).add_sellers(clinic=records)
+
+    quote = market.quote_task(task)
+    monkeypatch.setattr(estimator, "estimate_rare_classes", lambda *_, **__: Correction())
+    uncorrected_quote = market.quote_task(task)
+
+    true_score = measure_scores(train, validation, [records], model, seeds=(0,)).get_score(metric)
+    error, uncorrected_error = (
+        abs(x.baseline_score + x.predicted_gain - true_score) for x in (quote, uncorrected_quote)
+    )
+    assert error < uncorrected_error + 1.5
