@@ -113,6 +113,25 @@ def test_auroc_interval_holds_for_a_seller_whose_few_positives_are_mislabelled()
     assert measure_rare_class_miss(Records(features, labels)) < MAX_MISS
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="noise hides the labels' purity")
+def test_accuracy_intervals_cover_85_percent_of_sellers_with_mostly_wrong_positives():
+    train, validation = (
+        draw_binary_records(row_count, seed, [1] + [0] * 19)
+        for row_count, seed in ((1_000, 2), (10_000, 3))
+    )
+    task = TaskData(*train, *validation, ModelSpec(class_weight="balanced"))
+    features, labels = draw_binary_records(10_000, 10, [1] + [0] * 299)
+    labels[:70] = 1
+    records, reference = Records(features, labels), draw_binary_records(2_000, 1, [0, 0, 0, 1])
+
+    markets = (InProcessMarket(reference, seed).add_sellers(clinic=records) for seed in range(4))
+    intervals = [market.quote_task(task).gain_interval for market in markets]
+
+    true_gain = measure_task_gain(task, [records])
+    misses = [measure_interval_miss(interval, true_gain) for interval in intervals]
+    assert misses.count(0) >= 0.85 * len(misses)
+
+
 @pytest.mark.parametrize("metric", ["accuracy", "balanced_accuracy"])
 def test_weighted_mlp_gain_allows_for_memorized_positives(metric):
     train, validation, records = (
