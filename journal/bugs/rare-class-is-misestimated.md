@@ -60,4 +60,5 @@ I fitted the factors on 179 in-process markets and checked them on 112 others: G
 **Test.** `test_weighted_mlp_gain_allows_for_memorized_positives`, which fails for both metrics without the fix.
 
 **Cost.** The wider interval for balanced accuracy. Accuracy with one rare class of five is still 4 points too low, and 16 of 20 intervals
-hold (8 before). With half of the rare labels wrong, 12 of 15 hold (11 before).
+hold (8 before). With half of the rare labels wrong, 12 of 15 hold (11 before). This correction made other tasks worse, and was
+[replaced](weighted-mlp-correction-overshoots.md).
