@@ -41,9 +41,9 @@ def roles(network, monkeypatch):
     network.heal_links()
 
 
-def call_store(network, call, timeout_seconds=STORE_TIMEOUT_SECONDS):
+def call_store(network, call, timeout_seconds=STORE_TIMEOUT_SECONDS, **settings):
     async def open_and_call():
-        config = network.replica_set.store_config
+        config = msgspec.structs.replace(network.replica_set.store_config, **settings)
         store = await open_store(msgspec.structs.replace(config, timeout_seconds=timeout_seconds))
         try:
             return await call(store)
@@ -84,6 +84,19 @@ def test_first_spooled_documents_survive_a_crash_of_all_replicas(network, roles)
 
     replica_set.wait_until_healthy()
     assert_documents_exist(network, puts)
+
+
+def test_primary_only_client_reads_and_flushes_earlier_spooled_documents(network, roles):
+    put = Put("quote/before-primary-only", b"quote")
+    spool_documents(network, roles[0], [put])
+    network.heal_links()
+
+    async def read_before_and_after_flush(store):
+        document = await store.get_immutable(put.key)
+        await store.flush_insertions(put.key)
+        return [item and item.value for item in (document, await store.get_document(put.key))]
+
+    assert call_store(network, read_before_and_after_flush, primary_only=True) == [put.value] * 2
 
 
 def test_source_takes_over_the_spool_of_the_replica_that_stays_stopped(network, roles):

@@ -39,7 +39,7 @@ class MongoConfig(_StoreSettings, frozen=True, tag="mongodb"):
         tls: The replica set's authority, and the client certificate that it issued.
         timeout_seconds: Deadline of one operation, including retries across an election.
         primary_only: Whether quotes read and write through the primary, as payments do. It keeps
-            all quote traffic off the secondaries, and is off because quotes then wait for each
+            new quotes off the secondaries, and is off because quotes then wait for each
             election. Turn it on, on all nodes together, only if both secondaries are much further
             away than the primary. journal/quotes-without-primary.md has the comparison.
     """

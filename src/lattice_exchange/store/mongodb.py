@@ -69,6 +69,7 @@ from lattice_exchange.store.mongodb_transactions import (
     find_fields,
 )
 from lattice_exchange.store.replica_group import ReplicaGroup
+from lattice_exchange.store.spool import Spool
 
 T = TypeVar("T")
 
@@ -91,6 +92,8 @@ class _RevisionMismatchError(Exception):
 
 class MongoStore(Store):
     """A client of three supervised replicas, which reads and writes only through the primary.
+
+    It spools nothing, but reads what a client without `primary_only` has left in the spools.
 
     Every answer rests on a write that a majority has journaled. A deposed primary acknowledges
     an operation that modifies nothing, so no path relies on such an operation alone.
@@ -125,6 +128,7 @@ class MongoStore(Store):
             max_batch_size=_MAX_BATCH_SIZE,
             min_interval_seconds=_INSERTION_INTERVAL_SECONDS,
         )
+        self._spool = Spool(self._replicas, self._insertions.submit_request)
 
     async def get_many(
         self, keys: Iterable[str], *, allow_stale: bool = False
@@ -183,12 +187,21 @@ class MongoStore(Store):
     async def watch_events(self, handle_batch: EventHandler) -> None:
         await self._events.watch_batches(handle_batch)
 
+    async def get_immutable(self, key: str) -> Document | None:
+        return await self.get_document(key) or await self._find_in_spools_first(key)
+
+    async def flush_insertions(self, prefix: str = "") -> None:
+        await self._spool.flush_rows(prefix)
+
     async def purge_expired(self, now: float) -> int:
         total_count = 0
         while deleted_count := await self._run_operation(
             self._delete_expired_rows(now), ErrorCode.OUTCOME_UNKNOWN
         ):
             total_count += deleted_count
+        # The spools keep the rows of a client that has died, and those that a deletion missed.
+        self._spool.delete_rows({EXPIRY_FIELD: {"$lte": now}})
+        await self.flush_insertions()
         return total_count
 
     async def read_purge_time(self) -> float:
@@ -214,12 +227,17 @@ class MongoStore(Store):
         return StoreStatus("mongodb", is_available, REPLICA_COUNT, QUORUM_SIZE, replicas)
 
     async def close(self) -> None:
+        await self._spool.close()
         await self._key_reads.close()
         await self._last_key_reads.close()
         await self._insertions.close()
         await asyncio.gather(
             self._replicas.close(), self._exclusive_transactions.close(), close_client(self._client)
         )
+
+    async def _find_in_spools_first(self, key: str) -> Document | None:
+        await self._require_format()
+        return await self._spool.find_document(key) or await self.get_document(key)
 
     async def _apply_batch(self, batch: WriteBatch) -> bool:
         async def write_until_decided() -> bool:

@@ -21,12 +21,10 @@ from lattice_exchange.store.batching import Batcher, OverlappingBatcher
 from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb import MongoStore
-from lattice_exchange.store.mongodb_client import EXPIRY_FIELD
 from lattice_exchange.store.mongodb_feeds import find_feed_changes
 from lattice_exchange.store.mongodb_rows import build_prefix_filter, decode_document, encode_put
 from lattice_exchange.store.quorum_reads import AppliedDocuments, Selector
 from lattice_exchange.store.replica_link import ReplicaLink
-from lattice_exchange.store.spool import Spool
 
 T = TypeVar("T")
 
@@ -43,7 +41,6 @@ class QuorumMongoStore(MongoStore):
     def __init__(self, config: MongoConfig) -> None:
         super().__init__(config)
         self._hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
-        self._spool = Spool(self._replicas, self._insertions.submit_request)
         self._selections = OverlappingBatcher(
             self._read_selectors, min_interval_seconds=_READ_INTERVAL_SECONDS
         )
@@ -138,23 +135,11 @@ class QuorumMongoStore(MongoStore):
         await self._spool.insert_row(encode_put(put, create_revision()))
 
     async def get_immutable(self, key: str) -> Document | None:
-        await self._require_format()
-        return await self._spool.find_document(key) or await self.get_document(key)
-
-    async def flush_insertions(self, prefix: str = "") -> None:
-        await self._spool.flush_rows(prefix)
-
-    async def purge_expired(self, now: float) -> int:
-        purged_count = await super().purge_expired(now)
-        # The spools keep the rows of a client that has died, and those that a deletion missed.
-        self._spool.delete_rows({EXPIRY_FIELD: {"$lte": now}})
-        await self.flush_insertions()
-        return purged_count
+        return await self._find_in_spools_first(key)
 
     async def close(self) -> None:
         await self._selections.close()
         await self._applied_reads.close()
-        await self._spool.close()
         await super().close()
 
     async def _hedge_read(self, *reads: Callable[[], Awaitable[T]]) -> T:
