@@ -314,6 +314,11 @@ async def test_interrupted_restore_blocks_ledger_and_resumes(
         with pytest.raises(LatticeError, match="incomplete restore"):
             await call
 
+    await spare_store.put_document("outside the journal", b"")
+    await write_backup(spare_store, tmp_path / "later")
+    with pytest.raises(LatticeError, match="incomplete restore of another backup"):
+        await restore_backup(store, tmp_path / "later")
+
     await restore_backup(store, tmp_path / "backup")
     assert await Ledger(store).get_account(BUYER) == Account(BUYER, 7)
 

@@ -137,9 +137,9 @@ async def restore_backup(
             ErrorCode.INVALID_REQUEST,
             f"{path} needs a configuration with buyer_stores {sorted(missing_names)}",
         )
-    placeholder = msgspec.msgpack.encode(
-        LedgerHead(is_restoring=True, journal_hash=report.journal_hash)
-    )
+    # Two backups with the same journal can differ in every other document.
+    checksum = await asyncio.to_thread(_read_checksum, path)
+    placeholder = msgspec.msgpack.encode(LedgerHead(is_restoring=True, journal_hash=checksum))
     await _require_empty_stores(store, buyer_stores, placeholder)
     await store.run_transaction(_PutRows({keys.HEAD_KEY: placeholder}))
     head_row = _PutRows({keys.HEAD_KEY: msgspec.msgpack.encode(LedgerHead())})
@@ -289,6 +289,12 @@ async def _read_store_names(path: Path) -> set[str]:
     return {_split_key(document.key)[0] async for document in read_backup(path)} - {""}
 
 
+def _read_checksum(path: Path) -> str:
+    with path.open("rb") as file:
+        file.seek(-hashlib.sha256().digest_size, os.SEEK_END)
+        return file.read().hex()
+
+
 def _has_content(path: Path) -> bool:
     return path.exists() and path.stat().st_size > 0
 
@@ -336,6 +342,12 @@ async def _require_empty_stores(
     head = await store.get_document(keys.HEAD_KEY)
     if head is not None and head.value == placeholder:
         return
+    if head is not None and head.decode(LedgerHead).is_restoring:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            "the store holds an incomplete restore of another backup; repeat it with that file, "
+            "or restore into new stores",
+        )
     for name, target in {"": store, **buyer_stores}.items():
         if await target.scan_documents("", limit=1):
             raise LatticeError(

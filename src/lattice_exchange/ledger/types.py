@@ -263,7 +263,7 @@ class LedgerHead(msgspec.Struct):
 
     Attributes:
         format_version: The version of every ledger row.
-        is_restoring: Whether the restore of a backup that ends at `journal_hash` is incomplete.
+        is_restoring: Whether a restore is incomplete. `journal_hash` is then its file's checksum.
         catalogue_version: Journal sequence of the latest listing or delisting.
         pause_version: The version of the latest command that set `is_paused`.
     """
