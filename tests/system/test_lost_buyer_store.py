@@ -20,8 +20,8 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         config_file = cluster.state.get_process("exchange-0").config_file
         return call_lattice("ledger", *arguments, "--config", config_file)
 
-    def request_quote(index):
-        task = create_buyer_task(cluster, buyer, name=f"task {index}")
+    def request_quote(index, **options):
+        task = create_buyer_task(cluster, buyer, name=f"task {index}", **options)
         return buyer.request_quote(task, [format_seller_id(index)])
 
     def purchase_model(quote):
@@ -34,12 +34,19 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         assert run_command("backup", "--output", backup_file).returncode == 0
         purchase_model(open_quote)
         later_quote = purchase_model(request_quote(1))
+        with np.load(cluster.market.get_buyer_path("b0000", "train")) as arrays:
+            features, labels = arrays["features"].astype(float), arrays["labels"]
+        # Each of these lineages has the ID of a rounded draft, which the backup lacks.
+        tables = [(features[rows], labels[rows]) for rows in (np.s_[::2], np.s_[1::2])]
+        for table_features, table_labels in tables:
+            create_buyer_task(cluster, buyer, train=(table_features.round(2), table_labels))
+        for table in tables:
+            purchase_model(request_quote(0, train=table))
         expected_balances = get_balances(cluster)
         cluster.stop_process("exchange-0")
         shutil.rmtree(store_file.parent)
         cluster.start()
-        with np.load(cluster.market.get_buyer_path("b0000", "train")) as arrays:
-            features, labels = arrays["features"].astype(float), arrays["labels"]
+        create_buyer_task(cluster, buyer, train=tables[0], name="task 0")
         new_task = create_buyer_task(
             cluster, buyer, train=(-features, labels), name="after the loss"
         )
@@ -60,10 +67,12 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         assert buyer.get_task(open_quote.task_id).expires_at is None
         with closing(sqlite3.connect(store_file)) as database:
             query = "SELECT expires_at FROM documents WHERE key LIKE 'quote/%'"
-            assert database.execute(query).fetchall() == [(None,)] * 3
+            assert database.execute(query).fetchall() == [(None,)] * 5
         rounded_task = create_buyer_task(cluster, buyer, train=(features.round(4), labels))
         assert rounded_task.lineage_id == saved_quote.lineage_id != new_task.lineage_id
         assert buyer.get_task(new_task.task_id).name == "after the loss"
         assert run_command("backup", "--output", backup_file).returncode == 0
         assert create_buyer_task(cluster, buyer, name="task 1").task_id == later_quote.task_id
         assert buyer.get_task(later_quote.task_id).expires_at is None
+        for table in tables:
+            assert request_quote(0, train=table).no_sale_reason == "already_purchased"

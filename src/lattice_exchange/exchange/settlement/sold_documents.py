@@ -72,6 +72,12 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
     lineages = LineageRegistry(store, get_store, tasks)
     for buyer_id in buyer_ids:
         await lineages.register_stored_tasks(buyer_id)
+    async for payments in _iterate_settled_payments(store):
+        for payment in payments:
+            buyer_id, task_id, lineage_id = payment.buyer_id, payment.task_id, payment.lineage_id
+            # With `ignore_purchases`, a quote is its own lineage.
+            if buyer_id in buyer_ids and task_id and lineage_id and lineage_id != payment.quote_id:
+                await lineages.restore_assignment(buyer_id, task_id, lineage_id)
     return lost
 
 

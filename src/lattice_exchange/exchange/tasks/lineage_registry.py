@@ -48,7 +48,7 @@ class _JoinedLineages(msgspec.Struct, frozen=True):
 
 
 class _Assignment(msgspec.Struct, frozen=True):
-    """The lineage that `builds_on` gave a task. It outlives both tasks."""
+    """The lineage that `builds_on` gave a task, or that a lost task had. It outlives the task."""
 
     lineage_id: str
     format_version: int = 1
@@ -75,22 +75,28 @@ class LineageRegistry:
         lineage_ids = await self._add_training_set(
             buyer_id, request, label_groups, earlier_lineage_id
         )
-        if joined.join_lineages(lineage_ids) != joined:
-            await self._store.update_object(
-                _build_joins_key(buyer_id),
-                _JoinedLineages,
-                lambda stored: (stored or joined).join_lineages(lineage_ids),
-            )
+        await self._join_lineages(buyer_id, joined, lineage_ids)
         return lineage_ids[0]
+
+    async def restore_assignment(self, buyer_id: str, task_id: str, lineage_id: str) -> None:
+        """Give a sold task the `lineage_id` of its payment, after a restore of the buyer's store.
+
+        The training set that started the lineage may be lost, so an upload cannot derive that ID.
+        """
+        task = await self._tasks.find_task(buyer_id, task_id)
+        stored_id = task.lineage_id if task else await self.find_assignment(buyer_id, task_id)
+        if stored_id is None:
+            await self._store_assignment(buyer_id, task_id, lineage_id)
+        elif stored_id != lineage_id:
+            joined = await self._get_joined_lineages(buyer_id)
+            await self._join_lineages(buyer_id, joined, [stored_id, lineage_id])
 
     async def record_assignment(self, task: Task) -> None:
         """Let a task with `builds_on` be created again after the task that it names is purged."""
-        store = await self._get_buyer_store(task.buyer_id)
-        assignment = _Assignment(task.get_lineage_id())
-        await store.put_object(_build_assignment_key(task.buyer_id, task.task_id), assignment)
+        await self._store_assignment(task.buyer_id, task.task_id, task.get_lineage_id())
 
     async def find_assignment(self, buyer_id: str, task_id: str) -> str | None:
-        """Return the lineage that `record_assignment` has stored for `task_id`, or None."""
+        """Return the lineage that is assigned to `task_id`, or None."""
         store = await self._get_buyer_store(buyer_id)
         assignment = await store.get_object(_build_assignment_key(buyer_id, task_id), _Assignment)
         return assignment.lineage_id if assignment else None
@@ -103,6 +109,20 @@ class LineageRegistry:
     async def close(self) -> None:
         """Cancel the unfinished migrations."""
         await self._migrations.close()
+
+    async def _store_assignment(self, buyer_id: str, task_id: str, lineage_id: str) -> None:
+        store = await self._get_buyer_store(buyer_id)
+        await store.put_object(_build_assignment_key(buyer_id, task_id), _Assignment(lineage_id))
+
+    async def _join_lineages(
+        self, buyer_id: str, joined: _JoinedLineages, lineage_ids: list[str]
+    ) -> None:
+        if joined.join_lineages(lineage_ids) != joined:
+            await self._store.update_object(
+                _build_joins_key(buyer_id),
+                _JoinedLineages,
+                lambda stored: (stored or joined).join_lineages(lineage_ids),
+            )
 
     async def _get_joined_lineages(self, buyer_id: str) -> _JoinedLineages:
         if document := await self._store.get_monotonic(_build_joins_key(buyer_id)):

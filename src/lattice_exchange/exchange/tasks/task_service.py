@@ -175,11 +175,11 @@ class TaskService:
         request: TaskRequest,
         label_groups: dict[str, list[str]] | None,
     ) -> str | None:
-        """Return the lineage of the task that `request.builds_on` names."""
-        if request.builds_on is None:
-            return None
+        """Return the lineage that `task_id` had before, or that of `request.builds_on`."""
         if lineage_id := await self._lineages.find_assignment(buyer_id, task_id):
             return lineage_id
+        if request.builds_on is None:
+            return None
         with prefix_errors("builds_on"):
             earlier_task = await self.get_task(buyer_id, request.builds_on)
             if get_partition(earlier_task.label_groups) != get_partition(label_groups):
