@@ -9,6 +9,7 @@ The audit compared two pilots that had trained on different rows.
 | After appending 200,000 rows of one class to 90,000, a clinic was locked by a payment from before the append's pilots | The audit trained on all segments, in which the new rows weigh most | It trains on the solo pilot's segments | `test_audit_after_an_append_trains_on_the_piloted_table` |
 | The same audit failed again after the append was withdrawn | Its stored pilot was reused | One with a segment that is no longer listed is not | `test_shortfall_with_appended_rows_neither_marks_nor_pays_a_seller` |
 | A clinic that erased 6 of 12 classes during the audit was locked | The verdict read the erasures of the quoted commitment | The node withholds an audit's updates until its erasure is listed, and the verdict reads the latest commitment | `test_large_erasure_during_an_audit_marks_nobody`, `test_audit_round_waits_until_the_exchange_lists_an_erasure` |
+| Retiring or erasing everything during the audit was reported as a timeout or a refusal | The lost session was all that the verdict read | If the heartbeat no longer offers the commitment, the reason is `commitment_replaced`, and the audit stays due | `test_retirement_during_an_audit_is_no_refusal_or_timeout` |
 | After erasing 2 of 12 classes, every audited payment was voided | Only the operator's task ignored those classes | Both do, and neither pilot predicts them | `test_only_a_large_erasure_excuses_a_class`, `test_pilot_need_not_predict_a_depleted_class` |
 
 The first test of the last row had asserted the void. Classes were also counted as erased since the enrollment, so a seller that had erased a third of each

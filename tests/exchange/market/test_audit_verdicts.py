@@ -289,6 +289,26 @@ async def test_large_erasure_during_an_audit_marks_nobody(market):
     assert await list_failures(market) == []
 
 
+@pytest.mark.parametrize("code", [RefusalCode.UNKNOWN_PILOT, RefusalCode.BUDGET_EXCEEDED])
+@run_with_market(outcome_audit_share=1.0)
+async def test_retirement_during_an_audit_is_no_refusal_or_timeout(market, code):
+    seller, quote_fields = await add_piloted_seller(market)
+    consents = market.nodes[0].presence.consents
+
+    async def retire_and_refuse(_):
+        seller.commitment_id = None
+        await wait_until(lambda: consents[seller.seller_id].heartbeat.commitment_id is None)
+        return Refusal(code)
+
+    seller.overrides[TrainingRound] = retire_and_refuse
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert payment.void_reason == "commitment_replaced"
+    assert await list_failures(market) == []
+    assert market.nodes[0].evidence.list_due_audits(seller.seller_id)
+
+
 async def append_to_table(market, seller):
     """Return the ID of the table before the append."""
     table_id = market.nodes[0].evidence.get_table_id(seller.commitment_id)

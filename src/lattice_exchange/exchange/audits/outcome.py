@@ -199,6 +199,8 @@ class OutcomeAuditor:
         if (solo := select_best_result(results, is_mlp=kind == "mlp")) is None:
             return _Verdict.NOT_REQUIRED  # No pilot was priced.
         result = await self._pilots.get_pilot(line, solo)
+        if result in (MissingPilot.DECLINED, MissingPilot.UNANSWERED) and self._is_withdrawn(line):
+            return _Verdict.OUTDATED  # The audit stays due.
         if isinstance(result, MissingPilot):
             return _VERDICTS_WITHOUT_PILOT[result]
         commitment_id = await self._get_trained_commitment_id(line, solo)
@@ -216,6 +218,11 @@ class OutcomeAuditor:
             return _Verdict.SHORTFALL  # Appended rows may explain it, so the audit stays due.
         await self._pilots.record_score(line, solo)
         return verdict
+
+    def _is_withdrawn(self, line: QuoteLine) -> bool:
+        """Return whether the seller's latest heartbeat no longer offers the line's commitment."""
+        consent = self.presence.consents.get(line.seller_id)
+        return consent is not None and consent.heartbeat.commitment_id != line.commitment_id
 
     async def _get_trained_commitment_id(self, line: QuoteLine, solo: PilotResult) -> str:
         """Return a commitment with every erasure that an ended pilot of the seller has seen.
