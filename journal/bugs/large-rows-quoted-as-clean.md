@@ -76,7 +76,7 @@ The tester found the needlessly wide interval for 1 of 192 generated sellers.
 | After 1,000 committed rows at 255 times the scale, 19,000 ordinary ones were quoted 8.2 (6.7 to 9.8) for -15.3 | A saturated segment widens the interval only by its share of the rows | `test_committed_batch_on_a_larger_scale_refuses_ordinary_files` |
 | 250 files of 40 rows, each with one extreme row, passed: 8.4 (7.4 to 9.5) for 3.8 | Each file had the allowance of 1,000 rows | `test_short_files_share_one_allowance_of_extreme_rows` |
 
-**Fix.** Each batch now stores its median magnitude and its mean excess, both rounded to a power of √2. A file is compared with every stored
+**Fix.** Each batch now stores its new rows' mean magnitude and mean excess, both rounded to a power of √2. A file is compared with every stored
 batch, and its extreme rows count towards one allowance for the whole table.
 
 **Cost.** Two numbers for each batch. They outlive an erasure, so erased extreme rows still count, but only against a file that has such rows itself.

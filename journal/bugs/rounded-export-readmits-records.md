@@ -45,10 +45,11 @@ such rows match by their own tokens, as in a re-export with new IDs (`test_probe
 `test_rounded_export_with_new_patient_ids_stores_nothing_again`).
 With 16 features at 2.5%, the links fell from 395 to 132, which match by their own tokens.
 
-Those rows share one token with their record, whereas a copy within 1% usually shares more, or is confirmed by probes. `add` now refuses
-a file with ten or more such rows under other patients, if they are twice as many as the other renamed rows
-(`test_file_of_very_similar_records_links_no_patients`). Of 1,000 rows of 16 features, at least 996 were linked up to 1%, and every file from 1.6%
-was refused. Between 1.3 and 1.5%, 42 to 99% are linked. `--keep-patients` skips the resembling rows, so they are not listed.
+Those rows share one token with their record, whereas a copy within 1% often shares more. `add` now refuses a file with ten or more such rows
+under other patients, if they are two thirds of its renamed rows, or under a fifth share several (`test_file_of_very_similar_records_links_no_patients`).
+`--keep-patients` skips the resembling rows, so they are not listed. A file is exempt if 90% of its rows with new IDs are known. At first that share
+included rows under their own patient, and a tester's export with 100 similar records among 1,000 known ones linked 20
+(`test_export_with_some_very_similar_records_links_no_patients`). Fewer such rows are no evidence of a distance, and remain a known issue.
 
 An independent model tester of the clinic's files showed the price of the rule for probes: in 4 of 20 rounded exports with one corrected
 ID, an erased record was stored again. Probe matches under unchanged patients now also prove a re-export, unless the file has the stored

@@ -8,6 +8,7 @@ from lattice_exchange.datasets.transform import PublicTransform
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.extreme_rows import (
     FeatureSummary,
+    compute_typical_magnitude,
     describe_extreme_rows,
     find_extreme_batches,
 )
@@ -38,7 +39,7 @@ def describe_table(features, labels, transform):
     summary = FeatureSummary()
     for block in blocks:
         summary.add_block(*block)
-    distances = summary.measure_distances(blocks, transform, np.empty(0))
+    distances, _ = summary.measure_distances(blocks, transform, np.empty(0))
     return describe_extreme_rows(distances, np.ones(len(labels), bool))
 
 
@@ -201,6 +202,14 @@ def test_committed_batch_on_a_larger_scale_refuses_ordinary_files(state):
         add_selection(state, ALL_ROWS[300:])
 
 
+def test_cumulative_export_is_measured_by_its_new_rows(state):
+    features = scale_rows(slice(1_500), 255)
+    add_selection(state, ALL_ROWS[:1_500], features=features[:1_500])
+
+    with pytest.raises(LatticeError, match="`erase --batch 1`"):
+        add_selection(state, ALL_ROWS[:2_500], features=features[:2_500])
+
+
 def test_short_files_share_one_allowance_of_extreme_rows(state):
     features = scale_rows(slice(None, None, 40), 25)
 
@@ -217,13 +226,13 @@ def test_short_files_share_one_allowance_of_extreme_rows(state):
 
 def is_first_file_extreme(first, later, labels):
     """The reference set is like the `later` file."""
-    magnitudes = []
+    transform, magnitudes = build_schema(later, labels).transform, []
     for features in (first, later):
         summary = FeatureSummary()
         summary.add_block(features, labels)
-        magnitudes.append(summary.compute_magnitude())
+        sizes = summary.measure_distances([(features, labels)], transform, np.empty(0))
+        magnitudes.append(compute_typical_magnitude(sizes.magnitudes))
     batch = Batch(1, "first", 0, len(first), len(first), None, magnitude=magnitudes[0])
-    transform = build_schema(later, labels).transform
     return bool(find_extreme_batches([batch], magnitudes[1], transform, 2 * len(first)))
 
 

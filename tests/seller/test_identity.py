@@ -165,6 +165,18 @@ def test_file_of_very_similar_records_links_no_patients(state, scale):
     assert erase_selection(state, patient_ids=list(map(str, indices))).erased_count == 1_000
 
 
+@pytest.mark.parametrize("step_count", [40, 10**6])
+def test_export_with_some_very_similar_records_links_no_patients(state, step_count):
+    fix_fingerprint_key(state)
+    add_selection(state, np.arange(3_000), patients=np.arange(3_000))
+    similar = FEATURES[:200] + np.random.default_rng(0).normal(scale=0.02, size=(200, 16))
+    features = (np.concatenate([FEATURES[1_000:], similar]) * step_count).round() / step_count
+    indices = np.r_[1_000:3_000, :200]
+
+    with pytest.raises(LatticeError, match="only resemble"):
+        add_selection(state, indices, features=features, patients=np.arange(1_000, 3_200))
+
+
 def test_rounded_export_with_one_corrected_id_stores_no_erased_record_again(state):
     fix_fingerprint_key(state)
     indices = np.arange(1_000)

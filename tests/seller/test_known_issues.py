@@ -8,6 +8,7 @@ from tests.seller.harness import (
     add_selection,
     erase_selection,
 )
+from tests.seller.test_identity import fix_fingerprint_key
 from tests.seller.test_migration import open_migrated_state
 
 
@@ -46,6 +47,20 @@ def test_coarsely_rounded_copy_in_the_same_file_is_a_duplicate(state):
     report = add_selection(state, np.arange(6_000) % 3_000, features=features)
 
     assert report.record_count == 3_000
+
+
+@expect_failure("a few shared tokens cannot tell similar records from rounded copies with new IDs")
+def test_few_very_similar_records_link_no_patients(state):
+    fix_fingerprint_key(state)
+    add_selection(state, np.arange(1_000), patients=np.arange(1_000))
+    similar = FEATURES[:20] + np.random.default_rng(0).normal(scale=0.015, size=(20, 16))
+    features = np.concatenate([FEATURES[500:1_000], similar])
+
+    report = add_selection(
+        state, np.r_[500:1_000, :20], features=features, patients=np.arange(500, 1_020)
+    )
+
+    assert report.linked_count == 0
 
 
 @expect_failure("nothing outside the machine has seen the erasure")

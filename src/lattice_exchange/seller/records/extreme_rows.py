@@ -10,6 +10,7 @@ can only raise the node's own units.
 
 import math
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -32,6 +33,13 @@ _MIN_TABLE_ROW_COUNT = 1_000
 _CLASS_SAMPLE_SIZE = 128
 # Smaller classes have no reliable median, so their rows get no distance from it.
 _MIN_CLASS_ROW_COUNT = 8
+
+
+class RowSizes(NamedTuple):
+    """Each row's relative distance, and its distance from zero in the features' units."""
+
+    distances: FloatArray
+    magnitudes: FloatArray
 
 
 class FeatureSummary:
@@ -58,8 +66,8 @@ class FeatureSummary:
         blocks: Iterable[tuple[FloatArray, IntArray]],
         transform: PublicTransform,
         earlier_scalings: FloatArray,
-    ) -> FloatArray:
-        """Return the larger of each row's relative distances from its class median and from zero.
+    ) -> RowSizes:
+        """Measure the larger of each row's relative distances from its class median and from zero.
 
         Each is divided by a low quantile of the node's rows, or by the reference set's value if
         that is larger. The distance from zero detects rows on another scale that are so many that
@@ -83,19 +91,18 @@ class FeatureSummary:
         reference_distance, reference_magnitude = _compute_reference_norms(transform)
         unit = np.quantile(norms[norms > 0], _DISTANCE_QUANTILE) if norms.any() else 1
         units = _compute_magnitude_units(magnitudes, labels, earlier_scalings)
-        return np.asarray(
-            np.maximum(
-                distances / max(unit, reference_distance),
-                magnitudes / np.maximum(units, reference_magnitude),
-            )
+        relative_distances = np.maximum(
+            distances / max(unit, reference_distance),
+            magnitudes / np.maximum(units, reference_magnitude),
         )
+        return RowSizes(relative_distances, magnitudes)
 
-    def compute_magnitude(self) -> float:
-        """Return a typical row's rounded distance from zero, or 0 if the file has too few rows."""
-        sample = np.concatenate([sample for _, sample in self._samples.values()])
-        if len(sample) < _MIN_CLASS_ROW_COUNT:
-            return 0.0
-        return _round_to_grid(float(np.median(_compute_capped_norms(sample))))
+
+def compute_typical_magnitude(magnitudes: FloatArray) -> float:
+    """Return the rounded mean of `magnitudes`, or 0 if they are too few."""
+    if len(magnitudes) < _MIN_CLASS_ROW_COUNT:
+        return 0.0
+    return _round_to_grid(float(magnitudes.mean()))
 
 
 def find_extreme_batches(

@@ -15,6 +15,7 @@ from lattice_exchange.seller.records import patient_links
 from lattice_exchange.seller.records.delisting import DelistingReporter
 from lattice_exchange.seller.records.extreme_rows import (
     compute_mean_excess,
+    compute_typical_magnitude,
     describe_extreme_rows,
     find_extreme_batches,
 )
@@ -381,7 +382,7 @@ class _Ingestion:
         """Refuse new extreme rows, and return a warning if stored rows are extreme."""
         if self._options.clips_extreme_rows:
             return []
-        distances = self._records.summary.measure_distances(
+        distances, magnitudes = self._records.summary.measure_distances(
             self._read_labelled_blocks(), self._store.schema.transform, self._earlier_scalings
         )
         if description := describe_extreme_rows(distances, self._is_kept, self._batches):
@@ -391,7 +392,7 @@ class _Ingestion:
                 "to list them scaled down"
             )
         if self._is_kept.any():
-            self._batch.magnitude = self._records.summary.compute_magnitude()
+            self._batch.magnitude = compute_typical_magnitude(magnitudes[self._is_kept])
             self._batch.mean_excess = compute_mean_excess(distances[self._is_kept])
             self._require_ordinary_batches()
         row_indices = self._matches.row_indices

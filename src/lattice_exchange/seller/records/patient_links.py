@@ -31,11 +31,10 @@ _MAX_UNION_SHARE = 0.01
 _MIN_REEXPORTED_SHARE = 0.1
 # A file with more of the stored records is cumulative.
 _CUMULATIVE_SHARE = 0.5
-# A file with this share of known records is a re-export, however it was rounded.
+# If this share of the rows with new IDs is known, the file is a re-export, however it was rounded.
 _MIN_RECOGNIZED_SHARE = 0.9
-# Rows that match by a single token, for each other match: under 1 at a distance of 1%, and over 3
-# at 2%.
-_MAX_DISTANT_RATIO = 2
+# At a distance of 1%, a third of the matches share several tokens, and 40% a single one.
+_MIN_CLOSE_SHARE, _MAX_SINGLE_SHARE = 0.2, 2 / 3
 _MIN_DISTANT_ROW_COUNT = 10
 
 
@@ -198,7 +197,7 @@ def require_close_copies(index: RecordIndex, file_identities: Entries, matches: 
     patients = file_identities["patient"]
     is_renamed = (matches.patients != NO_PATIENT) & (patients != NO_PATIENT)
     is_renamed &= index.find_units(matches.patients) != index.find_units(patients)
-    if not is_renamed.any() or matches.is_known.mean() >= _MIN_RECOGNIZED_SHARE:
+    if is_renamed.sum() >= _MIN_RECOGNIZED_SHARE * (is_renamed | ~matches.is_known).sum():
         return
     rows = np.flatnonzero(is_renamed)
     renamed, known = file_identities[rows], index.identities
@@ -207,9 +206,12 @@ def require_close_copies(index: RecordIndex, file_identities: Entries, matches: 
     is_named = (renamed["record_id"] != NO_RECORD_ID) & np.isin(
         renamed["record_id"], known["record_id"]
     )
-    is_distant = ~is_named & (token_counts == 1)
-    distant_rows = rows[is_distant]
-    if len(distant_rows) >= max(_MIN_DISTANT_ROW_COUNT, _MAX_DISTANT_RATIO * (~is_distant).sum()):
+    is_close = is_named | (token_counts > 1)
+    # Without any shared token, a row may also have matched under an earlier scaling or format.
+    is_single = ~is_close & (token_counts == 1)
+    is_distant = is_close.mean() < _MIN_CLOSE_SHARE or is_single.mean() > _MAX_SINGLE_SHARE
+    if is_distant and is_single.sum() >= _MIN_DISTANT_ROW_COUNT:
+        distant_rows = rows[~is_close]
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"{len(distant_rows)} rows, first data row {distant_rows[0] + 1}, only resemble known "
