@@ -197,7 +197,8 @@ def require_close_copies(index: RecordIndex, file_identities: Entries, matches: 
     patients = file_identities["patient"]
     is_renamed = (matches.patients != NO_PATIENT) & (patients != NO_PATIENT)
     is_renamed &= index.find_units(matches.patients) != index.find_units(patients)
-    if is_renamed.sum() >= _MIN_RECOGNIZED_SHARE * (is_renamed | ~matches.is_known).sum():
+    recognized_count = _MIN_RECOGNIZED_SHARE * (is_renamed | ~matches.is_known).sum()
+    if not _MIN_DISTANT_ROW_COUNT <= is_renamed.sum() < recognized_count:
         return
     rows = np.flatnonzero(is_renamed)
     renamed, known = file_identities[rows], index.identities
