@@ -12,7 +12,8 @@ The audit compared two pilots that had trained on different rows.
 | Retiring or erasing everything during the audit was reported as a timeout or a refusal | The lost session was all that the verdict read | If the heartbeat no longer offers the commitment, the reason is `commitment_replaced`, and the audit stays due | `test_retirement_during_an_audit_is_no_refusal_or_timeout` |
 | After erasing 2 of 12 classes, every audited payment was voided | Only the operator's task ignored those classes | Both do, and neither pilot predicts them | `test_only_a_large_erasure_excuses_a_class`, `test_pilot_need_not_predict_a_depleted_class` |
 
-The first test of the last row had asserted the void. Classes were also counted as erased since the enrollment, so a seller that had erased a third of each
+The first fix excused a payment from a third of a class, which a reviewer found too lenient, because quotes still sell that class. The buyer's task now
+ignores only a wholly erased one. Classes were also counted as erased since the enrollment, so a seller that had erased a third of each
 before its pilots could never be locked. They are now counted since the pilot (`test_erasure_before_the_solo_pilot_excuses_no_class`).
 
 An independent model tester of these fixes showed that a clinic of 60,000 rows then owed an audit that it could never afford, once it had withdrawn the append.
@@ -23,4 +24,4 @@ If the exchange's own record, with the append's running pilots, leaves too littl
 the appended rows. A shortfall then voids the payment, marks nobody and leaves the audit due. Excusing it would let a seller waive audits by
 appending. A node of 0.2.0 does not withhold its updates, so it can still race with its own erasure.
 
-**Cost.** With `label_groups`, the audit on the buyer's task ignores each whole group that has a depleted class.
+**Cost.** With `label_groups`, the audit on the buyer's task ignores each whole group that has an erased class.

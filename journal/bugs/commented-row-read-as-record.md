@@ -18,7 +18,8 @@ sites now count as free text, and a repeated such value in another `*_id` column
 (`test_category_may_start_with_a_comment_mark`, `test_repeated_metadata_id_that_starts_with_a_comment_mark_is_refused`).
 
 A first column of dates counted as free text too, so its commented rows stayed records. It no longer does
-(`test_row_that_starts_with_a_date_can_be_commented_out`).
+(`test_row_that_starts_with_a_date_can_be_commented_out`). The first fix also took notes that mostly start with a date for such a column,
+and dropped their rows of `# none` (`test_notes_that_start_with_dates_are_free_text`).
 
 **Limit.** In a first column of free text, `# none` is a valid note, and the property test writes it. Such a row stays data.
 

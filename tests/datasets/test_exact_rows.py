@@ -336,6 +336,13 @@ def test_row_that_starts_with_a_date_can_be_commented_out(tmp_path, date, row_in
     assert_equal_rows(read_text(tmp_path, "\n".join(lines)), build_frame().drop(index=row_index))
 
 
+def test_notes_that_start_with_dates_are_free_text(tmp_path):
+    frame = build_frame()
+    frame.insert(0, "notes", ["2024-03-01 seen again"] * 36 + ["# none"] * 4)
+
+    assert_equal_rows(read_text(tmp_path, frame.to_csv(index=False)), build_frame())
+
+
 def build_category_frame(first_name):
     frame = build_frame()
     frame.insert(0, first_name, ["main", "# 2 scanner"] * 20)

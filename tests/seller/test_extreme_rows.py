@@ -253,10 +253,13 @@ def test_first_batch_with_rare_flags_beside_large_measurements_is_not_extreme():
     rng = np.random.default_rng(0)
     labels = rng.choice(5, 5_000, p=[0.7, 0.1, 0.08, 0.07, 0.05])
     probabilities = np.where(labels[:, None] == 1 + np.arange(37) % 4, 0.6, 0.02)
-    features = np.hstack([rng.normal(120, 30, (5_000, 3)), rng.random((5_000, 37)) < probabilities])
+    features, later = (
+        np.hstack([rng.normal(120, 30, (5_000, 3)), rng.random((5_000, 37)) < probabilities])
+        for _ in range(2)
+    )
 
-    assert not is_first_file_extreme(features, features, labels)
-    assert is_first_file_extreme(256 * features, features, labels)
+    assert not is_first_file_extreme(features, later, labels)
+    assert is_first_file_extreme(256 * features, later, labels)
 
 
 @pytest.mark.parametrize("factor", [0, 1e-30, 1e-3, 1e3, 1e30])

@@ -19,6 +19,7 @@ from lattice_exchange.datasets.table import ColumnNames, build_file_error
 MAX_LINE_BYTES = 2**22
 DELIMITERS = ",;\t| "
 DATE_PATTERN = r"\d{1,4}([-/.])\d{1,2}\1\d{1,4}([ T]\d\d?(:\d\d){1,2})?"
+_DATE_CELL_PATTERN = re.compile(rf"(?:#\s+)?{DATE_PATTERN}[\d.:+Z-]*( [AP]M)?")
 _MAX_HEADER_ROW_COUNT = 100
 _SAMPLE_ROW_COUNT = 200
 _NUMBER_PATTERN = re.compile(r"[+\-\N{MINUS SIGN}]?[.,]?\d[\d.,]*([eE][+-]?\d+)?")
@@ -152,8 +153,8 @@ def _is_longer_header(cells: list[str], names: list[str], columns: ColumnNames) 
 def _classify_first_column(names: list[str], rows: Rows, columns: ColumnNames) -> tuple[bool, bool]:
     """Return `Layout.starts_with_free_text` and `Layout.starts_with_metadata_id`."""
     first_cells = [cells[0] for cells in rows]
-    date_count = sum(bool(re.match(DATE_PATTERN, cell)) for cell in first_cells)
-    if _count_numbers(first_cells) or 2 * date_count > len(first_cells):
+    is_date = all(_DATE_CELL_PATTERN.fullmatch(cell) for cell in first_cells if cell)
+    if _count_numbers(first_cells) or (is_date and any(first_cells)):
         return False, False
     role_indices = find_role_indices(names, columns)
     is_candidate = 0 in list_feature_indices(names, role_indices, replace(columns, excluded=()))

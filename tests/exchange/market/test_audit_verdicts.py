@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
+from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.training import reservations, solo_pilots
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import ErrorCode
@@ -237,10 +238,16 @@ async def test_retirement_during_a_failing_audit_does_not_prevent_the_lock(marke
 
 @pytest.mark.parametrize(
     ("erased_share", "expected"),
-    [(0.05, ("outcome_audit_failed", "locked")), (0.36, (None, "listed"))],
+    [
+        (0.05, ("outcome_audit_failed", "locked")),
+        (0.36, ("outcome_audit_failed", "listed")),
+        (1.0, (None, "listed")),
+    ],
 )
 @run_with_market(outcome_audit_share=1.0)
-async def test_only_a_large_erasure_excuses_a_class(market, erased_share, expected):
+async def test_only_a_large_erasure_excuses_a_class(market, monkeypatch, erased_share, expected):
+    if erased_share == 1:  # One of two classes would otherwise outdate the pilots.
+        monkeypatch.setattr(evidence, "MAX_ERASED_SHARE", 1.0)
     seller, quote_fields = await add_piloted_seller(market)
     (segment,) = seller.segments
     tested_counts = np.array(segment.version.header.tested_counts)

@@ -11,7 +11,7 @@ import asyncio
 import random
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from enum import StrEnum, auto
 
@@ -212,7 +212,7 @@ class OutcomeAuditor:
             await self.tasks.get_task_file(quote.buyer_id, quote.task_id),
             result,
             solo,
-            await self._find_depleted_classes(solo, commitment_id),
+            await self._compute_erased_shares(solo, commitment_id),
         )
         if verdict is not _Verdict.PASSED and result.commitment_ids != solo.commitment_ids:
             return _Verdict.SHORTFALL  # Appended rows may explain it, so the audit stays due.
@@ -235,15 +235,15 @@ class OutcomeAuditor:
             return listing.commitment_id
         return line.commitment_id
 
-    async def _find_depleted_classes(self, solo: PilotResult, commitment_id: str) -> list[int]:
-        """Return the classes of which over `_MAX_ERASED_SHARE` has been erased since `solo`."""
+    async def _compute_erased_shares(
+        self, solo: PilotResult, commitment_id: str
+    ) -> dict[int, float]:
+        """Return the share of each class that has been erased since `solo`, if it is not 0."""
         entry, table_id = self.evidence.get_pilot_entry(solo.pilot_id), solo.commitment_ids[0]
         piloted_id = (entry and entry.listed_commitment_id) or table_id
         piloted_counts = await self._count_class_rows(piloted_id, table_id)
         erased_counts = piloted_counts - await self._count_class_rows(commitment_id, table_id)
-        return [
-            x for x, count in erased_counts.items() if count > _MAX_ERASED_SHARE * piloted_counts[x]
-        ]
+        return {x: count / piloted_counts[x] for x, count in erased_counts.items()}
 
     async def _count_class_rows(self, commitment_id: str, table_id: str) -> Counter[int]:
         """Return the tested rows that a commitment retains of a table's segments, by class ID."""
@@ -285,12 +285,15 @@ def _compare_pilots(
     task_file: FilePath,
     audit: PilotResult,
     solo: PilotResult,
-    depleted_class_ids: Sequence[int],
+    erased_shares: Mapping[int, float],
 ) -> _Verdict:
     task = worker_state.load_task(task_file)
     rows = task.restore_validation_rows()
-    if not has_shortfall(task.scorer, rows, audit, solo, task.merge_classes, depleted_class_ids):
+    # A quote still sells a class that is only partly erased.
+    unsold_class_ids = [x for x, share in erased_shares.items() if share == 1]
+    if not has_shortfall(task.scorer, rows, audit, solo, task.merge_classes, unsold_class_ids):
         return _Verdict.PASSED
     context = worker_state.load_shared_object(context_file)
+    depleted_class_ids = [x for x, share in erased_shares.items() if share > _MAX_ERASED_SHARE]
     is_confirmed = has_operator_shortfall(context, audit, solo, depleted_class_ids)
     return _Verdict.CONFIRMED_SHORTFALL if is_confirmed else _Verdict.SHORTFALL

@@ -413,7 +413,8 @@ class _Ingestion:
                 f"batch {batches[0].batch_id} ({batches[0].source}) has a far larger scale than "
                 "this file and the reference set, as from another preprocessing. Quotes cannot "
                 f"predict training on both: run `erase {options}` first, or pass "
-                "--clip-extreme-rows to list all rows scaled down"
+                "--clip-extreme-rows to list all rows scaled down. Erasing a committed batch "
+                "bars its records and patients for good"
             )
 
     def _read_labelled_blocks(self) -> Iterator[tuple[FloatArray, IntArray]]:
