@@ -168,9 +168,9 @@ NOISY_PILOT = pytest.mark.xfail(raises=AssertionError, strict=False, reason="the
 @pytest.mark.parametrize("width", [32, pytest.param(96, marks=NOISY_PILOT)])
 def test_logistic_interval_holds_for_an_append_that_outgrows_its_pilot(width):
     draw_rows = GaussianClasses(CLASS_COUNT, width, 1.7 / width**0.5).draw_records
-    reference, train, validation = map(draw_rows, (1_500, 240, 4_000), (SEED + 3, 4, 5))
+    reference, train, validation = map(draw_rows, (1_500, 240, 4_000), (SEED + 6, 4, 5))
     task, relative_errors = TaskData(*train, *validation, ModelSpec()), []
-    for seed in range(10 * SEED + 20, 10 * SEED + 24):
+    for seed in range(SEED + 50, SEED + 54):
         segments = draw_rows(3_000, seed), draw_rows(12_000, seed + 100)
         evidence = InProcessMarket(reference, seed).simulate_evidence("clinic", segments[0])
         quote = build_appended_market(evidence, segments[1], reference).quote_task(task, ["clinic"])
