@@ -50,4 +50,28 @@ address still waits with it. That case is an expected failure. It is the lesser 
 
 A later independent model tester found that 60 addresses with one connection a second each also fail 27 to 43 of 50 health checks
 from another address, where 0.2.0 served all. Each new address comes first, and 30 a second is half of what that node could serve.
-No fix was tried. A higher rate delayed the recovery above, so the next attempt should pace only while handshakes cause the saturation.
+
+## Pacing only a high rate of arrivals
+
+**Fix.** A leaky bucket counts all arrivals. Below 120 for each CPU second, no connection waits. An arrival counts up to four times
+if the loop's iteration took over 40 ms. The tester's case now has 0 failed checks of 50, and all 3,000 connections are served.
+
+**Measured** with the SDK of 0.2.0, at load averages of 20 to 65 on 32 cores. Other processes shared the pinned cores.
+
+| API | Share served, each run | Last slow window after the overload, s |
+| --- | --- | --- |
+| Failed attempt: 250 more handshakes for each CPU second in iterations of under 100 ms. The collapse persists at 100 | 0% | 140 of 140 |
+| Rejected: the same below a mean lag of 50 ms. A paced overload has about that lag | 80% | 80 of 140 |
+| Rejected: the leaky bucket without weights. Later episodes ran unpaced at 110 arrivals for each CPU second | 135%, 107% | 100 of 140, 240 of 300 |
+| Before this fix | 87%, 66%, 113%, 64%, 110% | 40 of 140, 200 and 240 of 300 |
+| With it | 97%, 46%, 85%, 106% | 280 and 40 of 300 |
+
+Before and after, the overload itself was over within 60 s. The later windows are new episodes of 20 to 60 s, whose trigger I did not
+identify. So no full run with that SDK met both of the script's limits, before or after. The last two shares of each row are from shortened runs.
+
+With the current SDK, one run served 114% and recovered in 20 s, beside 148% and 0 s without this fix, at a lower peak. Another
+served 93% but had slow windows throughout, also before its overload. Neither SDK was measured on an idle machine.
+
+**Test.** `test_saturated_node_delays_none_of_a_moderate_rate`.
+
+**Cost.** One more iteration of the loop for each connection. Above that rate, both expected failures remain.
