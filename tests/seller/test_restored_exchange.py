@@ -120,6 +120,11 @@ def test_node_keeps_only_its_own_pilots_and_drops_withdrawn_ones(node, gateway, 
 
     assert gateway.send_request(ListPilotCopies()) == PilotCopyList((copy.pilot_id,))
     assert gateway.send_request(GetPilotCopy(copy.pilot_id)) == copy
+    later_copy = PilotCopy(copy.pilot_id, commitment_id, b"later", generation_count=3)
+    for item in (later_copy, copy):
+        gateway.send_request(item)
+    assert gateway.send_request(ListPilotCopies()).generation_counts == {copy.pilot_id: 3}
+    assert gateway.send_request(GetPilotCopy(copy.pilot_id)) == later_copy
 
     with node.open_clinic() as clinic:
         erase_selection(clinic.state, batch_ids=[1], withdraws_evidence=True)

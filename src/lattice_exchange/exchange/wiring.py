@@ -345,7 +345,7 @@ class ExchangeNode:
             is_assigned=self.is_assigned,
         )
         self.delivery_reader = DeliveryReader(
-            store=self.store, evidence=self.evidence, schemas=self.schemas, runner=self.runner
+            store=self.store, schemas=self.schemas, runner=self.runner
         )
         self.payments = PaymentService(
             config=self.config.market,

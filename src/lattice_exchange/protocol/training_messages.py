@@ -138,11 +138,16 @@ class PilotCopy(Message, frozen=True):
     """A solo pilot's result, which the seller keeps for an exchange that loses it.
 
     As a request, its reply is `Acknowledgement`. Only the exchange reads `content`.
+
+    Attributes:
+        generation_count: The pilot's generation and the later ones that the exchange has run.
+            A copy with a higher count replaces the stored one.
     """
 
     pilot_id: Identifier
     table_id: Identifier
     content: bytes
+    generation_count: Count = 1
 
 
 class ListPilotCopies(Message, frozen=True):
@@ -150,9 +155,12 @@ class ListPilotCopies(Message, frozen=True):
 
 
 class PilotCopyList(Message, frozen=True):
-    """The seller's copies, oldest first."""
+    """The seller's copies, oldest first, and each `PilotCopy.generation_count` above 1."""
 
     pilot_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_PILOT_COPY_COUNT)]
+    generation_counts: Annotated[dict[Identifier, Count], Meta(max_length=MAX_PILOT_COPY_COUNT)] = (
+        field(default_factory=dict)
+    )
 
 
 class GetPilotCopy(Message, frozen=True):

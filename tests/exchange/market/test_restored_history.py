@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.settlement import owned_models
+from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
 from lattice_exchange.exchange.training.pilot_copies import PilotCopies
 from lattice_exchange.ledger.backup import restore_backup, write_backup
 from lattice_exchange.protocol.api_quotes import QuoteLine
@@ -18,6 +19,7 @@ from lattice_exchange.protocol.training_messages import (
     ListPilotCopies,
     OpenTraining,
     PilotCopyList,
+    TrainingRound,
 )
 from lattice_exchange.store.sqlite import SqliteStore
 from tests.exchange.market.harness import (
@@ -27,7 +29,15 @@ from tests.exchange.market.harness import (
     run_with_market,
     wait_until,
 )
-from tests.exchange.market.test_delivery import wait_for_heartbeat
+from tests.exchange.market.test_delivery import (
+    JOB_LABELS,
+    NEEDS_A_JOB,
+    TRAINING_ONLY,
+    build_step,
+    create_task,
+    wait_for_delivery,
+    wait_for_heartbeat,
+)
 from tests.exchange.market.test_market_cache import restart_cache
 
 
@@ -144,8 +154,79 @@ async def test_only_an_unchanged_copy_of_the_sellers_own_pilot_is_restored(marke
     finally:
         await store.close()
 
-    expected_entry = node.evidence.get_pilot_entry(pilot_ids[0])
+    expected_entry = replace(node.evidence.get_pilot_entry(pilot_ids[0]), is_restored=True)
     assert list(map(evidence.get_pilot_entry, pilot_ids)) == [expected_entry, None]
+
+
+@run_with_market()
+async def test_restore_recovers_the_proven_count_of_withdrawn_generations(market):
+    node, copies, claimed_counts = market.nodes[0], {}, {}
+    seller = await market.add_listed_seller(policy=Policy())
+    await wait_until(lambda: node.presence.sellers[seller.seller_id].piloted_commitment_id)
+    pilot_id = node.evidence.get_solo_pilot_ids(seller.commitment_id)[0]
+    (result,) = await node.evidence.get_pilot_results([pilot_id])
+    await write_backup(node.store, market.directory / "backup")
+
+    async def answer_request(request, *_, **__):
+        if isinstance(request, ListPilotCopies):
+            counts = {key: copy.generation_count for key, copy in copies.items()}
+            return PilotCopyList(tuple(copies), counts | claimed_counts)
+        if isinstance(request, GetPilotCopy):
+            return replace(copies[request.pilot_id], generation_count=9)
+        copies[request.pilot_id] = request
+        return None
+
+    async def record_generation(evidence, name, **options):
+        commitment = await evidence.get_commitment(seller.commitment_id)
+        await evidence.record_commitment(replace(commitment, commitment_id=name))
+        later = replace(result, pilot_id=name, checkpoints=())
+        await evidence.record_pilot("solo", later, None, name, **options)
+
+    channel = SimpleNamespace(send_request=answer_request)
+    session = SimpleNamespace(seller_id=seller.seller_id, session_number=1, channel=channel)
+    for name in ("second", "third"):
+        await record_generation(node.evidence, name)
+        await PilotCopies(node.evidence, node.signer, session, 1.0).send_results(
+            seller.commitment_id
+        )
+    claimed_counts[pilot_id] = 9
+    store = await SqliteStore.open(market.directory / "restored.db")
+    try:
+        await restore_backup(store, market.directory / "backup")
+        evidence = EvidenceStore(store)
+        await PilotCopies(evidence, node.signer, session, 1.0).restore_results()
+        assert evidence.count_generations(pilot_id) == 3
+        await record_generation(evidence, "third", is_restored=True)
+        assert evidence.count_generations(pilot_id) == 3
+        await record_generation(evidence, "fourth")
+        assert evidence.count_generations(pilot_id) == 4
+        assert await describe_broken_references(store) == []
+    finally:
+        await store.close()
+
+
+@run_with_market()
+async def test_job_that_a_restore_truncates_reports_its_rounds_and_is_repeated(market):
+    seller = await market.add_listed_seller(policy=TRAINING_ONLY)
+    seller.logistic_step = build_step(market, JOB_LABELS)
+    task_id = await create_task(market, JOB_LABELS)
+
+    async def refuse_second_half_of_first_job(request):
+        first_job = next(iter(seller.opened_sessions.values()))
+        is_closed = request.round_index >= first_job.round_count // 2
+        if is_closed and request.pilot_id == first_job.pilot_id:
+            return Refusal(RefusalCode.UNKNOWN_PILOT)
+        return None
+
+    seller.overrides[TrainingRound] = refuse_second_half_of_first_job
+    progress = []
+    for _ in range(3):
+        payment = await market.pay_quote([seller], task_id=task_id, **NEEDS_A_JOB)
+        delivery, _ = await wait_for_delivery(market, payment)
+        progress.append((delivery.completed_round_count, delivery.round_count))
+
+    count = progress[0][1]
+    assert progress == [(count // 2, count), (count, count), (0, 0)]
 
 
 @run_with_market()

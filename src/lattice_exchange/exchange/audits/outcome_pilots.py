@@ -30,6 +30,7 @@ from lattice_exchange.valuation.pilots.shortfall import is_informative
 # Of one payment. After a restore of the exchange, the seller refuses the IDs that the store lost.
 _MAX_INTERRUPTED_ATTEMPT_COUNT = 8
 _PRESENCE_POLL_SECONDS = 0.5
+_MAX_COPY_WAIT_SECONDS = 5.0
 
 
 class MissingPilot(Enum):
@@ -111,6 +112,8 @@ class OutcomePilots:
             )
         if attempt.pilot_id not in started_ids:
             is_repetition = is_affordable and candidate.commitment_id == solo.commitment_ids[0]
+            if not is_affordable:
+                await self._wait_for_pilot_copies(line.seller_id)
             if not is_repetition and self._is_excused(line, solo):
                 return MissingPilot.TOO_SMALL
             if not is_affordable:
@@ -126,6 +129,14 @@ class OutcomePilots:
             return MissingPilot.UNANSWERED
         (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
         return result
+
+    async def _wait_for_pilot_copies(self, seller_id: str) -> None:
+        """Let a seller that has just connected return the generations that a restore has lost."""
+        for _ in range(round(_MAX_COPY_WAIT_SECONDS / _PRESENCE_POLL_SECONDS)):
+            if not ((presence := self.presence.sellers.get(seller_id)) and presence.has_pilots_due):
+                break
+            await asyncio.sleep(_PRESENCE_POLL_SECONDS)
+        await self.evidence.refresh_index()
 
     def _is_excused(self, line: QuoteLine, solo: PilotResult) -> bool:
         """Return whether the exchange's own record leaves too little budget to repeat `solo`."""

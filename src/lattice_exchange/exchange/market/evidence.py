@@ -11,7 +11,7 @@ import hashlib
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import dropwhile
+from itertools import dropwhile, islice
 from typing import Literal
 
 import msgspec
@@ -65,6 +65,9 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
             enrolled versions of its segments.
         result_hash: Tells results apart in caches, since a restored store can repeat a `pilot_id`.
         job_commitment_ids: Those for which a training job was planned. Release 0.2.0 stored none.
+        is_restored: It ran before a restore of the store, and came from its seller's copy.
+        is_interrupted: See `PilotResult`.
+        completed_round_count: See `PilotResult`.
     """
 
     pilot_id: str
@@ -76,6 +79,17 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
     listed_commitment_id: str | None = None
     result_hash: str = ""
     job_commitment_ids: tuple[str, ...] = ()
+    is_restored: bool = False
+    is_interrupted: bool = False
+    completed_round_count: int | None = None
+
+
+class GenerationCountEntry(msgspec.Struct, frozen=True, tag="generation_count"):
+    """What `count_generations` returned before a restore of the store lost later pilots."""
+
+    solo_pilot_id: str
+    generation_count: int
+    format_version: int = 1
 
 
 class SegmentClasses(msgspec.Struct, frozen=True):
@@ -144,7 +158,14 @@ class OutcomeAuditEntry(msgspec.Struct, frozen=True, tag="outcome_audit"):
     successor_id: str | None = None
 
 
-_Entry = SketchEntry | PilotEntry | CommitmentEntry | ReissueEntry | OutcomeAuditEntry
+_Entry = (
+    SketchEntry
+    | PilotEntry
+    | CommitmentEntry
+    | ReissueEntry
+    | OutcomeAuditEntry
+    | GenerationCountEntry
+)
 
 
 class EvidenceStore:
@@ -168,6 +189,8 @@ class EvidenceStore:
         # By kind and first segment ID: (pilot ID, table ID).
         self._table_pilots: defaultdict[tuple[str, str], list[tuple[str, str]]] = defaultdict(list)
         self._training_jobs: list[PilotEntry] = []
+        # By solo pilot ID: its restored generation count, and the length of `_pilots` then.
+        self._restored_counts: dict[str, tuple[int, int]] = {}
         # By seller ID and solo pilot ID.
         self._due_audits: dict[str, dict[str, OutcomeAuditEntry]] = {}
         self._log = LogFollower(store, LOG_PREFIX, self._index_records)
@@ -265,10 +288,11 @@ class EvidenceStore:
     def count_generations(self, solo_pilot_id: str) -> int:
         """Count a solo pilot's generation and the later ones on its segments, even if withdrawn."""
         solo, *later = dropwhile(lambda x: x.pilot_id != solo_pilot_id, self._pilots.values())
-        segment_ids = self._collect_segment_ids(solo.commitment_ids)
-        later_ids = {entry.listed_commitment_id for entry in later} - {solo.listed_commitment_id}
-        return 1 + sum(
-            not segment_ids.isdisjoint(self.get_segment_ids(key)) for key in filter(None, later_ids)
+        count, index = self._restored_counts.get(solo_pilot_id, (0, len(self._pilots)))
+        uncounted = (x for x in islice(self._pilots.values(), index, None) if not x.is_restored)
+        return max(
+            1 + self._count_other_generations(solo, later),
+            count + self._count_other_generations(solo, uncounted),
         )
 
     def list_training_jobs(self, commitment_ids: Sequence[str]) -> list[PilotEntry]:
@@ -393,6 +417,7 @@ class EvidenceStore:
         fence: Fence | None,
         listed_commitment_id: str | None = None,
         job_commitment_ids: tuple[str, ...] = (),
+        is_restored: bool = False,
     ) -> None:
         """Store `result`, unless its pilot already has one."""
         key = _build_result_key(result.pilot_id)
@@ -407,7 +432,14 @@ class EvidenceStore:
             listed_commitment_id=listed_commitment_id,
             result_hash=hashlib.sha256(msgspec.msgpack.encode(result)).hexdigest()[:32],
             job_commitment_ids=job_commitment_ids,
+            is_restored=is_restored,
+            is_interrupted=result.is_interrupted,
+            completed_round_count=result.completed_round_count,
         )
+        await self._appends.submit_request(entry)
+
+    async def record_generation_count(self, entry: GenerationCountEntry) -> None:
+        """Store `entry` of an ended pilot, unless `count_generations` is already as high."""
         await self._appends.submit_request(entry)
 
     async def record_outcome_audit(self, entry: OutcomeAuditEntry) -> None:
@@ -435,6 +467,13 @@ class EvidenceStore:
             for index, label in enumerate(item.class_ids):
                 counts[label] += max(item.tested_counts[index] - erased[index], 0)
         return counts
+
+    def _count_other_generations(self, solo: PilotEntry, entries: Iterable[PilotEntry]) -> int:
+        segment_ids = self._collect_segment_ids(solo.commitment_ids)
+        other_ids = {entry.listed_commitment_id for entry in entries} - {solo.listed_commitment_id}
+        return sum(
+            not segment_ids.isdisjoint(self.get_segment_ids(key)) for key in filter(None, other_ids)
+        )
 
     def _collect_segment_ids(self, commitment_ids: Iterable[str]) -> set[str]:
         return {key for item in commitment_ids for key in self.get_segment_ids(item)}
@@ -478,6 +517,8 @@ class EvidenceStore:
     def _is_indexed(self, entry: _Entry) -> bool:
         if isinstance(entry, PilotEntry):
             return entry.pilot_id in self._pilots
+        if isinstance(entry, GenerationCountEntry):
+            return entry.generation_count <= self.count_generations(entry.solo_pilot_id)
         if isinstance(entry, OutcomeAuditEntry):
             due_entry = self._due_audits.get(entry.seller_id, {}).get(entry.solo_pilot_id)
             return due_entry == (entry if entry.is_due else None)
@@ -500,6 +541,8 @@ class EvidenceStore:
                 self._index_commitment(entry)
             case PilotEntry():
                 self._index_pilot(entry)
+            case GenerationCountEntry(generation_count=count):
+                self._restored_counts[entry.solo_pilot_id] = (count, len(self._pilots))
             case OutcomeAuditEntry(is_due=True):
                 self._due_audits.setdefault(entry.seller_id, {})[entry.solo_pilot_id] = entry
             case OutcomeAuditEntry():

@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass
 
-from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.training.runner import PilotRunner
@@ -17,7 +16,6 @@ class DeliveryReader:
     """Reads only the store, so any node answers for any payment."""
 
     store: Store
-    evidence: EvidenceStore
     schemas: SchemaRegistry
     runner: PilotRunner
 
@@ -29,9 +27,6 @@ class DeliveryReader:
         purchase = await self._purchases.get_purchase(_require_not_voided(payment).payment_id)
         quote, job = purchase.decode_quote(), purchase.job
         result = purchase.result if payment.is_released else None
-        round_count = completed_round_count = 0 if job is None else job.plan.round_count
-        if job is not None and self.evidence.get_pilot_entry(job.plan.pilot_id) is None:
-            completed_round_count = await self.runner.count_completed_rounds(job)
         return Delivery(
             payment_id=payment.payment_id,
             status=_get_delivery_status(payment, purchase),
@@ -41,8 +36,8 @@ class DeliveryReader:
             realized_gain=None if result is None else result.realized_gain,
             model_source=None if result is None else result.model_source,
             refunded_cents=payment.refunded_cents,
-            completed_round_count=round_count if result else completed_round_count,
-            round_count=round_count,
+            completed_round_count=await self.runner.count_completed_rounds(job) if job else 0,
+            round_count=job.plan.round_count if job else 0,
             offered_gain=quote.offered_gain,
             free_gain=(result and result.free_gain) or quote.free_gain,
         )

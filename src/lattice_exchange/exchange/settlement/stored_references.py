@@ -54,7 +54,9 @@ def _iterate_contents(document: Document) -> Iterator[str]:
         is_log = document.key.startswith(directory.LOG_PREFIX)
         yield _describe_action(action, is_log=is_log)
     for entry in _decode_evidence_entries(document):
-        if not isinstance(entry, evidence.PilotEntry | evidence.OutcomeAuditEntry):
+        if isinstance(
+            entry, evidence.SketchEntry | evidence.CommitmentEntry | evidence.ReissueEntry
+        ):
             yield _describe_commitment(entry.commitment_id)
 
 

@@ -48,7 +48,7 @@ class TrainingJobService:
         schema = self.schemas.get_schema()
         hidden_units = await self.get_job_width(quote)
         commitment_ids = tuple(line.commitment_id for line in quote.lines)
-        finished = await self.list_finished_jobs(commitment_ids, hidden_units)
+        finished = await self._list_final_jobs(commitment_ids, hidden_units)
         if any(len(job.commitment_ids) == len(quote.lines) for job in finished):
             return None  # Budgets only shrink, so a second job on this mix would be no better.
         for line in quote.lines:
@@ -103,7 +103,7 @@ class TrainingJobService:
         plan, presences = job.plan, self.presence.sellers
         commitment_ids = job.job_commitment_ids or [x.commitment_id for x in plan.participants]
         is_started = await self.is_job_started(job)
-        finished = await self.list_finished_jobs(commitment_ids, plan.architecture.hidden_units)
+        finished = await self._list_final_jobs(commitment_ids, plan.architecture.hidden_units)
         if self.evidence.get_pilot_entry(plan.pilot_id) is not None:
             return False
         reachable_ids = {
@@ -117,6 +117,13 @@ class TrainingJobService:
         """Train until `job` is not pending. Return False if another job holds its mix's lease."""
         work = partial(self._train_under_lease, job)
         return await self.leases.run_exclusively(_build_lease_name(job), work, _LEASE_SECONDS)
+
+    async def _list_final_jobs(
+        self, commitment_ids: Sequence[str], hidden_units: int
+    ) -> list[PilotEntry]:
+        """Omit the jobs that a lost session truncated, as a restore does. A new one trains more."""
+        jobs = await self.list_finished_jobs(commitment_ids, hidden_units)
+        return [job for job in jobs if not job.is_interrupted]
 
     def _has_declined_training(self, line: QuoteLine) -> bool:
         heartbeat = self.presence.find_heartbeat(line.seller_id)

@@ -165,10 +165,18 @@ class PilotRunner:
         await self._build_federation(job).reserve_budgets()
 
     async def count_completed_rounds(self, job: PilotJob) -> int:
-        """Return the progress of a job that has not ended."""
-        key = _build_state_key(job.plan.pilot_id)
-        state = await self.store.get_object(key, pilots.PilotState, allow_stale=True)
-        return 0 if state is None else state.round_index
+        """Return the rounds that `job` has run, whether or not it has started or ended."""
+        pilot_id = job.plan.pilot_id
+        if self.evidence.get_pilot_entry(pilot_id) is None:
+            key = _build_state_key(pilot_id)
+            if state := await self.store.get_object(key, pilots.PilotState, allow_stale=True):
+                return state.round_index
+            await self.evidence.refresh_index()  # A state is deleted after its entry is stored.
+        if (entry := self.evidence.get_pilot_entry(pilot_id)) is None:
+            return 0
+        if entry.completed_round_count is None:
+            return job.plan.round_count if entry.has_checkpoints else 0
+        return entry.completed_round_count
 
     async def cancel_job(self, job: PilotJob) -> None:
         """Tell the participants that a job for which they reserved budget will not run."""
@@ -236,7 +244,7 @@ class PilotRunner:
                 result = await asyncio.to_thread(
                     credit_pilot, result, round_count, sketch, job.remainder
                 )
-            elif job.kind == "solo":
+            elif job.kind == "solo" or (job.kind == "training_job" and not result.is_complete):
                 result = msgspec.structs.replace(result, is_interrupted=federation.has_used_id())
             elif job.kind == "outcome" and not result.is_complete:
                 if not federation.refusals:

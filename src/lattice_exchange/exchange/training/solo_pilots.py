@@ -65,7 +65,7 @@ class SoloPilotScheduler:
         schema, policy_change_count = self.schemas.get_schema(), session.policy_change_count
         copies = PilotCopies(self.evidence, self.signer, session, self.config.round_timeout_seconds)
         await copies.restore_results()
-        await self._run_stored_jobs(session.seller_id)
+        await self._run_stored_jobs(copies, commitment_id)
         await self.evidence.refresh_index()
         candidate = self.runner.build_candidate(session.seller_id, commitment_id, "pilot")
         architecture = build_architecture(schema.transform, schema.class_count)
@@ -80,7 +80,7 @@ class SoloPilotScheduler:
                         "solo", attempt, remainder=remainder, listed_commitment_id=commitment_id
                     )
                 )
-        failed_ids = await self._run_stored_jobs(session.seller_id)
+        failed_ids = await self._run_stored_jobs(copies, commitment_id)
         await copies.send_results(commitment_id)
         if any(x.is_interrupted for x in await self.evidence.get_pilot_results(failed_ids)):
             return  # The pilots are still due, and their next attempt has a new ID.
@@ -90,13 +90,15 @@ class SoloPilotScheduler:
         if not session.has_missing_pilots or session.policy_change_count == policy_change_count:
             session.update_presence(piloted_commitment_id=commitment_id)
 
-    async def _run_stored_jobs(self, seller_id: str) -> list[str]:
+    async def _run_stored_jobs(self, copies: PilotCopies, commitment_id: str) -> list[str]:
         """Return the IDs of the pilots that have ended without a model."""
         entries = []
-        if jobs := await self.runner.list_jobs("solo", seller_id):
+        if jobs := await self.runner.list_jobs("solo", copies.session.seller_id):
             async with limit_hold_time(self._slots):
                 for job in sorted(jobs, key=lambda job: job.plan.architecture.hidden_units):
                     entries.append(await self.runner.run_job(job))
+                    # Without its copy, a restored store would end this pilot at an earlier round.
+                    await copies.send_results(commitment_id)
         return [entry.pilot_id for entry in entries if not entry.has_checkpoints]
 
     def _is_pilot_due(self, commitment_id: str, hidden_units: int) -> bool:

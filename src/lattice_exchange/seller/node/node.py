@@ -18,7 +18,6 @@ from lattice_exchange.protocol.training_messages import (
     ListPilotCopies,
     OpenTraining,
     PilotCopy,
-    PilotCopyList,
     TrainingRound,
 )
 from lattice_exchange.seller.config import SellerConfig
@@ -114,8 +113,7 @@ class SellerNode:
                 pilot_copies.store_pilot_copy(self.state, request)
                 return messages.Acknowledgement()
             case ListPilotCopies():
-                copies = pilot_copies.list_pilot_copies(self.state)
-                return PilotCopyList(tuple(copy.pilot_id for copy in copies))
+                return pilot_copies.describe_pilot_copies(self.state)
             case GetPilotCopy():
                 return pilot_copies.get_pilot_copy(self.state, request.pilot_id)
             case messages.PossessionChallenge():

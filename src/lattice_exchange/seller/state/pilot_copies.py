@@ -5,14 +5,18 @@ They are computed from updates that have left the node, so sending them costs no
 
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.protocol.training_messages import MAX_PILOT_COPY_COUNT, PilotCopy
+from lattice_exchange.protocol.training_messages import (
+    MAX_PILOT_COPY_COUNT,
+    PilotCopy,
+    PilotCopyList,
+)
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import StoredPilotCopy, TrainingSession
 from lattice_exchange.seller.state.segments import find_listed_table
 
 
 def store_pilot_copy(state: SellerState, copy: PilotCopy) -> None:
-    """Keep the first copy of a pilot that the node has paid for, and the newest pilots."""
+    """Keep the newest pilots that the node has paid for, each with its highest generation count."""
     with state.open_transaction():
         session = state.get_document(TrainingSession, copy.pilot_id)
         if session is None or not session.next_round_index:
@@ -20,7 +24,10 @@ def store_pilot_copy(state: SellerState, copy: PilotCopy) -> None:
         if session.request.commitment_id != copy.table_id:
             raise RefusedError(RefusalCode.CONFLICT)
         stored = state.get_all(StoredPilotCopy)
-        if any(item.copy.pilot_id == copy.pilot_id for item in stored):
+        if item := next((x for x in stored if x.copy.pilot_id == copy.pilot_id), None):
+            if copy.generation_count > item.copy.generation_count:
+                number = item.sequence_number
+                state.put_document(StoredPilotCopy(number, copy), number)
             return
         if len(stored) >= MAX_PILOT_COPY_COUNT:
             state.delete_document(StoredPilotCopy, stored[0].sequence_number)
@@ -40,6 +47,12 @@ def list_pilot_copies(state: SellerState) -> list[PilotCopy]:
             else:
                 copies.append(item.copy)
     return copies
+
+
+def describe_pilot_copies(state: SellerState) -> PilotCopyList:
+    """Return the IDs and generation counts of `list_pilot_copies`."""
+    counts = {copy.pilot_id: copy.generation_count for copy in list_pilot_copies(state)}
+    return PilotCopyList(tuple(counts), {key: count for key, count in counts.items() if count > 1})
 
 
 def get_pilot_copy(state: SellerState, pilot_id: str) -> PilotCopy:

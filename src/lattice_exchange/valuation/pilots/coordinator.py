@@ -141,7 +141,8 @@ class PilotResult(msgspec.Struct, frozen=True):
             pilots, and in results of release 0.2.0 and earlier.
         auditable_generation_count: By the exchange's own record, the seller can afford an outcome
             audit of it after up to this many generations of solo pilots, counted from its own.
-        is_interrupted: It is a solo or outcome pilot whose session the seller no longer had.
+        is_interrupted: It ended early because a seller no longer had its session.
+        completed_round_count: Its rounds of training. None in release 0.2.0 and earlier.
     """
 
     pilot_id: str
@@ -158,6 +159,7 @@ class PilotResult(msgspec.Struct, frozen=True):
     credited_size: float | None = None
     auditable_generation_count: int = 0
     is_interrupted: bool = False
+    completed_round_count: int | None = None
 
     @property
     def priced_size(self) -> float:
@@ -272,6 +274,7 @@ def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
         label_counts=state.label_counts,
         row_count=round(sum(row_counts)),
         has_all_rounds=state.round_index >= plan.round_count,
+        completed_round_count=min(state.round_index, plan.round_count),
     )
 
 
