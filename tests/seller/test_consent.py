@@ -80,6 +80,22 @@ def test_audit_round_waits_until_the_exchange_lists_an_erasure(node, gateway, co
     assert isinstance(gateway.send_request(build_round_request(0, AUDIT_ID)), TrainingUpdate)
 
 
+def test_retirement_before_the_initial_file_outlasts_a_restart(node, gateway):
+    initial_data_file = node.config.initial_data_file
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    node.kill()
+    with node.open_clinic() as clinic:
+        clinic.retire_listing()
+    gateway.heartbeat = None
+
+    node.start(initial_data_file=initial_data_file)
+
+    assert not gateway.wait_for_heartbeat(lambda heartbeat: True).is_enrolling
+    with node.open_clinic() as clinic:
+        assert not clinic.state.get_listing().is_offered
+
+
 def test_linking_patients_lowers_the_reported_unit_count(node, gateway, commitment_id):
     indices = np.arange(len(LABELS))
 

@@ -61,7 +61,7 @@ class Enroller:
 
     def recover_enrollment(self) -> None:
         """Prepare the stored state for a new process."""
-        if self._get_initial_file() is not None:
+        if self._get_initial_file() is not None and not self._state.get_listing().is_retired:
             segments.request_listing(self._state, starts_enrollment=True)
         # This disk may be a backup from before the manifest was answered, and a second answer
         # with the same noise would reveal exact moments. So only its creator may answer it.

@@ -181,6 +181,7 @@ class Listing(msgspec.Struct):
         reissued_id: An ID that the clinic has asked to replace.
         replaced_ids: The IDs that were listed earlier. A restored exchange may list one again.
         deferred_ids: The segments that the exchange has lost, and a paused node does not resend.
+        is_retired: Whether the clinic has retired since its last request to list.
     """
 
     published: ListingState = ListingState()
@@ -189,6 +190,7 @@ class Listing(msgspec.Struct):
     reissued_id: str | None = None
     replaced_ids: set[str] = set()
     deferred_ids: set[str] = set()
+    is_retired: bool = False
 
 
 class TrainingSession(msgspec.Struct):

@@ -149,6 +149,7 @@ def request_listing(state: SellerState, *, starts_enrollment: bool) -> None:
         settings.is_enrollment_requested |= starts_enrollment
         settings.enrollment_problem, settings.is_locked_out = None, False
         listing.is_offered, listing.is_confirmed = True, not state.list_segments("verified")
+        listing.is_retired = False
 
 
 def withdraw_listing(state: SellerState, problem: str | None = None) -> None:
