@@ -4,20 +4,31 @@ import asyncio
 import json
 import sqlite3
 from contextlib import closing, suppress
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 from pymongo import WriteConcern
 
+from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAuditEntry
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
+from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.backup import restore_backup, restore_buyer_store, write_backup
+from lattice_exchange.ledger.backup import (
+    RESTORE_MARKER_KEY,
+    restore_backup,
+    restore_buyer_store,
+    write_backup,
+)
 from lattice_exchange.ledger.types import Lineage, LineageEntry, PurchaseScope
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
+from lattice_exchange.protocol.api_quotes import ModelSpec, Task
 from lattice_exchange.store import mongodb_client
-from lattice_exchange.store.base import Put, RowChanges, StoreError
+from lattice_exchange.store.base import LeaseLostError, Put, RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig
+from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.cli import call_lattice
 from tests.ledger import test_service
@@ -28,6 +39,20 @@ ledger = test_service.ledger
 
 LINEAGE_KEY = keys.build_lineage_key("b", "lineage")
 LOG_KEYS = [f"log/{number}" for number in range(1, 8)]
+TASK = Task(
+    task_id="t",
+    buyer_id="b",
+    name="",
+    model=ModelSpec(),
+    metric="accuracy",
+    weighting="pooled",
+    train_row_count=1,
+    validation_row_count=1,
+    group_names=[],
+    created_at=1.0,
+    expires_at=4e9,
+    lineage_id="lineage",
+)
 
 
 def execute_sql(path, statement, *parameters):
@@ -191,12 +216,13 @@ async def test_restore_adds_no_checksum_that_release_0_2_0_would_leave_outdated(
             assert checksums == expected_checksums
 
 
-def flip_stored_bit(path, key):
-    """Change the last byte of the value at `key`, and keep its checksum."""
+def flip_stored_bit(path, key, index=-1):
+    """Change the byte at `index` of the value at `key`, and keep its checksum."""
     with closing(sqlite3.connect(path)) as connection:
         query = "SELECT value FROM documents WHERE key = ?"
         (value,) = connection.execute(query, (key,)).fetchone()
-    damaged_value = value[:-1] + bytes([value[-1] ^ 1])
+    damaged_value = bytearray(value)
+    damaged_value[index] ^= 1
     execute_sql(path, "UPDATE documents SET value = ? WHERE key = ?", damaged_value, key)
 
 
@@ -303,3 +329,104 @@ async def test_damaged_party_is_refused_and_prevents_no_backup(tmp_path):
     result = await run_ledger_command("backup", "--output", tmp_path / "market.backup", *config)
 
     assert result == (1, [f"the store has {key}, which does not match its checksum"])
+
+
+@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
+@pytest.mark.parametrize("key", ["lease/sweep", "heartbeat-of-lease/sweep"])
+async def test_lease_with_a_damaged_row_gets_a_new_holder(store, store_config, key):
+    times = [0.0]
+    old_fence = await LeaseManager(store, "old").try_acquire("sweep", 8.0)
+    await overwrite_field(store_config, key, "value", b"damaged")
+    leases = LeaseManager(store, "new", lambda: times[-1])
+
+    fence = await leases.try_acquire("sweep")
+    if key.startswith("heartbeat"):
+        assert fence is None
+        times.append(8.0)
+        fence = await leases.try_acquire("sweep")
+
+    await leases.renew_lease(fence)
+    with pytest.raises(LeaseLostError):
+        await leases.renew_lease(old_fence)
+
+
+@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
+async def test_damaged_feed_continues_above_its_readers_version(store, store_config, tmp_path):
+    for value in range(3):
+        await store.set_feed_entry("rosters", "old", value)
+    await store.put_many([Put("presence/roster/old", b"roster"), Put("node/old", b"status")])
+    for key in ("feed/rosters", "presence/roster/old", "node/old"):
+        flip_stored_bit(store_config.path, key)
+    await write_backup(store, tmp_path / "backup")
+    restored_store = await SqliteStore.open(tmp_path / "restored")
+    await restore_backup(restored_store, tmp_path / "backup")
+
+    for target in (store, restored_store):
+        await target.set_feed_entry("rosters", "new", 1)
+        changes = await target.read_feed("rosters", 3)
+        assert (changes.version > 3, changes.values, changes.is_complete) == (
+            True,
+            {"new": 1},
+            True,
+        )
+        assert await target.get_document("presence/roster/old") is None
+        assert await target.scan_documents("node/") == []
+        assert not (await verify_store(target)).problems
+    await restored_store.close()
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+@pytest.mark.parametrize("backup_time", ["upload", "sale", "damage"])
+async def test_restore_of_a_buyer_store_repairs_a_sold_tasks_request(
+    tmp_path, backup_time, has_checksum
+):
+    store, east = [await SqliteStore.open(tmp_path / name) for name in ("main", "east")]
+    tasks, request = TaskStore(AsyncMock(return_value=east), 0.0), b"request" * 20
+    await tasks.save_task(TASK, request)
+    await write_backup(store, tmp_path / "upload", {"east": east})
+    await tasks.retain_task("b", "t")
+    await write_backup(store, tmp_path / "sale", {"east": east})
+    flip_stored_bit(tmp_path / "east", "blob/task/b/t/retained", index=-30)
+    if not has_checksum:
+        execute_sql(tmp_path / "east", "UPDATE documents SET revision = ''")
+    await write_backup(store, tmp_path / "damage", {"east": east})
+    problems = await describe_broken_references(east)
+
+    await restore_buyer_store(
+        store, tmp_path / backup_time, "east", east, lambda: tasks.repair_incomplete_tasks("b")
+    )
+
+    assert problems == ["an intact value of blob/task/b/t/retained, which task/b/t needs"]
+    task = await tasks.get_task("b", "t")
+    assert (task.expires_at, await tasks.get_request(task)) == (None, request)
+    assert await describe_broken_references(east) == []
+    await east.put_document(RESTORE_MARKER_KEY, b"")
+    assert "the end of its restore" in (await describe_broken_references(east))[0]
+    await asyncio.gather(store.close(), east.close())
+
+
+async def test_gap_in_the_evidence_log_fails_an_append_and_each_check_of_a_backup(tmp_path):
+    config = ("--config", write_node_config(tmp_path / "restored"))
+    store = await SqliteStore.open(tmp_path / "main")
+    await store.put_document("evidence/log/000000000002", msgspec.msgpack.encode([]))
+    await write_backup(store, path := tmp_path / "backup")
+
+    with pytest.raises(StoreError, match="lacks 'evidence/log/000000000001'"):
+        async with asyncio.timeout(60):
+            await EvidenceStore(store).record_outcome_audit(OutcomeAuditEntry("s", "p", "t", True))
+    await store.close()
+    for arguments in (["verify-backup", path], ["restore", path, *config]):
+        exit_code, problems = await run_ledger_command(*arguments)
+        assert (exit_code, "lacks evidence/log/000000000001" in problems[0]) == (1, True)
+
+
+@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
+async def test_checksum_that_is_not_text_is_reported_with_its_key(store, store_config, tmp_path):
+    await store.put_document("quote/b/q", b"quote")
+    execute_sql(
+        store_config.path, "UPDATE documents SET revision = revision || CAST(x'b0' AS TEXT)"
+    )
+
+    report = await write_backup(store, tmp_path / "backup")
+
+    assert report.problems == ["the store has quote/b/q, which does not match its checksum"]

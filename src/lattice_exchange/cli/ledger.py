@@ -18,8 +18,13 @@ from lattice_exchange.exchange.settlement.sold_documents import (
     find_missing_documents,
     repair_buyer_store,
 )
-from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
+from lattice_exchange.exchange.settlement.stored_references import (
+    describe_broken_references,
+    describe_missing_documents,
+)
 from lattice_exchange.ledger.backup import (
+    read_saved_store,
+    read_store_names,
     restore_backup,
     restore_buyer_store,
     verify_backup_file,
@@ -88,8 +93,13 @@ def back_up_store(
 
 @app.command("verify-backup")
 def verify_backup(backup_file: BackupArgument, as_json: JsonOption = False) -> None:
-    """Check the checksums and the ledger of a backup."""
-    _print_report(asyncio.run(verify_backup_file(backup_file)), as_json)
+    """Check the checksums, the ledger and the references of a backup."""
+
+    async def verify_file() -> VerificationReport:
+        report = await verify_backup_file(backup_file)
+        return await _add_missing_saved_documents(report, backup_file)
+
+    _print_report(asyncio.run(verify_file()), as_json)
 
 
 @app.command("restore")
@@ -106,7 +116,8 @@ def restore_store(
 
     async def restore_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
         if (name := buyer_store_name) is None:
-            return await restore_backup(store, backup_file, buyer_stores)
+            report = await restore_backup(store, backup_file, buyer_stores)
+            return await _add_missing_saved_documents(report, backup_file)
         if name not in buyer_stores:
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST, f"{config_file} lacks buyer_stores.{name}"
@@ -136,6 +147,17 @@ async def _add_missing_documents(
     ]
     if not problems:
         problems += map(_describe_missing, await find_missing_documents(store, buyer_stores))
+    return msgspec.structs.replace(report, problems=problems[:MAX_PROBLEM_COUNT])
+
+
+async def _add_missing_saved_documents(
+    report: VerificationReport, backup_file: Path
+) -> VerificationReport:
+    problems = report.problems or [
+        f"{describe_store(name)} lacks {description}"
+        for name in ["", *sorted(await read_store_names(backup_file))]
+        for description in await describe_missing_documents(read_saved_store(backup_file, name))
+    ]
     return msgspec.structs.replace(report, problems=problems[:MAX_PROBLEM_COUNT])
 
 

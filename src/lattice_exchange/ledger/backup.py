@@ -41,7 +41,9 @@ from lattice_exchange.store.base import (
     RowChanges,
     Store,
 )
+from lattice_exchange.store.blobs import delete_damaged_blobs
 from lattice_exchange.store.leases import LEASE_PREFIXES
+from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES, build_replacement
 
 BACKUP_FORMAT_VERSION = 1
 # It is present in a buyer store while `restore_buyer_store` loads it.
@@ -67,6 +69,7 @@ _BUYER_KEY_PREFIXES = (
     "task",
     "training-sets/",
 )
+_TASK_BLOB_PREFIX = "task/"
 _NO_STORES: Mapping[str, Store] = MappingProxyType({})
 
 
@@ -117,6 +120,13 @@ async def read_backup(path: Path) -> AsyncGenerator[Document, None]:
             raise LatticeError(ErrorCode.INVALID_FILE, f"{path} does not match its checksum")
 
 
+async def read_saved_store(path: Path, name: str) -> AsyncGenerator[Document, None]:
+    """Yield a backup's documents of the buyer store `name`, or of the ledger's if it is empty."""
+    async for store_name, document in _read_saved_documents(path):
+        if store_name == name:
+            yield document
+
+
 async def verify_backup_file(path: Path) -> VerificationReport:
     """Verify the ledger of a backup, and the checksum that each document had in its store."""
     report = await verify_documents(read_backup(path))
@@ -132,7 +142,7 @@ async def restore_backup(
     document is loaded and reported, because the backup may be the only copy of all others.
     """
     report = await _verify_for_restore(path)
-    if missing_names := await _read_store_names(path) - buyer_stores.keys():
+    if missing_names := await read_store_names(path) - buyer_stores.keys():
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"{path} needs a configuration with buyer_stores {sorted(missing_names)}",
@@ -145,7 +155,7 @@ async def restore_backup(
     head_row = _PutRows({keys.HEAD_KEY: msgspec.msgpack.encode(LedgerHead())})
     async for name, batch in _iterate_batches(_read_restorable_documents(path)):
         rows = {item.key: item.value for item in batch if item.key.startswith(TRANSACTION_PREFIX)}
-        puts = [_build_put(document) for document in batch if document.key not in rows]
+        puts = [put for item in batch if item.key not in rows and (put := _build_put(item))]
         keys_without_checksum = frozenset(item.key for item in batch if not item.checksum)
         if keys.HEAD_KEY in rows:
             head_row = _PutRows({keys.HEAD_KEY: rows.pop(keys.HEAD_KEY)}, keys_without_checksum)
@@ -182,12 +192,14 @@ async def restore_buyer_store(
         if document.is_damaged and document.key.startswith(_BUYER_KEY_PREFIXES)
     ]
     await buyer_store.write_documents([Put(RESTORE_MARKER_KEY, b"")], [x.key for x in damaged])
+    # The blobs of release 0.2.0 have only their hash to show damage, here or in the backup.
+    await delete_damaged_blobs(buyer_store, _TASK_BLOB_PREFIX)
     documents = (item async for item in _read_restorable_documents(path) if item[0] == name)
     async for _, batch in _iterate_batches(documents):
         stored = await buyer_store.get_many(document.key for document in batch)
-        await buyer_store.put_many(
-            [_build_put(item) for item in batch if _is_restore_needed(item, stored.get(item.key))]
-        )
+        needed = (item for item in batch if _is_restore_needed(item, stored.get(item.key)))
+        await buyer_store.put_many([put for item in needed if (put := _build_put(item))])
+    await delete_damaged_blobs(buyer_store, _TASK_BLOB_PREFIX)
     if repair_store is not None:
         await repair_store()
     await buyer_store.delete_document(RESTORE_MARKER_KEY)
@@ -224,6 +236,8 @@ async def _verify_for_restore(path: Path) -> VerificationReport:
 
 def _is_restore_needed(saved: Document, stored: Document | None) -> bool:
     """A sold task that was uploaded again after its loss must become permanent again."""
+    if saved.is_damaged:
+        return False
     return stored is None or (saved.expires_at is None and stored.expires_at is not None)
 
 
@@ -285,7 +299,8 @@ def _split_key(saved_key: str) -> tuple[str, str]:
     return name, key
 
 
-async def _read_store_names(path: Path) -> set[str]:
+async def read_store_names(path: Path) -> set[str]:
+    """Return the names of the buyer stores that have documents in a backup."""
     return {_split_key(document.key)[0] async for document in read_backup(path)} - {""}
 
 
@@ -307,7 +322,7 @@ async def _require_successor(new_path: Path, new_report: VerificationReport, pat
         cause = f"the store is inconsistent ({new_report.problems[0]})"
     elif await _find_value(new_path, entry_key) != await _find_value(path, entry_key):
         cause = f"the store lacks its journal entry {head.journal_sequence}"
-    elif lost_names := await _read_store_names(path) - await _read_store_names(new_path):
+    elif lost_names := await read_store_names(path) - await read_store_names(new_path):
         cause = f"buyer_stores {sorted(lost_names)} are absent or empty"
     elif loss := await describe_lost_document(
         _read_saved_documents(path), _read_saved_documents(new_path), time.time()
@@ -357,7 +372,9 @@ async def _require_empty_stores(
             )
 
 
-def _build_put(document: Document) -> Put:
+def _build_put(document: Document) -> Put | None:
+    if document.is_damaged and document.key.startswith(RUNTIME_PREFIXES):
+        return build_replacement(document.key)
     return Put(document.key, document.value, document.expires_at)
 
 

@@ -17,7 +17,7 @@ STORE_FORMAT_VERSION = 1
 MAX_VALUE_BYTES = 15 * 1024 * 1024
 # Keys under this prefix change only through `Store.run_transaction`.
 TRANSACTION_PREFIX = "ledger/"
-_FEED_PREFIX = "feed/"
+FEED_PREFIX = "feed/"
 # It starts with the process, so that it also notices a step before the first purge.
 _PURGE_CLOCK = PurgeClock()
 
@@ -30,11 +30,16 @@ class StoreError(LatticeError):
 
 
 class DamagedStoreError(StoreError):
-    """Stored bytes differ from what was written. A transaction that read them changed nothing."""
+    """Stored bytes differ from what was written. A transaction that read them changed nothing.
 
-    def __init__(self, cause: str) -> None:
+    Attributes:
+        key: That of the document which does not match its checksum, if that is the cause.
+    """
+
+    def __init__(self, cause: str, key: str = "") -> None:
         message = f"the store is damaged: {cause}; its operator must run `lattice ledger verify`"
         super().__init__(ErrorCode.INTERNAL_ERROR, message)
+        self.key = key
 
 
 class LeaseLostError(LatticeError):
@@ -172,6 +177,11 @@ def compute_checksum(key: str, value: bytes, expires_at: float | None = None) ->
     """Return the CRC-32 that is stored with a document. It detects damage, and not forgery."""
     header = msgspec.msgpack.encode((key, None if expires_at is None else float(expires_at)))
     return f"{zlib.crc32(value, zlib.crc32(header)):08x}"
+
+
+def encode_emptied_feed(version: int) -> bytes:
+    """Return the document of a feed whose entries were all removed at `version`."""
+    return msgspec.msgpack.encode(_Feed(version, version))
 
 
 def compute_key_range(prefix: str, after: str | None, reverse: bool) -> tuple[str, str]:
@@ -336,14 +346,14 @@ class Store(ABC):
                 return _Feed(version, version, entries)
             return _Feed(version, feed.removal_version, entries | {key: (version, value)})
 
-        await self.update_object(_FEED_PREFIX + name, _Feed, apply_change)
+        await self.update_object(FEED_PREFIX + name, _Feed, apply_change)
 
     async def read_feed(self, name: str, after_version: int) -> FeedChanges:
         """Return the changes that follow `after_version`, however old. It needs no primary.
 
         The read can miss only a change whose commit the secondaries have not learnt of yet.
         """
-        feed = await self.get_object(_FEED_PREFIX + name, _Feed) or _Feed()
+        feed = await self.get_object(FEED_PREFIX + name, _Feed) or _Feed()
         is_complete = feed.removal_version > after_version
         values = {
             key: value

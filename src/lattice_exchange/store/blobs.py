@@ -4,8 +4,7 @@ import hashlib
 
 import msgspec
 
-from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.store.base import Document, Fence, Store, StoreError
+from lattice_exchange.store.base import DamagedStoreError, Document, Fence, Store
 
 CHUNK_BYTES = 2 * 1024 * 1024
 MANIFEST_PREFIX = "blob/"
@@ -61,8 +60,24 @@ async def get_blob(store: Store, key: str, *, allow_stale: bool = False) -> byte
         chunks.append(document.value)
     data = b"".join(chunks)
     if hashlib.sha256(data).hexdigest() != manifest.sha256:
-        raise StoreError(ErrorCode.INTERNAL_ERROR, f"blob {key!r} does not match its SHA-256 hash")
+        raise DamagedStoreError(f"blob {key!r} does not match its SHA-256 hash")
     return data
+
+
+async def find_intact_blob(store: Store, key: str) -> bytes | None:
+    """Like `get_blob`, but return None for a damaged blob too."""
+    try:
+        return await get_blob(store, key, allow_stale=True)
+    except (DamagedStoreError, ValueError):  # A row of release 0.2.0 has no checksum.
+        return None
+
+
+async def delete_damaged_blobs(store: Store, prefix: str) -> None:
+    """Delete each blob under `prefix` that cannot be read whole. No other client may write."""
+    async for manifest in store.iterate_documents(_build_manifest_key(prefix), page_size=16):
+        if await find_intact_blob(store, key := manifest.key.removeprefix(MANIFEST_PREFIX)) is None:
+            chunks = store.iterate_documents(_build_chunk_prefix(key), page_size=16)
+            await store.write_documents(deletes=[manifest.key, *[x.key async for x in chunks]])
 
 
 def list_chunk_keys(manifest_document: Document) -> list[str]:
@@ -82,4 +97,8 @@ def _build_manifest_key(key: str) -> str:
 
 
 def _build_chunk_key(key: str, digest: str, index: int) -> str:
-    return f"blob-chunk/{hashlib.sha256(key.encode()).hexdigest()}/{digest}/{index:06d}"
+    return f"{_build_chunk_prefix(key)}{digest}/{index:06d}"
+
+
+def _build_chunk_prefix(key: str) -> str:
+    return f"blob-chunk/{hashlib.sha256(key.encode()).hexdigest()}/"

@@ -51,11 +51,13 @@ class LeaseManager:
             return None
         owner, heartbeat = await self._read_lease(name, owner_key, allow_stale=False)
         expected_revisions: dict[str, str | None] = {owner_key: None}
-        if owner is not None and heartbeat is not None:
-            silence_seconds = self._measure_silence(name, heartbeat.revision)
+        if owner is not None:
+            # The store discards a damaged heartbeat, which a live holder writes again.
+            heartbeat_revision = heartbeat.revision if heartbeat else None
+            silence_seconds = self._measure_silence(name, heartbeat_revision or owner.revision)
             if silence_seconds < owner.decode(_Owner).duration_seconds:
                 return None
-            expected_revisions = {owner_key: owner.revision, heartbeat_key: heartbeat.revision}
+            expected_revisions = {owner_key: owner.revision, heartbeat_key: heartbeat_revision}
         self._observations.pop(name, None)
         encoded_owner = msgspec.msgpack.encode(_Owner(self._holder_id, duration_seconds))
         revision = await self._store.write_documents(

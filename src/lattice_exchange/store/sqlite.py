@@ -6,10 +6,12 @@ import sqlite3
 import time
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
 import msgspec
+import structlog
 from filelock import FileLock, Timeout
 
 from lattice_exchange.protocol.errors import ErrorCode
@@ -28,9 +30,11 @@ from lattice_exchange.store.base import (
     WriteBatch,
     compute_checksum,
     compute_key_range,
+    create_revision,
 )
 from lattice_exchange.store.batching import Batcher, CoalescedLookup
 from lattice_exchange.store.purge_clock import ClockReading, PurgeClock
+from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES, build_replacement
 
 T = TypeVar("T")
 
@@ -57,6 +61,8 @@ _SELECT_DAMAGED_NEIGHBOR = " UNION ALL ".join(
     for condition in ("key > ?1 ORDER BY key", "key < ?1 ORDER BY key DESC")
 )
 
+_logger = structlog.get_logger()
+
 
 class _ConnectionThread:
     """A connection and the only thread that uses it."""
@@ -65,6 +71,8 @@ class _ConnectionThread:
         self._connection = sqlite3.connect(
             path, timeout=0, isolation_level=None, check_same_thread=False
         )
+        # A changed bit then fails its row's checksum, and not the whole query.
+        self._connection.text_factory = partial(bytes.decode, errors="replace")
         # Up to SQLite 3.51.2, a checkpoint that overlaps a commit of another connection can lose
         # transactions (the WAL-reset bug). A commit runs its checkpoint after it has released
         # SQLite's write lock, but within this one.
@@ -105,6 +113,7 @@ class SqliteStore(Store):
     """A single replica in write-ahead-log mode, synchronized to disk at every commit.
 
     SQLite has no page checksums, so reads check each row, and raise `DamagedStoreError`.
+    They discard a damaged row under `RUNTIME_PREFIXES` instead.
     """
 
     replica_count = 1
@@ -137,9 +146,7 @@ class SqliteStore(Store):
         self, keys: Iterable[str], *, allow_stale: bool = False
     ) -> dict[str, Document]:
         key_list = list(keys)
-        return await self._reader.run_operation(
-            lambda connection: _select_keys(connection, key_list)
-        )
+        return await self._run_read(lambda connection: _select_keys(connection, key_list))
 
     async def scan_documents(
         self,
@@ -164,7 +171,7 @@ class SqliteStore(Store):
                 _require_intact_neighbors(connection, key)
             return documents
 
-        return await self._reader.run_operation(select_documents)
+        return await self._run_read(select_documents)
 
     async def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
         # An open cursor pins its connection to one snapshot, so it cannot share the reader's.
@@ -248,6 +255,17 @@ class SqliteStore(Store):
         await self._last_key_reads.close()
         await self._reader.close()
         await self._writer.close()
+
+    async def _run_read(self, read: Callable[[sqlite3.Connection], T]) -> T:
+        discarded_keys: set[str] = set()
+        while True:
+            try:
+                return await self._reader.run_operation(read)
+            except DamagedStoreError as error:
+                if not error.key.startswith(RUNTIME_PREFIXES) or error.key in discarded_keys:
+                    raise
+                discarded_keys.add(error.key)
+                await self._writer.run_exclusively(partial(_discard_damaged_row, key=error.key))
 
     def _begin_checked_snapshot(self, connection: sqlite3.Connection) -> None:
         """A scan follows the key index, so a damaged page can hide rows without any error."""
@@ -343,8 +361,20 @@ def _select_keys(connection: sqlite3.Connection, keys: Sequence[str]) -> dict[st
 
 def _require_intact_document(document: Document) -> Document:
     if document.is_damaged:
-        raise DamagedStoreError(f"{document.key!r} does not match its checksum")
+        raise DamagedStoreError(f"{document.key!r} does not match its checksum", document.key)
     return document
+
+
+def _discard_damaged_row(connection: sqlite3.Connection, key: str) -> None:
+    """Keep a row that was written again after the read that found the damage."""
+    row = connection.execute(f"{_SELECT} WHERE key = ?", (key,)).fetchone()
+    if row is None or not _decode_row(*row).is_damaged:
+        return
+    _logger.warning("damaged_row_discarded", key=key)
+    if (put := build_replacement(key)) is None:
+        connection.execute(_DELETE, (key,))
+    else:
+        connection.execute(_UPSERT, _encode_row(put, create_revision()))
 
 
 def _require_intact_neighbors(connection: sqlite3.Connection, key: str) -> None:

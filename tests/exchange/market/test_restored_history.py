@@ -2,10 +2,11 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.settlement import owned_models
 from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
@@ -21,6 +22,7 @@ from lattice_exchange.protocol.training_messages import (
     PilotCopyList,
     TrainingRound,
 )
+from lattice_exchange.store.runtime_rows import build_replacement
 from lattice_exchange.store.sqlite import SqliteStore
 from tests.exchange.market.harness import (
     BUYER_ID,
@@ -242,3 +244,17 @@ async def test_payment_for_a_lost_pilot_is_voided(market):
     payment = await market.pay_quote([seller], lines=[line])
 
     assert (payment.void_reason, payment.void_seller_id) == ("pilots_lost", seller.seller_id)
+
+
+@run_with_market()
+async def test_stored_consents_outlive_the_damage_of_their_feed(market):
+    store, seller = market.nodes[0].store, await market.add_listed_seller()
+    await wait_for_heartbeat(market, seller)
+    await ConsentFeed(store, market.nodes[0].presence).store_consent(seller.seller_id)
+    await seller.close_connection()
+    await store.put_many([build_replacement("feed/consents")])
+    view = Mock()
+
+    await ConsentFeed(store, view).read_changes()
+
+    assert {call.args[0] for call in view.apply_consent.call_args_list} == {seller.seller_id}

@@ -71,6 +71,8 @@ class ConsentFeed:
         changes = await self._store.read_feed(_FEED_NAME, self._feed_version)
         if changes.version <= self._feed_version:
             return
+        if changes.is_complete:  # No entry is ever removed, unless the store has reset the feed.
+            self._apply_documents([x async for x in self._store.iterate_documents(_KEY_PREFIX)])
         copies = await self._store.get_replica_copies([_KEY_PREFIX + x for x in changes.values])
         for seller_id, consent in self._apply_documents(copies):
             if _get_feed_value(consent) == changes.values[seller_id]:

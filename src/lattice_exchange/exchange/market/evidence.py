@@ -25,7 +25,7 @@ from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import SegmentReference, derive_table_id
-from lattice_exchange.store.base import Document, Fence, Store
+from lattice_exchange.store.base import DamagedStoreError, Document, Fence, Store
 from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.blobs import get_blob, put_blob
 from lattice_exchange.store.logs import LogFollower
@@ -185,6 +185,7 @@ class EvidenceStore:
         self._commitments: dict[str, CommitmentEntry] = {}
         self._segment_sequences: dict[str, int] = {}
         self._next_sequence = 0
+        self._missing_log_key: str | None = None
         self._pilots: dict[str, PilotEntry] = {}
         # By kind and first segment ID: (pilot ID, table ID).
         self._table_pilots: defaultdict[tuple[str, str], list[tuple[str, str]]] = defaultdict(list)
@@ -500,6 +501,8 @@ class EvidenceStore:
         await self.refresh_index()
         unstored = dict.fromkeys(entries)
         while new_entries := [x for x in unstored if not self._is_indexed(x)]:
+            if self._missing_log_key is not None:  # The next record number is already in use.
+                raise DamagedStoreError(f"it lacks {self._missing_log_key!r}")
             key = _build_log_key(self.version + 1)
             if await self._store.put_if_absent(key, msgspec.msgpack.encode(new_entries)):
                 unstored.clear()  # Of two entries about one audit, only the later is indexed.
@@ -509,7 +512,9 @@ class EvidenceStore:
         return [None] * len(entries)
 
     def _index_records(self, documents: list[Document]) -> None:
-        for entries in [document.decode(list[_Entry]) for document in documents]:
+        for key, entries in [(item.key, item.decode(list[_Entry])) for item in documents]:
+            if key != (expected_key := _build_log_key(self.version + 1)):
+                self._missing_log_key = self._missing_log_key or expected_key
             for entry in entries:
                 self._index_entry(entry)
             self.version += 1

@@ -58,7 +58,7 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
     party_ids = (party.party_id for party in directory.list_parties())
     buyer_ids = [key for key in party_ids if directory.get_store_name(key) == name]
     for buyer_id in buyer_ids:
-        await tasks.delete_incomplete_tasks(buyer_id)
+        await tasks.repair_incomplete_tasks(buyer_id)
     for missing in await find_missing_documents(store, {name: buyer_store}):
         if missing.store_name != name:
             continue

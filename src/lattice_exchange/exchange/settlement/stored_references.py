@@ -4,7 +4,7 @@ Each document is stored before, or together with, any that refers to it. One sna
 store therefore has all of them.
 """
 
-from collections.abc import Iterator
+from collections.abc import AsyncIterable, Iterator
 
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import evidence
@@ -13,22 +13,38 @@ from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.settlement.purchases import Purchase
 from lattice_exchange.exchange.tasks.task_store import build_request_key
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.backup import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.types import Listing, Payment, PaymentStatus
 from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.store.base import Document, Store
-from lattice_exchange.store.blobs import MANIFEST_PREFIX, list_chunk_keys
+from lattice_exchange.store.blobs import MANIFEST_PREFIX, find_intact_blob, list_chunk_keys
 
 # Nothing here refers to these, and they are most of a store.
 _UNREFERENCED_PREFIXES = ("ledger/", "quote/")
 
 
 async def describe_broken_references(store: Store) -> list[str]:
-    """Describe each document or log entry that `store` lacks."""
+    """Describe each document or log entry that `store` lacks, and each blob that is damaged."""
+    descriptions, blob_referrers = await _check_references(store.iterate_snapshot(""))
+    return descriptions or [
+        f"an intact value of {key}, which {referrer} needs"
+        for key, referrer in sorted(blob_referrers.items())
+        if await find_intact_blob(store, key.removeprefix(MANIFEST_PREFIX)) is None
+    ]
+
+
+async def describe_missing_documents(snapshot: AsyncIterable[Document]) -> list[str]:
+    """Describe each document or log entry that the `snapshot` of one store lacks."""
+    return (await _check_references(snapshot))[0]
+
+
+async def _check_references(snapshot: AsyncIterable[Document]) -> tuple[list[str], dict[str, str]]:
+    """Return what is missing, and a referrer of each permanent blob by its manifest's key."""
     stored: set[str] = set()
     referrers: dict[str, str] = {}
     chunk_keys: dict[str, list[str]] = {}
     listing_referrers: dict[str, str] = {}
-    async for document in store.iterate_snapshot(""):
+    async for document in snapshot:
         try:
             stored.update(_iterate_contents(document))
             referrers.update(dict.fromkeys(_iterate_references(document), document.key))
@@ -38,12 +54,16 @@ async def describe_broken_references(store: Store) -> list[str]:
                 name = _describe_commitment(document.decode(Listing).commitment_id)
                 listing_referrers[name] = document.key
         except ValueError:  # A row of release 0.2.0 has no checksum to show its damage.
-            return [f"a readable value of {document.key}"]
+            return [f"a readable value of {document.key}"], {}
+    if RESTORE_MARKER_KEY in stored:
+        return ["the end of its restore; run the same `lattice ledger restore` again"], {}
     if SCHEMA_KEY in stored:  # A ledger can be used without a market.
         referrers |= listing_referrers
-    for key in chunk_keys.keys() & referrers.keys():
+    blob_referrers = {key: referrers[key] for key in chunk_keys.keys() & referrers.keys()}
+    for key in blob_referrers:
         referrers.update(dict.fromkeys(chunk_keys[key], key))
-    return [f"{name}, which {referrers[name]} needs" for name in sorted(referrers.keys() - stored)]
+    missing_names = sorted(referrers.keys() - stored)
+    return [f"{name}, which {referrers[name]} needs" for name in missing_names], blob_referrers
 
 
 def _iterate_contents(document: Document) -> Iterator[str]:

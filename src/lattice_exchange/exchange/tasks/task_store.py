@@ -16,7 +16,7 @@ from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Put
-from lattice_exchange.store.blobs import get_blob, put_blob
+from lattice_exchange.store.blobs import MANIFEST_PREFIX, get_blob, put_blob
 
 # It is followed by the key of a sold document that no backup had. A restore has reported that loss.
 LOST_PREFIX = "lost/"
@@ -117,11 +117,19 @@ class TaskStore:
             retained = msgspec.structs.replace(task, expires_at=None)
             await self.save_task(retained, await self.get_request(task))
 
-    async def delete_incomplete_tasks(self, buyer_id: str) -> None:
-        """Delete the tasks that have lost their request, so that an upload stores them again."""
+    async def repair_incomplete_tasks(self, buyer_id: str) -> None:
+        """Give a task that lost its request another version's copy, or delete it for an upload."""
         store = await self._get_store(buyer_id)
         async for document in store.iterate_documents(build_task_key(buyer_id, "")):
-            if await get_blob(store, build_request_key(task := document.decode(Task))) is None:
+            key = build_request_key(task := document.decode(Task))
+            if await get_blob(store, key) is not None:
+                continue
+            copies = await store.scan_documents(f"{MANIFEST_PREFIX}{document.key}/", limit=1)
+            if copies and (
+                request := await get_blob(store, copies[0].key.removeprefix(MANIFEST_PREFIX))
+            ):
+                await put_blob(store, key, request, expires_at=document.expires_at)
+            else:
                 await store.write_documents(deletes=[document.key, _build_history_key(task)])
 
 
