@@ -9,6 +9,7 @@ from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import TrueScores
 from calibration.simulate import MarketSimulation
 from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
+from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.simulation.sites import draw_buyer_site
 from lattice_exchange.valuation.estimation import estimator
 from lattice_exchange.valuation.estimation.class_shift import estimate_class_shift
@@ -262,3 +263,42 @@ def test_accuracy_intervals_cover_85_percent_of_a_corpus_market(tmp_path):
                 misses.append(measure_interval_miss(interval, true_gain))
 
     assert misses.count(0) >= 0.85 * len(misses)
+
+
+def draw_heavy_tailed_records(row_count, seed, classes=None):
+    population = GaussianClasses(8, width=64, separation=0.4)
+    features, labels = population.draw_records(row_count, seed, classes)
+    scales = np.random.default_rng(seed).lognormal(0, 0.4, (row_count, 1))
+    means = population.means[labels]
+    return Records((means + scales * (features - means)).astype(np.float32), labels)
+
+
+UNKNOWN_OUTLIERS = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a sketch has no moments beyond the second"
+)
+
+
+@pytest.mark.parametrize("max_error", [18, pytest.param(5, marks=UNKNOWN_OUTLIERS)])
+def test_class_gains_allow_for_outliers_of_a_seller_that_lacks_the_classes(max_error):
+    train, validation = draw_heavy_tailed_records(400, 2), draw_heavy_tailed_records(3_000, 3)
+    records, absent_classes = draw_heavy_tailed_records(20_000, 10, range(4)), range(4, 8)
+    market = InProcessMarket(draw_heavy_tailed_records(2_000, 1)).add_sellers(clinic=records)
+
+    quote = market.quote_task(TaskData(*train, *validation, ModelSpec()))
+
+    truth = measure_true_gain(train, validation, [records], ModelSpec())
+    errors = [
+        quote.class_gains[x] - (truth.combined.class_recalls[x] - truth.baseline.class_recalls[x])
+        for x in absent_classes
+    ]
+    assert measure_interval_miss(quote.gain_interval, truth.get_gain("accuracy")) < MAX_MISS
+    assert np.linalg.norm(errors) / len(errors) ** 0.5 < max_error
+
+
+def test_interval_holds_for_many_classes_with_few_rows_each():
+    draw_class_records = GaussianClasses(50, width=128, separation=0.25).draw_records
+    task = TaskData(*draw_class_records(500, 2), *draw_class_records(3_000, 3), ModelSpec())
+
+    assert (
+        measure_seller_miss(draw_class_records(12_500, 10), task, draw_class_records(2_000, 1)) == 0
+    )

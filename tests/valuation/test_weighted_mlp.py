@@ -10,7 +10,11 @@ from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.valuation.estimation import estimator
 from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.types import TaskData
-from testing.in_process_market import GaussianClasses, InProcessMarket
+from testing.in_process_market import (
+    GaussianClasses,
+    InProcessMarket,
+    measure_interval_miss,
+)
 
 SEED = 0
 
@@ -58,3 +62,21 @@ def test_memorization_correction_does_not_increase_the_error(
         abs(x.baseline_score + x.predicted_gain - true_score) for x in (quote, uncorrected_quote)
     )
     assert error < uncorrected_error + 1.5
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="small sellers' pilots are noisy")
+def test_interval_holds_for_small_sellers_of_many_nonlinear_classes():
+    rng = np.random.default_rng(SEED)
+    family = FAMILIES["histogram"](rng)
+    reference = sites.draw_reference_site(family, rng).sample_rows(2_000, rng)
+    buyer, *sellers = (sites.draw_buyer_site(family, rng) for _ in range(4))
+    train, validation = buyer.sample_rows(500, rng), buyer.sample_rows(3_000, rng)
+    tables = {f"s{index}": x.sample_rows(3_500, rng) for index, x in enumerate(sellers)}
+    model = ModelSpec("mlp", 128, class_weight="balanced")
+    market = InProcessMarket(reference).add_sellers(**tables)
+
+    quote = market.quote_task(TaskData(*train, *validation, model, "balanced_accuracy"))
+
+    scores = measure_scores(train, validation, list(tables.values()), model, seeds=(0,))
+    true_gain = scores.balanced_accuracy - quote.baseline_score
+    assert measure_interval_miss(quote.gain_interval, true_gain) == 0

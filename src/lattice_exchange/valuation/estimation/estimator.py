@@ -19,12 +19,14 @@ from lattice_exchange.valuation.estimation.constants import StageConstants
 from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.covariates import describe_mix
 from lattice_exchange.valuation.estimation.error_sources import TaskNoise
+from lattice_exchange.valuation.estimation.heavy_tails import correct_absent_recalls
 from lattice_exchange.valuation.estimation.ignored_features import estimate_ignored_signal
 from lattice_exchange.valuation.estimation.label_purity import estimate_weak_signal
+from lattice_exchange.valuation.estimation.many_classes import estimate_many_class_width
 from lattice_exchange.valuation.estimation.narrow_network import estimate_capacity_loss
 from lattice_exchange.valuation.estimation.nonlinear_gain import estimate_nonlinear_gain
 from lattice_exchange.valuation.estimation.prediction import predict_score
-from lattice_exchange.valuation.estimation.rare_classes import estimate_rare_classes
+from lattice_exchange.valuation.estimation.rare_classes import estimate_rare_classes, measure_rarity
 from lattice_exchange.valuation.estimation.row_model import (
     measure_baseline_accuracies,
     predict_rows,
@@ -70,7 +72,8 @@ class Estimate:
 
     Attributes:
         half_width: Of the 90% interval around `predicted_gain`.
-        cap_half_width: The same without a shift by class, which an honest site can also show.
+        cap_half_width: The same without a shift by class, which an honest site can also show,
+            and without the error on many classes, for which the gain is too low.
         row_values: Each validation row's expected value of the metric, in [0, 1].
         row_accuracies: The probability that each validation row is classified correctly.
         learning_curve: (row_count, gain) at parts of the sellers' rows.
@@ -150,6 +153,9 @@ def estimate_gain(
     if classifiers.stage == "mlp":
         corrections.append(estimate_capacity_loss(task.model.hidden_units, scores))
         corrections.append(estimate_nonlinear_gain(task, mix, cache, prediction.score))
+    absence = measure_rarity(classifiers.counts, untested).absence
+    row_accuracies, absent_recalls = correct_absent_recalls(task, absence, row_accuracies)
+    corrections.append(absent_recalls)
     shift = sum(x.shift for x in (class_shift, *corrections))
     score = min(max(prediction.score + shift, 0.0), 1.0)
     if scorer.metric in RANKING_METRICS:
@@ -166,9 +172,12 @@ def estimate_gain(
         half_width = math.hypot(half_width, scale_loss * max_score, feature_loss * max_score)
         half_width = math.hypot(half_width, _compute_avoidable_error_share(task, mix) * (1 - score))
     half_width = math.hypot(half_width, _compute_outdated_share(mix) * max_score)
+    many_class_width = estimate_many_class_width(
+        scorer.metric, task.class_count, description.covariates, score
+    )
     return Estimate(
         predicted_gain=gain,
-        half_width=100 * math.hypot(half_width, class_shift.half_width),
+        half_width=100 * math.hypot(half_width, class_shift.half_width, many_class_width),
         cap_half_width=100 * half_width,
         row_values=row_values,
         row_accuracies=row_accuracies,

@@ -14,6 +14,7 @@ import numpy as np
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
+from lattice_exchange.valuation.estimation.class_counts import ClassCounts
 from lattice_exchange.valuation.estimation.classifiers import BASELINE, FREE, SURROGATE, Classifiers
 from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.covariates import MixDescription
@@ -81,7 +82,7 @@ class _RareClasses(NamedTuple):
     """Arrays with an entry for each class. The first two are weighted by its share of the metric.
 
     Attributes:
-        absent: Its rarity, times the probability that only the buyer has rows of it.
+        absent: See `ClassRarity.absence`.
         hidden: Its rarity, times `ClassCovariates.privacy_noise`.
         purity: See `measure_purity`.
     """
@@ -89,6 +90,29 @@ class _RareClasses(NamedTuple):
     absent: FloatArray
     hidden: FloatArray
     purity: FloatArray
+
+
+class ClassRarity(NamedTuple):
+    """Arrays with an entry for each class.
+
+    Attributes:
+        sizes: Its expected rows in training.
+        rarity: From 0 to 1.
+        absence: Its rarity, times the probability that only the buyer has rows of it.
+    """
+
+    sizes: FloatArray
+    rarity: FloatArray
+    absence: FloatArray
+
+
+def measure_rarity(counts: ClassCounts, untested: UntestedRows) -> ClassRarity:
+    """Compare each class's expected rows with those of the mean class."""
+    sizes = counts.pooled + untested.margin_counts + untested.unlisted_counts + 1
+    rarity = np.interp(np.log(sizes / sizes.mean()), _LOG_RARE_SIZES, (1, 0))
+    is_buyers_only = (counts.buyer > 0) & ~counts.sellers.any(axis=0)
+    absence = rarity * is_buyers_only * (1 - untested.unlisted_probabilities)
+    return ClassRarity(sizes, rarity, absence)
 
 
 def estimate_rare_classes(
@@ -103,12 +127,9 @@ def estimate_rare_classes(
 ) -> Correction:
     """Correct `predicted_score`. Take the row values of `score_classifiers` as `voter_values`."""
     counts, scorer = classifiers.counts, task.scorer
-    sizes = counts.pooled + untested.margin_counts + untested.unlisted_counts + 1
-    rarity = np.interp(np.log(sizes / sizes.mean()), _LOG_RARE_SIZES, (1, 0))
+    sizes, rarity, absent = measure_rarity(counts, untested)
     if not rarity.any():
         return Correction()
-    is_buyers_only = (counts.buyer > 0) & ~counts.sellers.any(axis=0)
-    absent = rarity * is_buyers_only * (1 - untested.unlisted_probabilities)
     hidden = rarity * description.classes.privacy_noise
     weights, *totals = (
         np.bincount(scorer.labels, scorer.row_weights * values, task.class_count)
