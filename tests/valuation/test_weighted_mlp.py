@@ -67,11 +67,11 @@ def test_memorization_correction_does_not_increase_the_error(
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="small sellers' pilots are noisy")
 def test_interval_holds_for_small_sellers_of_many_nonlinear_classes():
     rng = np.random.default_rng(SEED)
-    family = FAMILIES["histogram"](rng)
+    family = FAMILIES["spherical"](rng)
     reference = sites.draw_reference_site(family, rng).sample_rows(2_000, rng)
     buyer, *sellers = (sites.draw_buyer_site(family, rng) for _ in range(4))
     train, validation = buyer.sample_rows(500, rng), buyer.sample_rows(3_000, rng)
-    tables = {f"s{index}": x.sample_rows(3_500, rng) for index, x in enumerate(sellers)}
+    tables = {f"s{index}": x.sample_rows(3_000, rng) for index, x in enumerate(sellers)}
     model = ModelSpec("mlp", 128, class_weight="balanced")
     market = InProcessMarket(reference).add_sellers(**tables)
 
