@@ -19,4 +19,5 @@ price cap does not use that width. The point estimate is still too low.
 **Cost.** In that test the half-width goes from about 5 to 11. On the corpus's two synthetic markets of 60 classes, the added width is
 about 1 point or less, in quadrature. Image sets were not measured.
 
-**Still open.** A weighted MLP with small `histogram` or `spherical` sellers can be 10 to 27 points too low.
+**Still open.** A weighted MLP with small `histogram` or `spherical` sellers can be 10 to 27 points too low, and 3 of 12 such intervals
+missed. The expected failure is `test_interval_holds_for_small_sellers_of_many_nonlinear_classes`.
