@@ -20,4 +20,4 @@ price cap does not use that width. The point estimate is still too low.
 about 1 point or less, in quadrature. Image sets were not measured.
 
 **Still open.** A weighted MLP with small `histogram` or `spherical` sellers can be 10 to 27 points too low, and 3 of 12 such intervals
-missed. The expected failure is `test_interval_holds_for_small_sellers_of_many_nonlinear_classes`.
+missed. The expected failure is `test_gain_is_accurate_for_small_sellers_of_many_nonlinear_classes`.

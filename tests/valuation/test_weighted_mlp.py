@@ -10,11 +10,7 @@ from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.valuation.estimation import estimator
 from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.types import TaskData
-from testing.in_process_market import (
-    GaussianClasses,
-    InProcessMarket,
-    measure_interval_miss,
-)
+from testing.in_process_market import GaussianClasses, InProcessMarket
 
 SEED = 0
 
@@ -64,8 +60,8 @@ def test_memorization_correction_does_not_increase_the_error(
     assert error < uncorrected_error + 1.5
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="small sellers' pilots are noisy")
-def test_interval_holds_for_small_sellers_of_many_nonlinear_classes():
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="small sellers' pilots are noisy")
+def test_gain_is_accurate_for_small_sellers_of_many_nonlinear_classes():
     rng = np.random.default_rng(SEED)
     family = FAMILIES["spherical"](rng)
     reference = sites.draw_reference_site(family, rng).sample_rows(2_000, rng)
@@ -79,4 +75,4 @@ def test_interval_holds_for_small_sellers_of_many_nonlinear_classes():
 
     scores = measure_scores(train, validation, list(tables.values()), model, seeds=(0,))
     true_gain = scores.balanced_accuracy - quote.baseline_score
-    assert measure_interval_miss(quote.gain_interval, true_gain) == 0
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=6)
