@@ -9,7 +9,7 @@ In a test with that refusal, no later purchase trained again, and the delivery r
 a new one has three quarters of the first one's. The delivery reported the planned rounds of any job that had ended or was never needed.
 
 **Fix.** A job that a lost session ends early no longer prevents the next one. The log stores the rounds that ran. A solo pilot already
-returned whole from its seller's copy, but that was sent only after the generation's last pilot; it is now sent after each.
+returned whole from its seller's copy (161,000 cents before and after two such restores of a cluster), but that was sent only after the generation's last pilot; it is now sent after each.
 
 **Test.** `test_job_that_a_restore_truncates_reports_its_rounds_and_is_repeated`.
 

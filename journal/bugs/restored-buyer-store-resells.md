@@ -8,8 +8,10 @@ the second upload, and paid for the same seller again: 20,000 cents for 10,000.
 **Cause.** A lineage's ID is a hash of the means of its first training set. That was the draft, which only the lost store had, so the upload derived another ID.
 
 **Fix.** The ledger has each payment's task and lineage. The restore assigns that lineage to a lost task ID, and an upload reads the assignment first.
-If the task was uploaded again before the restore, its two lineages are joined.
+If the task was uploaded again before the restore, its two lineages are joined. That missed the same rows under another task name, so the ledger's
+store also maps the ID that a training set would derive to the lineage that it joined. Rows that differ from every lost upload still start a lineage, until the sold task's upload joins the two.
 
-**Test.** `test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger`, in both orders.
+**Test.** `test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger`, in both orders, and
+`test_sold_task_without_an_alias_regains_the_lineage_of_its_payment`.
 
-**Cost.** One more read for each new task, and one for each settled payment in a restore.
+**Cost.** Two more reads for each new task, a small row for each changed training set, and one read for each settled payment in a restore.

@@ -56,6 +56,7 @@ DOCUMENT_TYPES = {
     "ledger/retired/*": bool,
     "ledger/statement/*": list[tuple[int, ledger_types.StatementLine]],
     "ledger/transfer-owner/*": str,
+    "lineage-alias/*": lineage_registry._Assignment,
     "lost/*": None,
     "market/prior-sample": market_cache._PriorSample,
     "migration/lineages": lineage_migration._MigrationCheckpoint,

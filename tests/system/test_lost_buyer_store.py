@@ -74,5 +74,8 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         assert run_command("backup", "--output", backup_file).returncode == 0
         assert create_buyer_task(cluster, buyer, name="task 1").task_id == later_quote.task_id
         assert buyer.get_task(later_quote.task_id).expires_at is None
+        renamed_task = create_buyer_task(cluster, buyer, train=tables[1], name="renamed")
+        quote = buyer.request_quote(renamed_task, [format_seller_id(0)])
+        assert quote.no_sale_reason == "already_purchased"
         for table in tables:
             assert request_quote(0, train=table).no_sale_reason == "already_purchased"

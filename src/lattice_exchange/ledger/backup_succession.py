@@ -23,6 +23,7 @@ _RETAINED_PREFIXES = (
     "audit/report/",
     "blob/task/",
     "enrollment/",
+    "lineage-alias/",
     "purchase/",
     "purchased-model/",
     "quote/",

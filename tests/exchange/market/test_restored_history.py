@@ -258,3 +258,17 @@ async def test_stored_consents_outlive_the_damage_of_their_feed(market):
     await ConsentFeed(store, view).read_changes()
 
     assert {call.args[0] for call in view.apply_consent.call_args_list} == {seller.seller_id}
+
+
+@run_with_market()
+async def test_sold_task_without_an_alias_regains_the_lineage_of_its_payment(market):
+    node, task_id = market.nodes[0], await create_task(market)
+    task, lineages = await node.tasks.get_task(BUYER_ID, task_id), node.lineage_migration.lineages
+    await lineages.restore_assignment(BUYER_ID, task_id, "first")
+    assert await lineages.list_joined_ids(BUYER_ID, task.lineage_id) == ("first",)
+
+    await node.store.delete_document(f"task/{BUYER_ID}/{task_id}")
+    await lineages.restore_assignment(BUYER_ID, task_id, "second")
+
+    assert await create_task(market) == task_id
+    assert (await node.tasks.get_task(BUYER_ID, task_id)).lineage_id == "second"

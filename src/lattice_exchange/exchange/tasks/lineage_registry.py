@@ -48,7 +48,7 @@ class _JoinedLineages(msgspec.Struct, frozen=True):
 
 
 class _Assignment(msgspec.Struct, frozen=True):
-    """The lineage that `builds_on` gave a task, or that a lost task had. It outlives the task."""
+    """The lineage of a task with `builds_on`, a lost task or a training set. It outlives them."""
 
     lineage_id: str
     format_version: int = 1
@@ -155,7 +155,12 @@ class LineageRegistry:
     ) -> list[str]:
         """Store the training set if it is new. Return any `lineage_id`, then the set's lineages."""
         summary = await asyncio.to_thread(summarize_training_set, request, label_groups)
-        entry = (summary.encoded_means, lineage_id or summary.derive_new_lineage_id())
+        derived_id = summary.derive_new_lineage_id()
+        # If the buyer's store has lost the set that started the lineage, only this alias names it.
+        alias_key = f"lineage-alias/{buyer_id}/{derived_id}"
+        alias = await self._store.get_object(alias_key, _Assignment)
+        alias_id = alias.lineage_id if alias else None
+        entry = (summary.encoded_means, lineage_id or alias_id or derived_id)
 
         def add_entry(stored: _TrainingSets | None) -> _TrainingSets:
             sets = stored or _TrainingSets()
@@ -168,7 +173,10 @@ class LineageRegistry:
         keys = [_build_sets_key(buyer_id, shape_id) for shape_id in summary.nearby_shape_ids]
         records += [item.decode(_TrainingSets) for item in (await store.get_many(keys)).values()]
         lineage_ids = [key for sets in records for key in sets.list_lineage_ids(summary)]
-        return [*filter(None, [lineage_id]), *lineage_ids]
+        lineage_ids = [*filter(None, [lineage_id, *lineage_ids, alias_id])]
+        if alias is None and lineage_ids[0] != derived_id:
+            await self._store.put_object(alias_key, _Assignment(lineage_ids[0]))
+        return lineage_ids
 
 
 def _build_sets_key(buyer_id: str, shape_id: str) -> str:
