@@ -6,11 +6,12 @@
 
 **Cause.** An erasure takes every record with the same fingerprint, because one image may be filed under two patients.
 
-**Fix.** A stored record stays if it and the named one each have their own patient and record ID.
+**What failed.** We spared a stored record if it and the named one each had their own patient and record ID, and undid that. An independent model tester
+showed that it was worse than the bug:
 
-**Limit.** Without record IDs, nothing tells an equal record from a misfiled copy, and the erased patient's image must not stay. `erase --records` names
-features, so it takes them all. A later new record with those features is still skipped as erased.
+- An image that an export had twice, under a patient and a mistyped ID and with row numbers as record IDs, survived that patient's erasure without a warning.
+- The matcher tells equal rows apart only by patient. So a later export with new pseudonyms erased the spared rows anyway, and two ordinary exports were refused.
 
-**Test.** `test_erasure_spares_an_equal_record_with_its_own_patient_and_id`.
+The index cannot tell those two tables apart: both have equal features under different patients and record IDs.
 
-**Cost.** An image that was filed under two patients and two record IDs must be erased under both, or with `--records`.
+**Test.** `test_erasure_spares_an_equal_record_with_its_own_patient_and_id` is an expected failure.

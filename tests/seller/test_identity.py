@@ -330,20 +330,6 @@ def test_blank_image_does_not_merge_its_patients(state):
     assert list_stored_indices(state) == [1, 3]
 
 
-@pytest.mark.parametrize("request_fields", [{"patient_ids": ["B"]}, {"record_ids": ["b"]}], ids=str)
-def test_erasure_spares_an_equal_record_with_its_own_patient_and_id(state, request_fields):
-    columns = {"patients": list("ABCD"), "record_id": list("abcd")}
-    add_selection(state, [0, 0, 0, 1], **columns)
-
-    assert erase_selection(state, **request_fields).erased_count == 1
-
-    columns = {"patients": list("ABCDE"), "record_id": list("abcde")}
-    report = add_selection(state, [0, 0, 0, 1, 2], **columns)
-    assert (report.erased_count, report.known_count, report.record_count) == (1, 3, 1)
-    assert erase_selection(state, patient_ids=["A"]).erased_count == 1
-    assert erase_selection(state, [0]).erased_count == 1
-
-
 def test_patient_who_was_released_under_two_ids_is_withheld(state):
     add_selection(state, [0, 1], patients=["A", "B"])
     add_selection(state, [2, 3], patients=["typo", "C"])

@@ -63,6 +63,13 @@ def test_few_very_similar_records_link_no_patients(state):
     assert report.linked_count == 0
 
 
+@expect_failure("equal features may be one image that is filed under two patients")
+def test_erasure_spares_an_equal_record_with_its_own_patient_and_id(state):
+    add_selection(state, [0, 0, 0, 1], patients=list("ABCD"), record_id=list("abcd"))
+
+    assert erase_selection(state, patient_ids=["B"]).erased_count == 1
+
+
 @expect_failure("nothing outside the machine has seen the erasure")
 def test_restored_machine_notices_a_lost_offline_erasure(node, gateway, commitment_id):
     node.back_up_disk()

@@ -240,12 +240,13 @@ def require_no_linked_erasure(
         return
     owners = look_up(erased_ids, index.patients["patient"], index.patients["owner"], erased_ids)
     established_ids = erased_ids[np.isin(owners, owners[np.isin(erased_ids, old_erased_ids)])]
-    is_stored = (known["row_index"] >= 0) & (known["row_index"] < len(old_units))
-    stored = known[["row_index", "fingerprint"]][is_stored]
+    stored = known[["row_index", "fingerprint"]][
+        (known["row_index"] >= 0) & (known["row_index"] < len(old_units))
+    ]
 
     def select_records_of(patients: Keys) -> BoolArray:
-        is_copy: BoolArray = index.find_copies(np.isin(known["patient"], patients))[is_stored]
-        return is_copy
+        fingerprints = known["fingerprint"][np.isin(known["patient"], patients)]
+        return find_first_indices(stored["fingerprint"], fingerprints) >= 0
 
     units = old_units[stored["row_index"]]
     is_still_named = np.isin(units, index.find_units(file_identities["patient"]))

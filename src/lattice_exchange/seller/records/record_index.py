@@ -107,16 +107,6 @@ class RecordIndex:
         ]
         return erased_ids
 
-    def find_copies(self, is_selected: BoolArray) -> BoolArray:
-        """Return the selected identities, and those with the features of one.
-
-        A stored record is no copy if both have their own patient and their own record ID.
-        """
-        fingerprints = self.identities["fingerprint"]
-        is_copy: BoolArray = find_first_indices(fingerprints, fingerprints[is_selected]) >= 0
-        is_copy[is_copy] = ~_find_distinct_records(self.identities[is_copy], is_selected[is_copy])
-        return is_copy
-
     def erase_records(self, is_selected: BoolArray) -> int:
         """Erase the selected identities and those with an erased ID, with all of their copies.
 
@@ -132,20 +122,11 @@ class RecordIndex:
             record_ids != NO_RECORD_ID
         )
         is_selected |= np.isin(record_ids, record_ids[is_named])
-        is_erased = self.find_copies(is_selected)
+        is_erased = np.isin(identities["fingerprint"], identities["fingerprint"][is_selected])
         row_indices = np.unique(identities["row_index"][is_erased & (identities["row_index"] >= 0)])
         labels[row_indices] = NO_LABEL
         identities["row_index"][is_erased] = ERASED_ROW
         return len(row_indices)
-
-
-def _find_distinct_records(identities: Entries, is_selected: BoolArray) -> BoolArray:
-    """Return the forms of the stored rows whose IDs tell them from the selected `identities`."""
-    rows, fingerprints = identities["row_index"], identities["fingerprint"]
-    has_ids = (identities["patient"] != NO_PATIENT) & (identities["record_id"] != NO_RECORD_ID)
-    is_distinct = has_ids & (rows >= 0) & ~np.isin(rows, rows[is_selected])
-    is_distinct &= ~np.isin(fingerprints, fingerprints[is_selected & ~has_ids])
-    return np.isin(rows, rows[is_distinct])
 
 
 def build_empty_index() -> RecordIndex:

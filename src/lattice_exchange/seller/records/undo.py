@@ -182,7 +182,8 @@ def retain_patient_erasures(index: RecordIndex, patients: Keys) -> None:
 
 def retain_record_erasures(index: RecordIndex, is_selected: BoolArray) -> None:
     """Exempt the selected identities, and the other forms of their records, from any undo."""
-    index.identities["batch_id"][index.find_copies(is_selected)] = NO_BUDGET
+    fingerprints = index.identities["fingerprint"]
+    index.identities["batch_id"][np.isin(fingerprints, fingerprints[is_selected])] = NO_BUDGET
 
 
 def _revert_changes(index: RecordIndex, batch_id: int) -> Entries:
