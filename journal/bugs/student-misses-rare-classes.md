@@ -25,8 +25,10 @@ both. Both were best at 18 and 20 units. More noise in the rows did not help con
 first two rows of the table, 3 of 12 tasks still exceed it, by up to 6.8 points. A larger factor would underpay the
 sellers of the other nine, whose allowance is already up to 10 points too large. A [later fix](narrow-student-misses-gain.md) widens a student that
 misses the quoted gain. On new rows the loss can still exceed the allowance, in 1 of 12 tasks by 1.8 points, but `deliverable_interval` is ±35 points there.
+A tester then measured 3 of 8 other tasks, by up to 5.1 points. No retry runs there, because the student passes on the validation rows.
 
 **Tests.** `test_narrow_student_learns_very_rare_classes`, and
-`test_student_reaches_the_deliverable_gain_with_very_rare_classes`.
+`test_student_reaches_the_deliverable_gain_with_very_rare_classes`. On new rows,
+`test_distillation_allowance_covers_the_loss_with_very_rare_classes` is an expected failure.
 
 **Cost.** One more evaluation of the teacher on the real rows. Other metrics get the same student as before.

@@ -14,6 +14,7 @@ from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.estimation import delivery
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
 from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
@@ -161,38 +162,61 @@ def test_the_hidden_layer_stops_growing_with_the_mix(profiles):
     assert measure_accuracy(larger) == pytest.approx(measure_accuracy(smaller), abs=0.5)
 
 
-def deliver_model(model, profile):
-    """An MLP is the first student, because each one reaches `quoted_gain`."""
+def deliver_model(model, profile, quoted_gain=None):
     task_fusion, data = get_task_fusion(model), TaskData(*TRAIN, *VALIDATION, model)
     fused = task_fusion.fuse_sellers([profile])
-    return build_delivered_model(CONTEXT, data, task_fusion, fused, quoted_gain=-100)
+    return build_delivered_model(CONTEXT, data, task_fusion, fused, quoted_gain)
 
 
 def get_input_weights(pilot):
     return CONTEXT.transform.projection @ split_layers(pilot.parameters, pilot.architecture)[0][0]
 
 
-@pytest.mark.parametrize("hidden_units", [16, 128])
+@pytest.mark.parametrize(
+    ("hidden_units", "quoted_gain", "max_width"),
+    [(16, None, 128), (128, None, 1_024), (16, -100, 16)],
+    ids=["narrow", "wide", "first-student"],
+)
 def test_a_delivered_mlp_has_the_tasks_width_and_gain_and_no_unit_of_a_pilot(
-    profiles, hidden_units
+    profiles, hidden_units, quoted_gain, max_width
 ):
     model, profile = ModelSpec("mlp", hidden_units), profiles["useful"]
 
-    gain, layers = deliver_model(model, profile)
+    gain, layers = deliver_model(model, profile, quoted_gain)
 
     task_fusion = get_task_fusion(model)
     teacher = fuse_layers(task_fusion, [profile])
     pilot_units = get_input_weights(profile.pilots.mlp).T
     assert cosine_similarity(pilot_units, teacher[0][0].T).max(axis=1) == pytest.approx(1, abs=1e-5)
     # All good units point along the class differences, so the control is a pilot that is not fused.
-    similarity, control_similarity = (
-        abs(cosine_similarity(units, layers[0][0].T)).max()
+    similarities, control_similarities = (
+        abs(cosine_similarity(units, layers[0][0].T)).max(axis=0)
         for units in (pilot_units, get_input_weights(profiles["without-residuals"].pilots.mlp).T)
     )
-    assert similarity < min(control_similarity + 0.05, 0.95)
-    assert layers[0][0].shape == (WIDTH, hidden_units)
+    # A copied unit has 1, and the control's nearest unit 0.91. For 30 students of 16 to 160 units,
+    # the maximum was 0.89 ± 0.03, and the mean exceeded the control's by 0.03 ± 0.02.
+    assert similarities.max() < 0.98
+    assert similarities.mean() < control_similarities.mean() + 0.12
+    assert len(layers[0][0]) == WIDTH
+    assert hidden_units <= len(similarities) <= max_width
     assert gain == pytest.approx(task_fusion.fuse_sellers([profile]).gain, abs=0.6)
     assert measure_accuracy(layers) > measure_accuracy(teacher) - 0.5
+
+
+def test_only_a_retry_with_eight_units_per_class_oversamples_the_validation_rows(
+    profiles, monkeypatch
+):
+    attempts = []
+
+    def record_attempt(teacher, hidden_units, *_, oversamples_scored_rows, **__):
+        attempts.append((hidden_units, oversamples_scored_rows))
+        return teacher
+
+    monkeypatch.setattr(delivery, "distill_network", record_attempt)
+
+    deliver_model(MLP, profiles["useful"], quoted_gain=100)
+
+    assert attempts == [(16, False), (20, False), (24, False), (32, True), (64, True), (128, True)]
 
 
 def test_a_delivered_linear_model_less_the_free_models_is_not_exactly_the_pilot(profiles):

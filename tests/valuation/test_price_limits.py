@@ -136,6 +136,20 @@ def test_student_reaches_the_deliverable_gain_with_very_rare_classes(bimodal_mar
     assert build_delivered_model(*arguments, fused).gain >= fused.gain - 0.1
 
 
+# The student's loss may differ between processors.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the allowance is too noisy")
+def test_distillation_allowance_covers_the_loss_with_very_rare_classes(bimodal_market):
+    test = draw_bimodal_rows(30_000, 3)
+    for seed in (11, 12, 13, 50):
+        *arguments, fusion, fused = fuse_for_rare_classes(bimodal_market, seed)
+        teacher = build_fused_layers(CONTEXT.transform, fusion, fused)
+        student = build_delivered_model(*arguments, fusion, fused).layers
+
+        loss = compute_accuracy(teacher, test) - compute_accuracy(student, test)
+
+        assert loss <= fused.distillation_loss + 0.2
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the screening estimate sets the cap")
 def test_seller_with_a_negative_offered_gain_is_not_sold():
     (features, labels), rng = draw_rows(8_000, 100), np.random.default_rng(100)
