@@ -19,3 +19,5 @@ On eight sources, with sellers of 10,000 and 40,000 rows, for accuracy, balanced
 **Test.** `test_narrow_mlp_is_not_quoted_the_gain_of_a_wide_pilot`.
 
 **Cost.** Half a point of half-width at 16 units. Wider MLPs and all prices are unchanged.
+
+That fix was too strong [for few classes](narrow-mlp-with-few-classes-is-underestimated.md), and has other factors now.

@@ -30,3 +30,8 @@ labels, so it only widens the interval. On a seed that I had not used, and on 18
 **Cost.** Five Gaussian classifiers for a task's first such quote, and one for each further such seller. No price changed. If noise hides the
 sketch's covariances, the prediction stays up to 18 points low, inside an interval of that half-width. After an append of new classes it can
 stay 9 low, because a Gaussian is a poor model of two modes.
+
+**A regression.** A later tester found small `imaging` sellers quoted 10 to 14 points too high: -10.1 for a true -23.7. Each had a negative
+prediction before the correction, for other reasons than a linear teacher, and the right shift was 25 to 55% of the applied one. The shift now
+falls to 35% between predicted gains of 0 and -5 points. The half-width is unchanged, so the interval covers no shift and the whole one.
+`test_harmful_seller_is_not_quoted_the_whole_nonlinear_gain_of_its_sketch` checks that.

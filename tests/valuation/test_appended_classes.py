@@ -135,6 +135,20 @@ def test_append_from_another_device_has_no_random_labels(first_evidence, scale, 
     assert market.snapshot.profiles["clinic"].teachers["mlp"].confusion is None
 
 
+@pytest.mark.parametrize(("signal_scale", "noise_scale"), [(0.7, 0.8), (0.5, 1), (1, 1.2)])
+def test_append_with_noisier_features_has_no_wrong_labels(
+    first_evidence, signal_scale, noise_scale
+):
+    features, labels = draw_records(32_000, 22, range(8))
+    noise = np.random.default_rng(SEED).standard_normal(features.shape, np.float32)
+    appended = Records(signal_scale * features + noise_scale * noise, labels)
+
+    profile = build_appended_market(first_evidence, appended).snapshot.profiles["clinic"]
+
+    assert profile.appended_error_share == 0
+    assert profile.teachers["mlp"].confusion is None
+
+
 @pytest.mark.parametrize("model", [ModelSpec(), ModelSpec("mlp", 64)], ids=lambda x: x.kind)
 def test_quote_predicts_the_loss_from_an_append_that_merges_pairs_of_labels(first_evidence, model):
     features, labels = draw_records(32_000, 22, range(8))
@@ -159,6 +173,32 @@ def test_confusion_of_an_append_has_the_rows_of_each_label_and_class(first_evide
     expected[:2, 1] = 2 / 3, 1 / 3
     confusion = market.snapshot.profiles["clinic"].teachers["mlp"].confusion
     assert confusion[:8, :8] == pytest.approx(expected, abs=0.2)
+
+
+def test_quote_predicts_the_loss_from_an_append_that_merges_labels_and_adds_a_class(first_evidence):
+    features, labels = draw_records(36_000, 22, range(9))
+    appended, model = Records(features, labels // 2 * 2), ModelSpec("mlp", 64)
+    task = TaskData(*draw_records(180, 4, range(9)), *draw_records(4_000, 5, range(9)), model)
+
+    quote = build_appended_market(first_evidence, appended).quote_task(task, ["clinic"])
+
+    true_gain = measure_task_gain(task, [SEGMENTS[0], appended])
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=15)
+    assert measure_interval_miss(quote.gain_interval, true_gain) < 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the predicted loss is too small")
+def test_logistic_quote_predicts_the_loss_from_an_append_with_a_single_label():
+    draw_rows = GaussianClasses(CLASS_COUNT, separation=1.0).draw_records
+    reference, first, appended = map(draw_rows, (360, 8_000, 16_000), (SEED + 6, 20, 21))
+    appended.labels[:] = 0
+    task = TaskData(*draw_rows(240, 4), *draw_rows(2_000, 5), ModelSpec())
+    evidence = InProcessMarket(reference, SEED).simulate_evidence("clinic", first)
+
+    quote = build_appended_market(evidence, appended, reference).quote_task(task, ["clinic"])
+
+    true_gain = measure_task_gain(task, [first, appended])
+    assert measure_interval_miss(quote.gain_interval, true_gain) == 0
 
 
 # With some draws of the noise, which differ between processors, the intervals hold.

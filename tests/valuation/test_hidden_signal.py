@@ -1,5 +1,7 @@
 """Quotes for which the validation rows show signal, or noise, that the sellers' evidence lacks."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,9 @@ from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.simulation.ground_truth import fit_models
 from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.estimation.nonlinear_gain import estimate_nonlinear_gain
+from lattice_exchange.valuation.result_cache import LocalResultCache
+from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
 from testing.in_process_market import (
     BimodalClasses,
@@ -98,3 +103,45 @@ def test_narrow_mlp_is_not_quoted_the_gain_of_a_wide_pilot():
     quote = market.add_sellers(clinic=records).quote_task(task)
 
     assert quote.predicted_gain == pytest.approx(measure_task_gain(task, [records]), abs=4.5)
+
+
+def test_narrow_mlp_with_few_classes_keeps_most_of_the_nonlinear_gain():
+    draw_records = BimodalClasses(6, seed=SEED).draw_records
+    records, task = draw_records(30_000, SEED + 10), build_task(draw_records, ModelSpec("mlp", 16))
+    market = InProcessMarket(draw_records(600, SEED + 1), SEED)
+
+    quote = market.add_sellers(clinic=records).quote_task(task)
+
+    true_gain = measure_task_gain(task, [records])
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=5)
+    assert measure_interval_miss(quote.gain_interval, true_gain) == 0
+
+
+def test_harmful_seller_is_not_quoted_the_whole_nonlinear_gain_of_its_sketch():
+    records = draw_bimodal_records(15_000, SEED + 10)
+    market = InProcessMarket(draw_bimodal_records(400, SEED + 1), SEED)
+    table = build_table(market.context.transform, *records)
+    market.add_evidence(clinic=(simulate_sketch(table, market.context.class_count, market.rng), []))
+    task = prepare_task(market.context, build_task(draw_bimodal_records, ModelSpec("mlp", 64)))
+    mix = SimpleNamespace(profiles=list(market.snapshot.profiles.values()), loss_shares=np.ones(1))
+    cache, baseline_score = LocalResultCache(), task.baseline_score / 100
+
+    harmful, neutral = (
+        estimate_nonlinear_gain(task, mix, cache, baseline_score + gain) for gain in (-0.1, 0)
+    )
+
+    assert 0 < harmful.shift < neutral.shift / 2
+    assert harmful.shift + harmful.half_width >= neutral.shift
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no release has those features")
+def test_random_labels_are_quoted_a_loss_despite_constant_reference_features():
+    reference, records = map(draw_gaussian_records, (1_000, 8_000), (SEED + 1, SEED + 10))
+    reference.features[:, :20] = 0
+    np.random.default_rng(SEED).shuffle(records.labels)
+    train, validation = map(draw_gaussian_records, (3_000, 4_000), (SEED + 2, SEED + 3))
+    task = TaskData(*train, *validation, ModelSpec())
+
+    quote = InProcessMarket(reference, SEED).add_sellers(clinic=records).quote_task(task)
+
+    assert quote.predicted_gain < 0  # The true gain is about -5 points.

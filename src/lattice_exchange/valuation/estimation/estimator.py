@@ -151,7 +151,8 @@ def estimate_gain(
     if classifiers.stage == "logistic":
         corrections.append(_correct_outgrown_pilots(task, mix, prediction.score, half_width))
     if classifiers.stage == "mlp":
-        corrections.append(estimate_capacity_loss(task.model.hidden_units, scores))
+        class_count = len(np.unique(scorer.labels))
+        corrections.append(estimate_capacity_loss(task.model.hidden_units, class_count, scores))
         corrections.append(estimate_nonlinear_gain(task, mix, cache, prediction.score))
     absence = measure_rarity(classifiers.counts, untested).absence
     row_accuracies, absent_recalls = correct_absent_recalls(task, absence, row_accuracies)

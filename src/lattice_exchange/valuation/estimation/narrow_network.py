@@ -11,13 +11,20 @@ import numpy as np
 from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.scores import ClassifierScores
 
-# The share of the teachers' advantage over the linear surrogate that is lost at these widths.
+# The share of the teachers' advantage over the linear surrogate that can be lost at these widths.
 _LOG_WIDTHS, _LOST_SHARES = (math.log(16), math.log(32)), (0.36, 0.0)
-_HALF_WIDTH = 0.5
+# The expected share of that loss for these numbers of classes.
+_CLASS_COUNTS, _EXPECTED_SHARES = (6, 12), (0.3, 0.85)
 
 
-def estimate_capacity_loss(hidden_units: int, scores: ClassifierScores) -> Correction:
-    """Lower the score by a share of the nonlinear gain that the teachers show."""
+def estimate_capacity_loss(
+    hidden_units: int, class_count: int, scores: ClassifierScores
+) -> Correction:
+    """Lower the score by a share of the nonlinear gain that the teachers show.
+
+    The loss varies between data sets, so the interval covers both no loss and the whole loss.
+    """
     advantage = max(scores.scores["teachers"] - scores.scores["linear"], 0)
     loss = advantage * float(np.interp(math.log(hidden_units), _LOG_WIDTHS, _LOST_SHARES))
-    return Correction(-loss, _HALF_WIDTH * loss)
+    share = float(np.interp(class_count, _CLASS_COUNTS, _EXPECTED_SHARES))
+    return Correction(-share * loss, max(share, 1 - share) * loss)

@@ -27,6 +27,9 @@ _RANKS = (0, 2, 8)
 _LOG_PILOT_ROW_COUNTS = math.log(300), math.log(1_500)
 # Multiply the gain that the sketches show, and the further gain that the validation rows show.
 _SKETCH_WIDTH, _HIDDEN_WIDTH = 0.7, 1.5
+# The expected share of the sketches' gain at these predicted gains. The prediction for a harmful
+# seller is low for other reasons than a linear teacher.
+_PREDICTED_GAINS, _EXPECTED_SHARES = (-0.05, 0.0), (0.35, 1.0)
 
 
 def estimate_nonlinear_gain(
@@ -44,7 +47,10 @@ def estimate_nonlinear_gain(
             ).compute_shortfall(predicted_score)
             shift += share * sketch_gain
             hidden_gain += share * max(validation_gain - sketch_gain, 0)
-    return Correction(shift, math.hypot(_SKETCH_WIDTH * shift, _HIDDEN_WIDTH * hidden_gain))
+    half_width = math.hypot(_SKETCH_WIDTH * shift, _HIDDEN_WIDTH * hidden_gain)
+    predicted_gain = predicted_score - task.baseline_score / 100
+    expected_share = float(np.interp(predicted_gain, _PREDICTED_GAINS, _EXPECTED_SHARES))
+    return Correction(expected_share * shift, half_width)
 
 
 def _compute_unseen_share(profile: SellerProfile) -> float:

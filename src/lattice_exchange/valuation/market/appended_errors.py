@@ -7,6 +7,7 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.market.appended_rows import split_sketch
+from lattice_exchange.valuation.market.feature_noise import has_noisier_features
 from lattice_exchange.valuation.pilots.models import SellerPilots
 from lattice_exchange.valuation.types import ReleasedSketch
 
@@ -32,7 +33,7 @@ def estimate_appended_error_share(
 def _compare_sketches(listed: ReleasedSketch, trained: ReleasedSketch) -> float:
     """Random labels contract the class means. An offset, a scale or permuted classes do not."""
     before, after, indices = split_sketch(listed, trained)
-    if len(indices) < 2:
+    if len(indices) < 2 or has_noisier_features(before, after, indices):
         return 0.0
     counts = after.counts[indices]
     weights = counts / counts.sum()

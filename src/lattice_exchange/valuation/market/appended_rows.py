@@ -18,12 +18,16 @@ class SegmentMoments(NamedTuple):
     Attributes:
         variances: Of an input within the class, averaged over the inputs.
         noise_variances: Of the privacy noise in an entry of the class's mean.
+        second_moments: About the origin.
+        moment_noise_variances: Of the privacy noise in an off-diagonal entry of `second_moments`.
     """
 
     counts: FloatArray
     means: FloatArray
     variances: FloatArray
     noise_variances: FloatArray
+    second_moments: FloatArray
+    moment_noise_variances: FloatArray
 
     def estimate_mean_errors(self, variances: FloatArray | float) -> FloatArray:
         """Return the squared error in an entry of each mean, if the rows have these `variances`."""
@@ -39,23 +43,28 @@ def split_sketch(
     counts = listed.counts - earlier.counts
     shares = counts / listed.counts.clip(min=1)
     indices = np.flatnonzero((earlier.counts > 0) & (shares >= _MIN_APPENDED_SHARE))
-    shares, earlier_squares = shares.clip(min=_MIN_APPENDED_SHARE), _compute_mean_squares(earlier)
+    shares, earlier_moments = shares.clip(min=_MIN_APPENDED_SHARE), _compute_second_moments(earlier)
     means = earlier.means + (listed.means - earlier.means) / shares[:, None]
-    squares = earlier_squares + (_compute_mean_squares(listed) - earlier_squares) / shares
-    noise = (listed.mean_variances - (1 - shares) ** 2 * earlier.mean_variances) / shares**2
+    changes = (_compute_second_moments(listed) - earlier_moments) / shares[:, None, None]
+    earlier_noise, listed_noise = (
+        np.array([x.mean_variances, x.covariance_variances]) for x in (earlier, listed)
+    )
+    noise = (listed_noise - (1 - shares) ** 2 * earlier_noise) / shares**2
     return (
-        _build_moments(earlier.counts, earlier.means, earlier_squares, earlier.mean_variances),
-        _build_moments(counts, means, squares, noise.clip(min=0)),
+        _build_moments(earlier.counts, earlier.means, earlier_moments, earlier_noise),
+        _build_moments(counts, means, earlier_moments + changes, noise.clip(min=0)),
         indices,
     )
 
 
-def _compute_mean_squares(moments: NoisyMoments) -> FloatArray:
-    variances = np.einsum("cii->ci", moments.covariances)
-    return np.asarray(np.mean(variances + moments.means**2, axis=1, dtype=float))
+def _compute_second_moments(moments: NoisyMoments) -> FloatArray:
+    return np.asarray(moments.covariances + moments.means[:, :, None] * moments.means[:, None, :])
 
 
 def _build_moments(
-    counts: FloatArray, means: FloatArray, mean_squares: FloatArray, noise: FloatArray
+    counts: FloatArray, means: FloatArray, second_moments: FloatArray, noise: FloatArray
 ) -> SegmentMoments:
-    return SegmentMoments(counts, means, mean_squares - np.mean(means**2, axis=1) + noise, noise)
+    """`noise` has the noise variances of `means` and of `second_moments` as its two rows."""
+    squares = np.einsum("cii->ci", second_moments)
+    variances = np.mean(squares - means**2, axis=1, dtype=float) + noise[0]
+    return SegmentMoments(counts, means, variances, noise[0], second_moments, noise[1])

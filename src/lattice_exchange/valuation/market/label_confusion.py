@@ -9,6 +9,7 @@ from scipy.optimize import nnls
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.appended_rows import split_sketch
+from lattice_exchange.valuation.market.feature_noise import has_noisier_features
 from lattice_exchange.valuation.market.teachers import Teacher, build_teachers
 from lattice_exchange.valuation.pilots.models import SellerPilots
 from lattice_exchange.valuation.statistics.context import MarketContext
@@ -37,22 +38,31 @@ def build_confused_teachers(
     """Return a teacher for each pilot from before such an append. See `find_trained_classes`.
 
     The pilot predicts a row's class, as in the earlier rows, and a confusion matrix its label.
+    A class that the append adds is predicted from `sketch`.
     """
     teachers = {}
     for kind, pilot in pilots.get_models().items():
         trained = pilot_sketches.get(pilot.pilot_id)
-        if trained is None or sketch.counts[trained.counts == 0].any():
+        if trained is None or (row_counts := estimate_confusion(sketch, trained)) is None:
             continue
-        if (row_counts := estimate_confusion(sketch, trained)) is None:
-            continue
-        moments = denoise_moments(decode_sketch(trained), prior)
-        moments = replace(moments, counts=row_counts.sum(axis=0))
+        is_trained = trained.counts > 0
+        earlier, listed = (denoise_moments(decode_sketch(x), prior) for x in (trained, sketch))
+        moments = replace(
+            earlier,
+            counts=row_counts.sum(axis=0),
+            means=np.where(is_trained[:, None], earlier.means, listed.means),
+            covariances=np.where(
+                is_trained[:, None, None], earlier.covariances, listed.covariances
+            ),
+        )
+        has_new_class = sketch.counts[~is_trained].any()
+        class_masks = dict.fromkeys(pilots.get_models(), is_trained) if has_new_class else {}
         task = context.operator_task
         weights = train_surrogate(moments, task.train, task.baseline_weights)
         is_linear_earlier = pilots.linear is not None and pilots.linear.pilot_id in pilot_sketches
         earlier_pilots = pilots if is_linear_earlier else SellerPilots(None, pilots.mlp)
         confusion = row_counts / np.maximum(moments.counts, 1e-9)
-        teacher = build_teachers(moments, weights, earlier_pilots, {})[kind]
+        teacher = build_teachers(moments, weights, earlier_pilots, class_masks)[kind]
         teachers[kind] = replace(
             teacher,
             confusion=confusion.astype(np.float32),
@@ -67,6 +77,8 @@ def estimate_confusion(listed: ReleasedSketch, trained: ReleasedSketch) -> Float
     A label is confused if a mixture of the `trained` classes explains its appended rows' moments.
     """
     before, after, labels = split_sketch(listed, trained)
+    if has_noisier_features(before, after, labels):
+        return None
     classes, row_counts = np.flatnonzero(trained.counts), np.diag(listed.counts.astype(float))
     design = np.vstack([before.means[classes].T, np.full(len(classes), _SUM_WEIGHT)])
     errors = sum(x.estimate_mean_errors(before.variances) for x in (before, after))
