@@ -20,3 +20,19 @@ protocol. Renumbering the batch would rewrite the record index, which the proces
 
 **Cost.** One more `commit` after such a restore. A backup made between a queued `commit` and the node's next connection
 also counts as having lost that batch. Nothing was timed.
+
+## A newer backup forgot what an older one had spent
+
+**Found by** an independent model tester of the privacy promises, who recomputed each record's spending from the messages that left the node.
+
+**Symptom.** A clinic restored an older backup, added a lost file again and kept working. It then restored the newer backup, which had those
+records in their first batch. Their reported epsilon fell from 8.97 to 7.10, and 7,697 records reached 10.06 against a ceiling of 10.
+
+**Cause.** A batch inherited the lost spending once. What it spent afterwards never reached the lost batch's ID.
+
+**Fix.** The checkpoint repeats the largest spending of those batches under every lost ID. If a lost ID has spent more than they explain, they inherit again.
+
+**Test.** `test_records_keep_one_budget_while_two_backups_take_turns`.
+
+**Cost.** On returning to the newer backup, every batch that the older one lacked is charged the most that any later batch spent, even if its records were not added again.
+A batch that inherited on 0.2.0 is not tracked.

@@ -71,6 +71,24 @@ def test_backup_of_the_other_history_recovers_the_spending_under_a_reused_id(sta
     assert get_pilot_rho(state, add_selection(state, [1]).batch_id) == pytest.approx(0.6)
 
 
+def test_records_keep_one_budget_while_two_backups_take_turns(state, tmp_path):
+    shutil.copytree(state.directory, tmp_path / "older")
+    newer, newer_id = Accountant(state), add_selection(state, [0]).batch_id
+    newer.charge_batches({newer_id: compute_gaussian_curve(0.1)}, "pilot")
+    with closing(SellerState(tmp_path / "older")) as older_state:
+        older = Accountant(older_state)
+        older.merge_remote_checkpoint(newer.report_checkpoint())
+        older_id = add_selection(older_state, [0]).batch_id
+        older.charge_batches({older_id: compute_gaussian_curve(0.2)}, "pilot")
+
+        newer.merge_remote_checkpoint(older.report_checkpoint())
+        assert get_pilot_rho(state, newer_id) == pytest.approx(0.3)
+
+        newer.charge_batches({newer_id: compute_gaussian_curve(0.15)}, "pilot")
+        older.merge_remote_checkpoint(newer.report_checkpoint())
+        assert get_pilot_rho(older_state, older_id) == pytest.approx(0.45)
+
+
 def test_batch_that_only_inherited_spending_can_be_erased_and_added_again(state):
     lost_spending = Spending(1, "pilot", compute_gaussian_curve(0.5), 1)
     Accountant(state).merge_checkpoint(Checkpoint(7, 1, (lost_spending,)))

@@ -190,6 +190,7 @@ class Accountant:
                 return
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
             self._state.put_document(replace(merged, counter=max(local.counter, other.counter) + 1))
+            self._adopt_later_lost_spending(set(merged.spending) - set(local.spending), shared_ids)
             if lost_entries:
                 self._record_lost_spending(lost_entries, shared_ids)
             # The lost history may have used what this disk still shows as paid for and unused.
@@ -220,7 +221,8 @@ class Accountant:
                 self._store_spending(merge_spending(known_spending, inherited))
                 if not self._state.get_batch(batch_id).is_erased or batch_id not in released_ids:
                     lost.inheriting_ids |= {batch_id}
-                    self._state.put_document(lost)
+                lost.successor_ids |= {batch_id}
+                self._state.put_document(lost)
                 self._raise_buffered_costs(
                     [entry for entry in known_spending if entry.batch_id != batch_id]
                 )
@@ -269,6 +271,29 @@ class Accountant:
             self.inherit_lost_spending(batch.batch_id)
         self._state.put_document(UnreportedBatches(self._get_unreported_ids() - lost_ids))
 
+    def _adopt_later_lost_spending(self, new_entries: set[Spending], shared_ids: set[int]) -> None:
+        """Inherit what a backup that holds the lost batches has spent on them since."""
+        lost, spending = self._get_lost_spending(), self.get_checkpoint().spending
+        lost_ids = self._list_lost_ids() & shared_ids
+        known = merge_spending(lost.spending, self._summarize_successors(spending))
+        later = _assign_batch((x for x in new_entries if x.batch_id in lost_ids), batch_id=1)
+        if merge_spending(known, later) == known:
+            return  # The successors' own spending explains it.
+        lost.spending = merge_spending(lost.spending, later)
+        self._state.put_document(lost)
+        inherited = [x for key in lost.successor_ids for x in _assign_batch(lost.spending, key)]
+        self._store_spending(merge_spending(spending, inherited))
+
+    def _list_lost_ids(self) -> set[int]:
+        stored_ids = {batch.batch_id for batch in self._state.get_all(Batch)}
+        return (self.list_charged_batch_ids() - stored_ids) | set(
+            self._get_lost_spending().alias_ids
+        )
+
+    def _summarize_successors(self, spending: Iterable[Spending]) -> list[Spending]:
+        successor_ids = self._get_lost_spending().successor_ids
+        return _assign_batch((x for x in spending if x.batch_id in successor_ids), batch_id=1)
+
     def _get_lost_spending(self) -> LostSpending:
         return self._state.get_document(LostSpending) or LostSpending(())
 
@@ -278,6 +303,10 @@ class Accountant:
     def _store_spending(self, spending: tuple[Spending, ...]) -> None:
         if new_ids := {entry.batch_id for entry in spending} - self.list_charged_batch_ids():
             self._state.put_document(UnreportedBatches(self._get_unreported_ids() | new_ids))
+        # A backup that holds a lost batch must see what its records have spent in another one.
+        if successors := merge_spending((), self._summarize_successors(spending)):
+            repeated = [x for key in self._list_lost_ids() for x in _assign_batch(successors, key)]
+            spending = merge_spending(spending, repeated)
         alias_ids = self._get_lost_spending().alias_ids
         aliased = [
             replace(entry, batch_id=alias_ids[entry.batch_id])

@@ -257,11 +257,13 @@ class LostSpending(msgspec.Struct):
         inheriting_ids: The batches whose whole spending is inherited.
         alias_ids: For each ID that both a stored and a lost batch had, an unused one. The
             checkpoint repeats the spending under it, for a backup that holds the lost batch.
+        successor_ids: The batches that have ever inherited, and so may hold a lost batch's records.
     """
 
     spending: tuple[Spending, ...]
     inheriting_ids: frozenset[int] = frozenset()
     alias_ids: dict[int, int] = {}
+    successor_ids: frozenset[int] = frozenset()
 
 
 class UnreportedBatches(msgspec.Struct):
