@@ -9,6 +9,9 @@
 **Fix.** It refuses, and names both files. Either may be the outdated one, so taking the input could bring back a replaced key or a dead address.
 The deployment guide now says how to replace the operator's key.
 
+An independent model tester of this fix left the key file empty. The refusal then printed the hash of the empty string, and a node with it took a
+request without a key for the operator's. A key file now needs 32 characters, and an empty bearer token is no key (`test_empty_operator_key_is_refused`).
+
 **Tests.** `test_changed_operator_key_is_refused_until_the_nodes_have_it`, `test_renewal_with_other_replica_addresses_is_refused`.
 
 **Cost.** After a replica's replacement, the provisioning directory's node files must be corrected before a renewal.

@@ -166,8 +166,8 @@ def test_changed_operator_key_is_refused_until_the_nodes_have_it(
 ):
     store_option = ("--store", tmp_path / "store" / "client" / "store.toml")
     config_file = tmp_path / "nodes" / "node-0" / "config.toml"
-    old_hash, new_hash = load_config(config_file).operator_key_hash, hash_secret("lxk_new")
-    (tmp_path / "keys" / "operator-api-key").write_text("lxk_new")
+    old_hash, new_hash = load_config(config_file).operator_key_hash, hash_secret("lxk_" + 43 * "n")
+    (tmp_path / "keys" / "operator-api-key").write_text("lxk_" + 43 * "n")
 
     assert new_hash in initialize_node(node_id, *store_option).stderr
 
@@ -180,3 +180,12 @@ def test_renewal_with_other_replica_addresses_is_refused(initialize_node, tmp_pa
     store_file.write_text(store_file.read_text().replace("db2", "db3"))
 
     assert "db3" in initialize_node("node-0", "--store", store_file).stderr
+
+
+def test_empty_operator_key_is_refused(initialize_node, tmp_path):
+    (tmp_path / "keys" / "operator-api-key").write_text("\n")
+
+    result = initialize_node("node-0", "--store", tmp_path / "store" / "client" / "store.toml")
+
+    assert "at least 32 characters" in result.stderr
+    assert hash_secret("") not in result.stderr

@@ -18,6 +18,7 @@ from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.config import MongoConfig, StoreConfig, load_buyer_store_configs
 
 CONFIG_FILE_NAME = "config.toml"
+_MIN_OPERATOR_KEY_LENGTH = 32
 # Each node has a copy of these.
 _SHARED_KEY_FILE_NAMES = ("ca.key", "signing.key")
 _SHARED_SETTING_NAMES = (
@@ -61,7 +62,7 @@ class MarketKeys:
         operator_key_file = directory / "operator-api-key"
         if not operator_key_file.exists():
             write_private_file(operator_key_file, generate_secret("lxk").encode())
-        return cls(directory, authority, operator_key_file.read_text().strip())
+        return cls(directory, authority, _read_operator_key(operator_key_file))
 
 
 def read_shared_settings(node_config_files: Iterable[Path]) -> dict[str, object]:
@@ -137,13 +138,22 @@ def _require_node_keys(directory: Path, config_file: Path) -> None:
             f"{key_file} {problem}; copy the market's keys to {directory}. Nothing was changed",
         )
     key_file = directory / "operator-api-key"
-    key_hash = hash_secret(key_file.read_text().strip())
+    key_hash = hash_secret(_read_operator_key(key_file))
     if read_config_file(config_file, dict[str, object]).get("operator_key_hash") != key_hash:
         raise LatticeError(
             ErrorCode.INVALID_FILE,
             f"{config_file} does not accept the key in {key_file}. Restore that file, or set "
             f'operator_key_hash = "{key_hash}" on every node. Nothing was changed',
         )
+
+
+def _read_operator_key(key_file: Path) -> str:
+    if len(api_key := key_file.read_text().strip()) < _MIN_OPERATOR_KEY_LENGTH:
+        raise LatticeError(
+            ErrorCode.INVALID_FILE,
+            f"{key_file} must hold a random key of at least {_MIN_OPERATOR_KEY_LENGTH} characters",
+        )
+    return api_key
 
 
 def _copy_private_file(source: Path, destination: Path) -> str:

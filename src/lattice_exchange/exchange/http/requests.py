@@ -78,7 +78,7 @@ def get_header(scope: Scope, name: str) -> str:
 def get_api_key(scope: Scope) -> str | None:
     """Return the request's bearer token, or None if it has none."""
     scheme, _, api_key = get_header(scope, "Authorization").partition(" ")
-    return api_key.strip() if scheme.lower() == "bearer" else None
+    return (api_key.strip() or None) if scheme.lower() == "bearer" else None
 
 
 async def authorize_request(
