@@ -200,6 +200,11 @@ class ReplicaSet:
 
         return wait_until(freeze_secondaries, "both secondaries are frozen")[0]
 
+    def unpin_primary(self) -> None:
+        for index in REPLICA_INDEXES:
+            with contextlib.suppress(OperationFailure):
+                self.run_command(index, "replSetFreeze", 0)
+
     def list_voters(self) -> list[int]:
         return [index for index, item in self.get_statuses().items() if item.phase is Phase.VOTING]
 

@@ -20,3 +20,11 @@ with its deviation. That found [a real bug](wide-student-loses-gain.md).
 
 **Cost.** The cluster test no longer pays for two mixes that each have a seller of their own.
 `test_each_segment_is_paid_for_once_and_delivered_only_if_paid` does.
+
+## Two store tests raced with a busy machine
+
+One full run beside other work failed both in their setup, and not in what they assert.
+
+- `test_no_store_operation_of_a_quote_needs_the_primary` cuts the clients from the primary, and expects a write to wait. It completed, which takes another
+  primary. Each test that needs the primary to stay now freezes the secondaries.
+- `test_disk_from_an_earlier_exclusion_never_elects_the_excluded_replica` polled a rejoining replica, and took one handshake timeout for a failure. It polls again.

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import secrets
+import socket
+import ssl
 
 import msgspec
 import pytest
@@ -37,12 +39,17 @@ def network(tmp_path_factory):
 
 
 @pytest.fixture
-def roles(network):
+def roles(network, request):
     """The indexes of the primary and the two secondaries of a healthy set."""
-    network.replica_set.wait_until_healthy()
-    leader = network.replica_set.wait_for_primary()
+    replica_set = network.replica_set
+    replica_set.wait_until_healthy()
+    is_pinned = "pinned_primary" in request.fixturenames
+    leader = replica_set.pin_primary() if is_pinned else replica_set.wait_for_primary()
     yield leader, *sorted({*REPLICA_INDEXES} - {leader})
     network.heal_links()
+    if is_pinned:
+        replica_set.wait_until_healthy()
+        replica_set.unpin_primary()
 
 
 @pytest.fixture
@@ -65,6 +72,11 @@ async def open_client(network, roles):
 def disabled_suspicion(monkeypatch):
     """Keeps a primary that the clients cannot reach, so that a call which needs it fails."""
     monkeypatch.setattr(replica_group, "find_suspected_address", lambda *_: None)
+
+
+@pytest.fixture
+def pinned_primary(disabled_suspicion):
+    """Makes `roles` freeze the secondaries, since a late heartbeat also replaces a primary."""
 
 
 @contextlib.contextmanager
@@ -101,7 +113,7 @@ async def wait_for_successor(network, leader):
     return (await wait_in_thread(list_successors, f"replica {leader} is replaced"))[0]
 
 
-@pytest.mark.usefixtures("disabled_suspicion")
+@pytest.mark.usefixtures("pinned_primary")
 async def test_no_store_operation_of_a_quote_needs_the_primary(network, roles, open_client):
     writer, issuer, reader = [await open_client() for _ in range(3)]
     operator, directory, ledger = Directory(writer, ""), Directory(issuer, ""), Ledger(issuer)
@@ -131,7 +143,7 @@ async def test_no_store_operation_of_a_quote_needs_the_primary(network, roles, o
     await assert_unanswered(issuer.put_document("payment", b""))
 
 
-@pytest.mark.usefixtures("disabled_suspicion")
+@pytest.mark.usefixtures("pinned_primary")
 async def test_client_that_reaches_one_secondary_confirms_nothing(network, roles, open_client):
     store = await open_client()
     directory, ledger = Directory(store, ""), Ledger(store)
@@ -163,7 +175,7 @@ async def test_client_that_reaches_only_the_primary_still_quotes(network, roles,
     await store.insert_immutable(Put("quote/primary", b""))
 
 
-@pytest.mark.usefixtures("disabled_suspicion")
+@pytest.mark.usefixtures("pinned_primary")
 async def test_spooled_document_outlives_its_client_and_one_disk(network, roles, open_client):
     leader, erased_index, _ = roles
     replica_set, issuer = network.replica_set, await open_client()
@@ -185,7 +197,7 @@ async def test_spooled_document_outlives_its_client_and_one_disk(network, roles,
     assert "quote/orphan" in await asyncio.to_thread(replace_disk)
 
 
-@pytest.mark.usefixtures("disabled_suspicion")
+@pytest.mark.usefixtures("pinned_primary")
 async def test_spooled_document_is_acknowledged_only_from_two_journals(network, roles, open_client):
     leader, stalled_index, _ = roles
     store = await open_client()
@@ -196,7 +208,7 @@ async def test_spooled_document_is_acknowledged_only_from_two_journals(network, 
         await assert_unanswered(store.insert_immutable(Put("quote/unjournaled", b"")))
 
 
-@pytest.mark.usefixtures("disabled_suspicion")
+@pytest.mark.usefixtures("pinned_primary")
 async def test_replica_error_is_retried_while_the_primary_is_silent(network, roles, open_client):
     store = await open_client()
     network.cut_links(CLIENTS, roles[0])
@@ -209,7 +221,7 @@ async def test_replica_error_is_retried_while_the_primary_is_silent(network, rol
     assert (await store.get_immutable("quote/retried")).value == b"quote"
 
 
-@pytest.mark.usefixtures("disabled_suspicion")
+@pytest.mark.usefixtures("pinned_primary")
 async def test_lagging_secondary_hides_no_acknowledged_change(network, roles, open_client):
     leader, lagging_index, _ = roles
     writer, reader = await open_client(), await open_client()
@@ -248,7 +260,7 @@ async def test_stale_reads_leave_a_secondary_that_stopped_replicating(network, r
             await asyncio.sleep(0.1)
 
 
-@pytest.mark.usefixtures("disabled_suspicion")
+@pytest.mark.usefixtures("pinned_primary")
 async def test_write_is_never_acknowledged_and_then_missed(network, roles, open_client):
     """Secondaries that apply nothing must block the write (MongoDB 7.0) or the read (8.0)."""
     leader, *followers = roles
@@ -360,3 +372,20 @@ def test_replica_that_only_the_primary_cannot_reach_keeps_its_vote(network, role
     successor = replica_set.wait_for_primary()
     assert replica_set.list_local_keys(successor) >= replica_set.acknowledged_keys
     replica_set.start_replicas(leader)
+
+
+def test_replica_refuses_tls_before_version_1_3(network, roles):
+    config = network.replica_set.store_config
+    host, _, port = config.addresses[0].partition(":")
+
+    def negotiate_version(max_version):
+        context = ssl.create_default_context(cafile=config.tls.ca_file)
+        context.load_cert_chain(config.tls.certificate_file, config.tls.key_file)
+        context.maximum_version = max_version
+        with context.wrap_socket(socket.socket(), server_hostname=host) as connection:
+            connection.connect((host, int(port)))
+            return connection.version()
+
+    assert negotiate_version(ssl.TLSVersion.TLSv1_3) == "TLSv1.3"
+    with pytest.raises((ssl.SSLError, ConnectionError)):
+        negotiate_version(ssl.TLSVersion.TLSv1_2)

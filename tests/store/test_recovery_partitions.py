@@ -94,10 +94,12 @@ def test_disk_from_an_earlier_exclusion_never_elects_the_excluded_replica(networ
     save_running_disk(replica_set, restored_index)
     network.heal_links()
     replica_set.wait_until_healthy()
-    wait_until(
-        lambda: len(replica_set.run_command(excluded_index, "hello")["hosts"]) == 3,
-        "its own configuration has three voters",
-    )
+
+    def has_three_voters():
+        with contextlib.suppress(PyMongoError):
+            return len(replica_set.run_command(excluded_index, "hello")["hosts"]) == 3
+
+    wait_until(has_three_voters, "its own configuration has three voters")
     network.reject_links(excluded_index, intact_index, restored_index)
     replica_set.wait_for_exclusion(excluded_index)
     replica_set.write_documents()

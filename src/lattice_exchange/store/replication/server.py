@@ -334,6 +334,7 @@ class MongodServer:
             "slowms": 2000,
             "networkMessageCompressors": "disabled",
             "tlsMode": "requireTLS",
+            "tlsDisabledProtocols": "TLS1_0,TLS1_1,TLS1_2",
             "tlsCAFile": config.tls.ca_file,
             "tlsCertificateKeyFile": config.tls.key_file,
             "clusterAuthMode": "x509",
