@@ -5,9 +5,10 @@ import sqlite3
 from contextlib import closing
 
 import numpy as np
+import pytest
 
 from lattice_exchange.simulation.market_directory import format_seller_id
-from testing.cli import call_lattice
+from testing.cli import call_lattice, run_lattice
 from testing.clusters import create_buyer_task, create_test_cluster, get_balances
 
 
@@ -79,3 +80,26 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         assert quote.no_sale_reason == "already_purchased"
         for table in tables:
             assert request_quote(0, train=table).no_sale_reason == "already_purchased"
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="only the lost store had the training set's means"
+)
+def test_changed_rows_join_the_lineage_of_a_purchase_whose_task_was_lost(tmp_path):
+    store_file, backup_file = tmp_path / "east/store.sqlite3", tmp_path / "market.backup"
+    settings = {"buyer_stores": {"east": {"kind": "sqlite", "path": str(store_file)}}}
+    cluster = create_test_cluster(tmp_path, seller_count=1, exchange_settings=settings)
+    with cluster, cluster.create_client("b0000") as buyer:
+        config_option = ("--config", cluster.state.get_process("exchange-0").config_file)
+        run_lattice("ledger", "backup", "--output", backup_file, *config_option)
+        task = create_buyer_task(cluster, buyer)
+        buyer.wait_for_delivery(buyer.settle_quote(buyer.request_quote(task, ["s0000"])))
+        cluster.stop_process("exchange-0")
+        shutil.rmtree(store_file.parent)
+        call_lattice("ledger", "restore", backup_file, "--buyer-store", "east", *config_option)
+        cluster.start()
+
+        with np.load(cluster.market.get_buyer_path("b0000", "train")) as arrays:
+            train = arrays["features"].astype(float).round(2), arrays["labels"]
+
+        assert create_buyer_task(cluster, buyer, train=train).lineage_id == task.lineage_id
