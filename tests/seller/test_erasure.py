@@ -24,6 +24,7 @@ from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import TrainingSession
+from lattice_exchange.seller.state.segment_files import SegmentFiles
 from testing.waiting import wait_until
 from tests.seller.crash_images import CrashRecorder, restore_image
 from tests.seller.harness import (
@@ -331,6 +332,24 @@ def test_update_that_an_older_exchange_rejects_is_sent_again(node, gateway, comm
         status = clinic.wait_for_listing(300)
     assert (status.listed_count, status.enrollment_problem) == (2_999, None)
     assert gateway.audit_possession() is True
+
+
+def test_damaged_update_ends_its_segment_and_is_not_sent(node, gateway, commitment_id):
+    node.kill()
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, [7])
+        path = SegmentFiles(clinic.state, 1).get_update_path(1)
+        content = bytearray(path.read_bytes())
+        content[len(content) // 2] ^= 1
+        path.write_bytes(content)
+        gateway.rejects_updates = True
+
+        node.start()
+
+        problem = wait_until(lambda: clinic.get_status().enrollment_problem, "it has a problem")
+    assert problem == "segment 1 ended: its files are damaged"
+    wait_until(lambda: gateway.commitment_id is None, "it is delisted")
+    assert not any(bytes(content) in frame for frame in gateway.frames)
 
 
 def count_padded_rows(state, session):

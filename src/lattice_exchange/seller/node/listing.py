@@ -1,6 +1,7 @@
 """Keeps the exchange's listing equal to the node's segments, and answers for it."""
 
 import logging
+import zlib
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
@@ -150,9 +151,15 @@ class ListingService:
         await self._replicator.confirm_checkpoint(channel)
         version_number = segment.sent_version_number + 1
         path = SegmentFiles(self._state, segment.sequence_number).get_update_path(version_number)
+        checksum = zlib.crc32(update := path.read_bytes())
+        if segment.update_checksums.get(version_number, checksum) != checksum:
+            problem = f"segment {segment.sequence_number} ended: its files are damaged"
+            _logger.error(problem)
+            segments.end_segment(self._state, segment.sequence_number, problem)
+            return
         try:
             await channel.send_request(
-                SegmentUpdate(path.read_bytes()),
+                SegmentUpdate(update),
                 Acknowledgement,
                 timeout_seconds=UPDATE_TIMEOUT_SECONDS,
             )

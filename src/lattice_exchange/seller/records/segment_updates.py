@@ -1,5 +1,6 @@
 """Commits to each segment again, without the rows that were erased or moved to another class."""
 
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -59,6 +60,7 @@ def _commit_updates(state: SellerState, segments: list[Segment], causes: dict[in
                 segment.version_id = updated.version_id
                 segment.version_number = updated.version_number
                 segment.counted_row_counts = updated.counted_row_counts
+                segment.update_checksums = updated.update_checksums
                 segment.threshold_noise = updated.threshold_noise
                 segment.ending_cause = causes.get(segment.sequence_number)
         for sequence_number, cause in causes.items():
@@ -96,6 +98,11 @@ def _write_update(
     segment.version_number += 1
     stored.write_version(segment.version_number, result.version, result.opening)
     write_private_file(stored.files.get_update_path(segment.version_number), result.update)
+    segment.update_checksums = {
+        number: checksum
+        for number, checksum in segment.update_checksums.items()
+        if number > segment.sent_version_number
+    } | {segment.version_number: zlib.crc32(result.update)}
     return result.version
 
 

@@ -143,6 +143,7 @@ class Segment(msgspec.Struct):
         covered_batch_ids: With `unit_counts`, the batches whose records its sketch may include.
         answer_state: How far the stored answer has got. Only a `sent` one outlives an erasure.
         receipt: That of the `EnrollmentVerdict`. Release 0.2.0 stored none.
+        update_checksums: The CRC-32 of each unsent update, by version number. Likewise.
     """
 
     sequence_number: int
@@ -163,6 +164,7 @@ class Segment(msgspec.Struct):
     covered_batch_ids: tuple[int, ...] = ()
     answer_state: Literal["stored", "paid", "sent"] = "sent"
     receipt: bytes = b""
+    update_checksums: dict[int, int] = {}
 
     @property
     def reference(self) -> SegmentReference | None:
