@@ -3,6 +3,7 @@
 import shutil
 import sqlite3
 from contextlib import closing
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -82,10 +83,10 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
             assert request_quote(0, train=table).no_sale_reason == "already_purchased"
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="only the lost store had the training set's means"
-)
-def test_changed_rows_join_the_lineage_of_a_purchase_whose_task_was_lost(tmp_path):
+@pytest.fixture(scope="module")
+def lost_purchase(tmp_path_factory):
+    """A market whose restored buyer store lacks a sold task, and then got a rounded draft of it."""
+    tmp_path = tmp_path_factory.mktemp("lost-purchase")
     store_file, backup_file = tmp_path / "east/store.sqlite3", tmp_path / "market.backup"
     settings = {"buyer_stores": {"east": {"kind": "sqlite", "path": str(store_file)}}}
     cluster = create_test_cluster(tmp_path, seller_count=1, exchange_settings=settings)
@@ -102,4 +103,18 @@ def test_changed_rows_join_the_lineage_of_a_purchase_whose_task_was_lost(tmp_pat
         with np.load(cluster.market.get_buyer_path("b0000", "train")) as arrays:
             train = arrays["features"].astype(float).round(2), arrays["labels"]
 
-        assert create_buyer_task(cluster, buyer, train=train).lineage_id == task.lineage_id
+        draft = create_buyer_task(cluster, buyer, train=train)
+        yield SimpleNamespace(cluster=cluster, buyer=buyer, task=task, draft=draft)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="only the lost store had the training set's means"
+)
+def test_changed_rows_join_the_lineage_of_a_purchase_whose_task_was_lost(lost_purchase):
+    assert lost_purchase.draft.lineage_id == lost_purchase.task.lineage_id
+
+
+def test_sold_rows_regain_their_purchase_after_a_draft_and_under_another_name(lost_purchase):
+    task = create_buyer_task(lost_purchase.cluster, lost_purchase.buyer, name="renamed")
+
+    assert lost_purchase.buyer.request_quote(task, ["s0000"]).no_sale_reason == "already_purchased"

@@ -174,8 +174,8 @@ def get_input_weights(pilot):
 
 @pytest.mark.parametrize(
     ("hidden_units", "quoted_gain", "max_width"),
-    [(16, None, 128), (128, None, 1_024), (16, -100, 16)],
-    ids=["narrow", "wide", "first-student"],
+    [(16, None, 128), (128, None, 1_024), (16, -100, 16), (128, -100, 128)],
+    ids=["narrow", "wide", "first-narrow-student", "first-wide-student"],
 )
 def test_a_delivered_mlp_has_the_tasks_width_and_gain_and_no_unit_of_a_pilot(
     profiles, hidden_units, quoted_gain, max_width
@@ -195,7 +195,9 @@ def test_a_delivered_mlp_has_the_tasks_width_and_gain_and_no_unit_of_a_pilot(
     )
     # A copied unit has 1, and the control's nearest unit 0.91. For 30 students of 16 to 160 units,
     # the maximum was 0.89 ± 0.03, and the mean exceeded the control's by 0.03 ± 0.02.
-    assert similarities.max() < 0.98
+    is_first_student = max_width == hidden_units
+    max_similarity = min(control_similarities.max() + 0.05, 0.95) if is_first_student else 0.98
+    assert similarities.max() < max_similarity
     assert similarities.mean() < control_similarities.mean() + 0.12
     assert len(layers[0][0]) == WIDTH
     assert hidden_units <= len(similarities) <= max_width

@@ -6,7 +6,9 @@ from unittest.mock import AsyncMock, Mock
 
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.gateway import rosters
 from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
+from lattice_exchange.exchange.gateway.presence import Presence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.settlement import owned_models
 from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
@@ -272,3 +274,18 @@ async def test_sold_task_without_an_alias_regains_the_lineage_of_its_payment(mar
 
     assert await create_task(market) == task_id
     assert (await node.tasks.get_task(BUYER_ID, task_id)).lineage_id == "second"
+
+
+@run_with_market()
+async def test_discarded_presence_of_a_connected_seller_is_written_again(market, monkeypatch):
+    node, seller = market.nodes[0], await market.add_listed_seller()
+    key = rosters.build_seller_key(node.config.node_id, seller.seller_id)
+    await wait_for_heartbeat(market, seller)
+    monkeypatch.setattr(rosters, "_RENEWAL_SECONDS", 0.2)
+
+    for _ in range(3):  # A late change of the seller's report can explain only the first.
+        await node.store.delete_document(key)
+        await wait_until(lambda: node.store.get_document(key))
+
+    stored = await node.store.get_object(key, Presence)
+    assert stored.heartbeat.commitment_id == seller.commitment_id

@@ -7,6 +7,7 @@ number in a feed. It also pushes the change as an event, which spares the others
 import math
 import secrets
 import time
+from itertools import islice
 
 import msgspec
 from msgspec.structs import replace
@@ -27,6 +28,8 @@ PUBLICATION_INTERVAL_SECONDS = 0.25
 
 # An unchanged roster is written again, in case a delayed write has replaced it or its entry.
 _RENEWAL_SECONDS = 60.0
+# So are this many of the oldest sellers' rows, in case the store has discarded a damaged one.
+_MAX_RENEWED_SELLER_COUNT = 100
 # Sellers leave a gateway that is silent for this long.
 _STALL_SECONDS = 6.0
 
@@ -77,6 +80,8 @@ class RosterPublisher:
         self.process_id = f"{view.node_id}/{secrets.token_hex(4)}"
         self._roster = Roster(view.node_id, {})
         self._changes: dict[str, Presence | None] = {}
+        self._published: dict[str, Presence] = {}
+        self._sellers_renewed_at = time.monotonic()
         self._write_number = 0
         self._roster_written_at = self._heartbeat_tick = -math.inf
         self._called_at = math.inf
@@ -97,6 +102,9 @@ class RosterPublisher:
             return  # The gateway has yet to notice the connections that closed during the stall.
         self._changes |= self._view.pop_local_changes()
         announcements, now = self._view.build_announcements(), time.monotonic()
+        if now - self._sellers_renewed_at > _RENEWAL_SECONDS:
+            oldest = islice(self._published.items(), _MAX_RENEWED_SELLER_COUNT)
+            self._changes, self._sellers_renewed_at = {**dict(oldest), **self._changes}, now
         # A failed attempt may have been stored, so its number is never used again. The clock keeps
         # the numbers above those of the node's previous run.
         number = self._write_number = max(self._write_number + 1, time.time_ns())
@@ -142,6 +150,9 @@ class RosterPublisher:
             self.process_id, self._roster.number, number, changed, closed_ids, announcements
         )
         self._events.publish_event(FEED_NAME, msgspec.msgpack.encode(change))
+        for seller_id in self._changes:
+            self._published.pop(seller_id, None)
+        self._published |= {presence.seller_id: presence for presence in changed}
         self._roster, self._changes, self._is_announced = roster, {}, True
 
     async def _write_with_heartbeat(self, number: int, puts: list[Put]) -> None:

@@ -83,6 +83,9 @@ class LineageRegistry:
 
         The training set that started the lineage may be lost, so an upload cannot derive that ID.
         """
+        # That set derives `lineage_id` again, even if a draft has since started another lineage.
+        alias = msgspec.msgpack.encode(_Assignment(lineage_id))
+        await self._store.put_if_absent(_build_alias_key(buyer_id, lineage_id), alias)
         task = await self._tasks.find_task(buyer_id, task_id)
         stored_id = task.lineage_id if task else await self.find_assignment(buyer_id, task_id)
         if stored_id is None:
@@ -157,7 +160,7 @@ class LineageRegistry:
         summary = await asyncio.to_thread(summarize_training_set, request, label_groups)
         derived_id = summary.derive_new_lineage_id()
         # If the buyer's store has lost the set that started the lineage, only this alias names it.
-        alias_key = f"lineage-alias/{buyer_id}/{derived_id}"
+        alias_key = _build_alias_key(buyer_id, derived_id)
         alias = await self._store.get_object(alias_key, _Assignment)
         alias_id = alias.lineage_id if alias else None
         entry = (summary.encoded_means, lineage_id or alias_id or derived_id)
@@ -185,6 +188,10 @@ def _build_sets_key(buyer_id: str, shape_id: str) -> str:
 
 def _build_assignment_key(buyer_id: str, task_id: str) -> str:
     return f"task-lineage/{buyer_id}/{task_id}"
+
+
+def _build_alias_key(buyer_id: str, derived_id: str) -> str:
+    return f"lineage-alias/{buyer_id}/{derived_id}"
 
 
 def _build_joins_key(buyer_id: str) -> str:
