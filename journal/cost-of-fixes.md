@@ -32,3 +32,13 @@ The same commands, with `d7d941e`, which adds the estimator's corrections, the w
 | p99 then, ms | 327; 352; 318 | 351; 357; 379 |
 
 The median of the saturated throughput is 16% lower, and each pair 16 to 30%. The share of each fix was not isolated.
+
+The same commands, with `af13850`, which adds the checks of SQLite reads and further corrections of the estimator:
+
+| Three runs each | `577d1f9` | `af13850` |
+| --- | --- | --- |
+| Thousands of quotes an hour, at an offered 1,500 | 884; 1,174; 1,434 | 836; 960; 951 |
+| Core-ms a quote at 200,000 an hour: workers | 73.2; 66.3; 64.5 | 85.5; 81.7; 87.0 |
+| p99 then, ms | 385; 324; 365 | 411; 439; 415 |
+
+The median of the saturated throughput is 19% lower, and each pair 5 to 34%.

@@ -17,3 +17,7 @@ the interval. All 48 intervals then held, on Gaussians, bimodal classes and Fash
 
 **Still open.** With 12,000 rows appended to 3,000, on 96 features with a weak signal, the error is still about one half-width. Giving the pilot half of the
 teacher instead of 85% removed 2 of its 3 points in two draws. That changes prices, and I did not measure it on real rows.
+
+**A regression.** The shift was fitted on small tables. An independent model tester found ordinary appends quoted too high, with an error of 1.21 points instead
+of 1.03. The shift is now a third of what it was, for which that tester's logs give 1.01 points and 96% coverage. The width is unchanged. The small tables above were
+not measured again, beyond their test.

@@ -63,7 +63,7 @@ _CONFUSION_FACTORS: dict[ModelKind, Correction] = {
 }
 _MAX_CONFUSED_SHARE = 0.3
 # Multiply the calibrated half-width, and the share of rows that no linear pilot has trained on.
-_OUTGROWN_SHIFT, _OUTGROWN_WIDTH = 1.5, 2.0
+_OUTGROWN_SHIFT, _OUTGROWN_WIDTH = 0.5, 2.0
 
 
 @dataclass(frozen=True)
