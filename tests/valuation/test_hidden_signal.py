@@ -9,7 +9,7 @@ from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.simulation.families import FAMILIES
-from lattice_exchange.simulation.ground_truth import fit_models
+from lattice_exchange.simulation.ground_truth import fit_models, measure_scores
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.estimation.nonlinear_gain import estimate_nonlinear_gain
 from lattice_exchange.valuation.result_cache import LocalResultCache
@@ -58,12 +58,16 @@ def test_noisy_seller_without_pilots_is_not_quoted_the_whole_nonlinear_gain():
     market = InProcessMarket(sites.draw_reference_site(family, rng).sample_rows(2_000, rng), SEED)
     buyer = sites.draw_buyer_site(family, rng)
     train = buyer.sample_rows(int(rng.choice([300, 500, 1_500])), rng)
-    task = TaskData(*train, *buyer.sample_rows(2_500, rng), ModelSpec("mlp"))
-    records = sites.draw_seller_site(family, rng).sample_rows(10_000, rng)  # 24% wrong labels.
+    validation = buyer.sample_rows(2_500, rng)
+    task = TaskData(*train, *validation, ModelSpec("mlp"), "balanced_accuracy")
+    records = sites.draw_seller_site(family, rng).sample_rows(10_139, rng)  # 24% wrong labels.
     table = build_table(market.context.transform, *records)
     market.add_evidence(clinic=(simulate_sketch(table, market.context.class_count, market.rng), []))
 
-    assert market.quote_task(task).predicted_gain < measure_task_gain(task, [records]) + 4
+    quote = market.quote_task(task)
+
+    scores = measure_scores(train, validation, [records], task.model, seeds=(0,))
+    assert quote.predicted_gain < scores.balanced_accuracy - quote.baseline_score + 4
 
 
 def test_quote_without_pilots_is_not_widened_for_classes_of_one_shape():
