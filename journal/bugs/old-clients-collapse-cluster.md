@@ -51,9 +51,9 @@ address still waits with it. That case is an expected failure. It is the lesser 
 A later independent model tester found that 60 addresses with one connection a second each also fail 27 to 43 of 50 health checks
 from another address, where 0.2.0 served all. Each new address comes first, and 30 a second is half of what that node could serve.
 
-## Pacing only a high rate of arrivals
+## Pacing only a high rate of arrivals, which was undone
 
-**Fix.** A leaky bucket counts all arrivals. Below 120 for each CPU second, no connection waits. An arrival counts up to four times
+**Attempt.** A leaky bucket counts all arrivals. Below 120 for each CPU second, no connection waits. An arrival counts up to four times
 if the loop's iteration took over 40 ms. The tester's case now has 0 failed checks of 50, and all 3,000 connections are served.
 
 **Measured** with the SDK of 0.2.0, at load averages of 20 to 65 on 32 cores. Other processes shared the pinned cores.
@@ -72,6 +72,9 @@ identify. So no full run with that SDK met both of the script's limits, before o
 With the current SDK, one run served 114% and recovered in 20 s, beside 148% and 0 s without this fix, at a lower peak. Another
 served 93% but had slow windows throughout, also before its overload. Neither SDK was measured on an idle machine.
 
-**Test.** `test_saturated_node_delays_none_of_a_moderate_rate`.
+**Why it was undone.** On a nearly idle machine, with a peak of 155 quotes a second, the current SDK's run served 53% and was slow for 240 of 300 s. In four
+concurrent runs at a peak of about 60, all passed, but both with the change had new slow episodes after their recovery, and neither without it had one.
+In all, the script passed 3 of 5 times with the change, and 5 of 5 without. That is little evidence, and the machine's peak varied by a factor of 2.5,
+but a relapse harms every client. So health checks again wait if many addresses connect together.
 
-**Cost.** One more iteration of the loop for each connection. Above that rate, both expected failures remain.
+With the SDK of 0.2.0, that idle run served 20%, and kept a median of 3 to 4 s to its end. It was not repeated without the change.

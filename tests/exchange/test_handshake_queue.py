@@ -157,16 +157,6 @@ def test_health_checks_reach_a_saturated_node(monkeypatch, flood_rate, get_addre
     assert handshake_count <= MAX_BURST_COUNT + 12 * HANDSHAKES_PER_CPU_SECOND
 
 
-@pytest.mark.parametrize(("connection_rate", "address_count"), [(60, 60), (100, 1), (100, 1_000)])
-def test_saturated_node_delays_none_of_a_moderate_rate(monkeypatch, connection_rate, address_count):
-    prompt_count, handshake_count = run_health_checks(
-        monkeypatch, connection_rate, lambda index: f"2001:db8::{index % address_count}"
-    )
-
-    assert prompt_count == 10
-    assert handshake_count >= MAX_BURST_COUNT + 12 * connection_rate
-
-
 def test_time_slices_on_a_shared_core_do_not_raise_the_rate(monkeypatch):
     clock = SimpleNamespace(wall_time=0.0, cpu_time=0.0)
     time_module = SimpleNamespace(

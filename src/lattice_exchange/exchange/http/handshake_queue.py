@@ -1,8 +1,7 @@
 """Starts the API's TLS handshakes at the pace of the event loop.
 
 Clients answer a late response with new connections. If a loop served all of them, their handshakes
-would delay the next responses further, and the overload would outlast its cause. That takes many
-connections, so fewer are never delayed, however busy the loop is with other work. Unlike the
+would delay the next responses further, and the overload would outlast its cause. Unlike the
 gateway's queue, this one refuses nobody, because a browser or a script may not retry.
 """
 
@@ -14,17 +13,10 @@ from collections import OrderedDict
 
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 
-# A saturated loop paces handshakes to the higher of these rates, after one burst.
+# A saturated loop starts handshakes at the higher of these rates, after one burst.
 HANDSHAKES_PER_CPU_SECOND = 30
 MIN_HANDSHAKES_PER_SECOND = 5
 MAX_BURST_COUNT = 64
-# It paces none while connections arrive at less than this multiple of that rate.
-UNPACED_RATE_FACTOR = 4
-# If the loop's iterations take longer, the SDK's probes are late, and their connections sustain
-# the overload at a lower rate. The multiple then falls in proportion, down to 1.
-RESPONSIVE_ITERATION_SECONDS = 0.04
-# Pacing continues through a gap in the arrivals, until this excess has drained.
-_MAX_EXCESS_COUNT = 5 * MAX_BURST_COUNT
 # Within one time slice, a thread that shares its core seems to have all of it.
 _CPU_WINDOW_SECONDS = 2.0
 _TIMER_SECONDS = 0.002
@@ -41,9 +33,7 @@ class HandshakeQueue:
     """
 
     def __init__(self) -> None:
-        self._clock = _PacingClock()
-        self._tokens = TokenBucket(MIN_HANDSHAKES_PER_SECOND, MAX_BURST_COUNT, self._clock)
-        self._excess_count, self._arrival_time = 0.0, self._clock()
+        self._tokens = TokenBucket(MIN_HANDSHAKES_PER_SECOND, MAX_BURST_COUNT, _PacingClock())
         self._waiters: OrderedDict[str, dict[asyncio.Future[bool], socket.socket]] = OrderedDict()
         self._is_timer_pending = False
 
@@ -57,13 +47,6 @@ class HandshakeQueue:
         """
         async with asyncio.timeout(timeout_seconds):
             await _wait_until_readable(client)  # A silent connection must not delay the others.
-        start_time = time.monotonic()
-        await asyncio.sleep(0)
-        self._record_arrival(iteration_seconds=time.monotonic() - start_time)
-        if self._excess_count <= MAX_BURST_COUNT:
-            if is_connected := not _is_disconnected(client):
-                self._tokens.try_take_token()  # The two bursts must not add up.
-            return is_connected
         if not self._is_timer_pending:
             if _is_disconnected(client):
                 return False
@@ -79,14 +62,6 @@ class HandshakeQueue:
             return await admission
         finally:
             self._remove_waiter(peer_address, admission)
-
-    def _record_arrival(self, iteration_seconds: float) -> None:
-        """Update a leaky bucket of all arrivals, including those that wait or disconnect."""
-        now, unpaced_rate = self._clock(), UNPACED_RATE_FACTOR * MIN_HANDSHAKES_PER_SECOND
-        remaining_count = max(0.0, self._excess_count - (now - self._arrival_time) * unpaced_rate)
-        weight = min(max(1, iteration_seconds / RESPONSIVE_ITERATION_SECONDS), UNPACED_RATE_FACTOR)
-        self._excess_count = min(remaining_count + weight, _MAX_EXCESS_COUNT)
-        self._arrival_time = now
 
     def _remove_waiter(self, peer_address: str, admission: asyncio.Future[bool]) -> None:
         if admission in (waiters := self._waiters.get(peer_address, {})):
