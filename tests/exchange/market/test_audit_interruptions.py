@@ -1,6 +1,7 @@
 """An interrupted audit neither blames an honest seller nor leaves a silent one on sale."""
 
 import asyncio
+import dataclasses
 import time
 from unittest.mock import Mock
 
@@ -18,6 +19,9 @@ from lattice_exchange.protocol.signatures import decode_document
 from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.valuation.pilots.planning import compute_round_size
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
+from lattice_exchange.valuation.pricing.search import SearchResult
+from lattice_exchange.valuation.types import ValuationLine
+from lattice_exchange.valuation.valuator import Valuator
 from tests.exchange.market import harness, test_audit_verdicts
 from tests.exchange.market.harness import (
     BUYER_ID,
@@ -120,6 +124,41 @@ async def test_seller_that_stalls_its_audit_is_not_called_gainless(market, monke
     seller.policy = NO_PILOTS
     await wait_for_heartbeat(market, seller)
     assert await request_quote(seller.seller_id) == ("complete", {seller.seller_id: "no_gain"})
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_search_names_a_stalled_seller_that_it_does_not_sell(market, monkeypatch):
+    seller, quote_fields = await add_piloted_seller(market)
+    node, other_id = market.nodes[0], (await market.add_listed_seller(policy=NO_PILOTS)).seller_id
+    monkeypatch.setitem(runner._MAX_ROUND_ATTEMPT_COUNTS, "outcome", 1)
+    seller.overrides[TrainingRound] = reply_with(Refusal(RefusalCode.UNAVAILABLE))
+    assert (await market.pay_quote([seller], **quote_fields)).void_reason == "audit_timeout"
+    assert await count_offered_pilots(market, seller) == 0
+
+    async def search_sellers(best_id, seller_ids=None, **options):
+        # The search sells `best_id`, whatever the sketches' noise.
+        result = SearchResult({best_id: 1.0}, 100, 0.0, {})
+        lines = (ValuationLine(best_id, "", 1.0, 1.0, 100, 0),)
+        monkeypatch.setattr(Valuator, "_search_by_distance", lambda *_: result)
+        monkeypatch.setattr(OfferBuilder, "build_offer", lambda *_, **__: None)
+        monkeypatch.setattr(
+            Valuator,
+            "_add_prediction",
+            lambda _, x, *__, **___: dataclasses.replace(x, lines=lines),
+        )
+        request = QuoteRequest(quote_fields["task_id"], seller_ids, max_seller_count=1, **options)
+        quote = decode_document(await node.quote_service.create_quote(BUYER_ID, request), Quote)
+        assert [line.seller_id for line in quote.lines] == [best_id]
+        return quote.status, {x.seller_id: x.reason for x in quote.omitted}, quote.omitted_counts
+
+    expected = "partial", {seller.seller_id: "audit_overdue"}, {"audit_overdue": 1}
+    assert await search_sellers(other_id) == expected
+    assert await search_sellers(other_id, [seller.seller_id, other_id]) == expected
+    with pytest.raises(LatticeError, match=r"seller_unavailable.*audit_overdue"):
+        await search_sellers(other_id, require_all=True)
+    assert await search_sellers(seller.seller_id) == ("complete", {}, {"not_selected": 1})
+    excluded_ids = frozenset([seller.seller_id])
+    assert await search_sellers(other_id, excluded_seller_ids=excluded_ids) == ("complete", {}, {})
 
 
 @run_with_market(outcome_audit_share=1.0)

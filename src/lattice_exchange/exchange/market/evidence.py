@@ -176,6 +176,7 @@ class EvidenceStore:
     Attributes:
         version: The number of log records read. It rises whenever any result changes.
         piloted_segment_ids: The first segment of each usable solo pilot, in the order of the log.
+        stalled_seller_ids: The sellers that have ever left an outcome pilot unanswered.
     """
 
     def __init__(self, store: Store) -> None:
@@ -194,6 +195,7 @@ class EvidenceStore:
         self._restored_counts: dict[str, tuple[int, int]] = {}
         # By seller ID and solo pilot ID.
         self._due_audits: dict[str, dict[str, OutcomeAuditEntry]] = {}
+        self.stalled_seller_ids: set[str] = set()
         self._log = LogFollower(store, LOG_PREFIX, self._index_records)
         self._appends: Batcher[_Entry, None] = Batcher(
             self._append_record, max_batch_size=_MAX_RECORD_ENTRY_COUNT
@@ -550,6 +552,8 @@ class EvidenceStore:
                 self._restored_counts[entry.solo_pilot_id] = (count, len(self._pilots))
             case OutcomeAuditEntry(is_due=True):
                 self._due_audits.setdefault(entry.seller_id, {})[entry.solo_pilot_id] = entry
+                if entry.stalled_pilot_id:
+                    self.stalled_seller_ids.add(entry.seller_id)
             case OutcomeAuditEntry():
                 self._due_audits.get(entry.seller_id, {}).pop(entry.solo_pilot_id, None)
 

@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 import msgspec
 from cachetools import LRUCache
@@ -123,6 +123,10 @@ class MarketCache:
         """Return whether `profile` was built with pilots that are no longer on sale."""
         has_pilots = bool(profile.inputs.solo_pilot_ids)
         return has_pilots and self._pilot_offers.are_pilots_withheld(listing)
+
+    def get_stalled_seller_ids(self) -> Set[str]:
+        """Return a superset of the sellers for which `find_stall_reason` has a reason."""
+        return self._evidence.stalled_seller_ids
 
     def find_stall_reason(self, listing: Listing, profile: CachedProfile) -> str | None:
         """Return a reason to omit `listing`, if a stalled audit keeps pilots from `profile`."""

@@ -75,8 +75,9 @@ class QuoteService:
         valuation, purchased_sellers = await self._value_selection(
             cached, request, selection, purchases, tariff
         )
-        gainless_ids = _list_gainless_ids(valuation, selection)
-        if reduced_selection := self.selector.omit_stalled_sellers(selection, gainless_ids):
+        while reduced_selection := self.selector.omit_stalled_sellers(
+            selection, _collect_decided_ids(valuation)
+        ):
             selection = reduced_selection
             valuation, purchased_sellers = await self._value_selection(
                 cached, request, selection, purchases, tariff
@@ -255,11 +256,12 @@ class QuoteService:
         )
 
 
-def _list_gainless_ids(valuation: Valuation, selection: SellerSelection) -> Sequence[str]:
-    """Return the sellers for which a quote of `valuation` would state `no_gain`."""
+def _collect_decided_ids(valuation: Valuation) -> set[str]:
+    """Return the sellers that are sold, or omitted for a reason that needs no pilot."""
     if valuation.no_sale_reason == "no_gain":
-        return selection.available_ids
-    return [seller.seller_id for seller in valuation.omitted if seller.reason == "no_gain"]
+        return set()
+    omitted = (x for x in valuation.omitted if x.reason not in ("no_gain", "not_selected"))
+    return {line.seller_id for line in valuation.lines} | {seller.seller_id for seller in omitted}
 
 
 def _add_purchases(

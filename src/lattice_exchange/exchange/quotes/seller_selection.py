@@ -97,16 +97,18 @@ class SellerSelector:
         return selection
 
     def omit_stalled_sellers(
-        self, selection: SellerSelection, seller_ids: Iterable[str]
+        self, selection: SellerSelection, exempt_ids: Set[str]
     ) -> SellerSelection | None:
-        """Return `selection` without those of `seller_ids` that stall an audit, or None if none do.
+        """Omit the sellers outside `exempt_ids` that stall an audit. Return None if there is none.
 
-        Only their sketches were valued, so `no_gain` may be false for them.
+        Only their sketches were valued, so `no_gain` and `not_selected` may be false for them.
         """
         listings, profiles = selection.snapshot.listings, selection.snapshot.profiles
+        if not (stalled_ids := self._market_cache.get_stalled_seller_ids() - exempt_ids):
+            return None
         reasons = {
             key: reason
-            for key in seller_ids
+            for key in filter(stalled_ids.__contains__, selection.available_ids)
             if (reason := self._market_cache.find_stall_reason(listings[key], profiles[key]))
         }
         if not reasons:
