@@ -245,15 +245,15 @@ async def test_damaged_account_is_refused_and_blocks_no_other_command(ledger, st
     assert (await hold_payment(ledger)).status == "held"
 
 
-async def create_damaged_index(path, locate_byte, mask):
-    """Store `log/1` to `log/7` between two other keys, and change one byte of the index page."""
+async def create_damaged_index(path, locate_byte, mask, tree_name="sqlite_autoindex_documents_1"):
+    """Store `log/1` to `log/7` between two other keys, and change one byte of the tree's page."""
     store = await SqliteStore.open(path)
     await store.put_many([Put(key, b"") for key in ("a", *LOG_KEYS, "z")])
     await store.close()
     with closing(sqlite3.connect(path)) as connection:
         page_offset = connection.execute(
-            "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size "
-            "WHERE name = 'sqlite_autoindex_documents_1'"
+            "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size WHERE name = ?",
+            (tree_name,),
         ).fetchone()[0]
     content = bytearray(path.read_bytes())
     content[page_offset + locate_byte(content[page_offset:])] ^= mask
@@ -287,12 +287,24 @@ async def test_changed_key_in_the_index_hides_no_row(tmp_path, key, mask):
     assert await list_wrong_reads(path) == []
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="SQLite has no page checksums")
-async def test_changed_page_header_hides_no_row(tmp_path):
+@pytest.mark.parametrize(
+    "tree_name", ["sqlite_autoindex_documents_1", "redundant_keys", "documents"]
+)
+async def test_changed_page_header_hides_no_row(tmp_path, tree_name):
     path = tmp_path / "store.sqlite3"
-    await create_damaged_index(path, lambda _: 4, 8)  # The page's cell count changes from 9 to 1.
+    # The page's cell count changes from 9 to 1.
+    await create_damaged_index(path, lambda _: 4, 8, tree_name)
 
     assert await list_wrong_reads(path) == []
+
+
+async def test_hidden_row_is_not_created_again(tmp_path):
+    await create_damaged_index(path := tmp_path / "store.sqlite3", lambda _: 4, 8)
+    store = await SqliteStore.open(path)
+
+    with pytest.raises(StoreError, match="its two indexes differ at 'log/1'"):
+        await store.compare_and_swap("log/1", None, b"second")
+    await store.close()
 
 
 async def test_restore_of_a_buyer_store_treats_damaged_documents_as_lost(tmp_path):

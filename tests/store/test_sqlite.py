@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import sqlite3
 import stat
@@ -63,6 +64,23 @@ async def test_checkpoints_and_commits_of_all_processes_share_one_lock(tmp_path)
         await store.put_document("a", b"")
     await store.put_document("b", b"")
     assert [document.key for document in await store.scan_documents("")] == ["b"]
+    await store.close()
+
+
+async def test_concurrent_insertions_are_not_reported_as_damage(tmp_path):
+    """A read compares two indexes, which agree only within one snapshot."""
+    store = await SqliteStore.open(tmp_path / "store.sqlite3")
+    keys = [f"{number:03}" for number in range(200)]
+
+    async def insert_keys():
+        for key in keys:
+            await store.put_document(key, b"")
+
+    insertion = asyncio.create_task(insert_keys())
+    while not insertion.done():
+        found_keys = [document.key for document in await store.scan_documents("")]
+        assert found_keys == keys[: len(found_keys)]
+    await insertion
     await store.close()
 
 

@@ -7,6 +7,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import zip_longest
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -45,7 +46,11 @@ _PURGE_BATCH_SIZE = 2000
 _EVENT_POLL_SECONDS = 0.1
 _MAX_EVENT_BATCH_COUNT = 1000
 _SNAPSHOT_PAGE_SIZE = 64
-_SELECT = "SELECT key, value, revision, expires_at FROM documents"
+_SELECT = (
+    "SELECT key, value, revision, expires_at FROM documents INDEXED BY sqlite_autoindex_documents_1"
+)
+# A damaged index page can hide intact rows, so a second index confirms the keys of each read.
+_SELECT_REDUNDANT_KEYS = "SELECT key FROM documents INDEXED BY redundant_keys"
 _INSERT = "INSERT INTO documents VALUES (?, ?, ?, ?)"
 _UPSERT = (
     f"{_INSERT} ON CONFLICT (key) DO UPDATE SET "
@@ -54,12 +59,6 @@ _UPSERT = (
 _DELETE = "DELETE FROM documents WHERE key = ?"
 # The column `revision` also holds the checksum, so that the table keeps its layout.
 _CHECKSUM_SEPARATOR = ":"
-# Finds an index entry next to the key ?1 that differs from its row in the table.
-_SELECT_DAMAGED_NEIGHBOR = " UNION ALL ".join(
-    f"SELECT 1 FROM (SELECT key, rowid AS id FROM documents WHERE {condition} LIMIT 1) AS entry "
-    "WHERE entry.key IS NOT (SELECT key FROM documents WHERE rowid = entry.id)"
-    for condition in ("key > ?1 ORDER BY key", "key < ?1 ORDER BY key DESC")
-)
 
 _logger = structlog.get_logger()
 
@@ -112,8 +111,8 @@ class _ConnectionThread:
 class SqliteStore(Store):
     """A single replica in write-ahead-log mode, synchronized to disk at every commit.
 
-    SQLite has no page checksums, so reads check each row, and raise `DamagedStoreError`.
-    They discard a damaged row under `RUNTIME_PREFIXES` instead.
+    SQLite has no page checksums, so reads check each row, compare two indexes, and raise
+    `DamagedStoreError`. They discard a damaged row under `RUNTIME_PREFIXES` instead.
     """
 
     replica_count = 1
@@ -157,21 +156,11 @@ class SqliteStore(Store):
         reverse: bool = False,
         allow_stale: bool = False,
     ) -> list[Document]:
-        start, end = compute_key_range(prefix, after, reverse)
-        query = (
-            f"{_SELECT} WHERE key >= ? AND key < ? "
-            f"ORDER BY key {'DESC' if reverse else 'ASC'} LIMIT ?"
+        parameters = (*compute_key_range(prefix, after, reverse), max(limit, 0))
+        clause = f"WHERE key >= ? AND key < ? ORDER BY key {'DESC' if reverse else 'ASC'} LIMIT ?"
+        return await self._run_read(
+            lambda connection: _select_documents(connection, clause, parameters)
         )
-
-        def select_documents(connection: sqlite3.Connection) -> list[Document]:
-            rows = connection.execute(query, (start, end, max(limit, 0))).fetchall()
-            documents = [_require_intact_document(_decode_row(*row)) for row in rows]
-            # A damaged index entry can move the start of the scan, or end it early.
-            for key in [end if reverse else start, *(item.key for item in documents[-1:])]:
-                _require_intact_neighbors(connection, key)
-            return documents
-
-        return await self._run_read(select_documents)
 
     async def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
         # An open cursor pins its connection to one snapshot, so it cannot share the reader's.
@@ -257,10 +246,15 @@ class SqliteStore(Store):
         await self._writer.close()
 
     async def _run_read(self, read: Callable[[sqlite3.Connection], T]) -> T:
+        def read_snapshot(connection: sqlite3.Connection) -> T:
+            connection.execute("BEGIN")
+            with connection:
+                return read(connection)
+
         discarded_keys: set[str] = set()
         while True:
             try:
-                return await self._reader.run_operation(read)
+                return await self._reader.run_operation(read_snapshot)
             except DamagedStoreError as error:
                 if not error.key.startswith(RUNTIME_PREFIXES) or error.key in discarded_keys:
                     raise
@@ -323,6 +317,7 @@ def _create_schema(connection: sqlite3.Connection) -> None:
         connection.execute(f"PRAGMA user_version = {STORE_FORMAT_VERSION}")
     else:
         require_format_version("the store", version, STORE_FORMAT_VERSION)
+    connection.execute("CREATE INDEX IF NOT EXISTS redundant_keys ON documents (key)")
     connection.execute(
         "CREATE TABLE IF NOT EXISTS events (position INTEGER PRIMARY KEY, batch BLOB NOT NULL)"
     )
@@ -348,14 +343,21 @@ def _decode_row(key: str, value: bytes, stored_revision: str, expires_at: float 
 
 
 def _select_keys(connection: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Document]:
-    rows = connection.execute(
-        f"{_SELECT} WHERE key IN (SELECT value FROM json_each(?))",
-        (msgspec.json.encode(keys).decode(),),
-    )
-    documents = {row[0]: _require_intact_document(_decode_row(*row)) for row in rows.fetchall()}
-    for key in keys:
-        if key not in documents:
-            _require_intact_neighbors(connection, key)
+    clause = "WHERE key IN (SELECT value FROM json_each(?)) ORDER BY key"
+    documents = _select_documents(connection, clause, [msgspec.json.encode(keys).decode()])
+    return {document.key: document for document in documents}
+
+
+def _select_documents(
+    connection: sqlite3.Connection, clause: str, parameters: Sequence[str | int]
+) -> list[Document]:
+    """`connection` must be in a transaction, so that both indexes are read from one snapshot."""
+    rows = connection.execute(f"{_SELECT} {clause}", parameters).fetchall()
+    documents = [_require_intact_document(_decode_row(*row)) for row in rows]
+    key_rows = connection.execute(f"{_SELECT_REDUNDANT_KEYS} {clause}", parameters).fetchall()
+    for row, key_row in zip_longest(rows, key_rows, fillvalue=(None,)):
+        if row[0] != key_row[0]:
+            raise DamagedStoreError(f"its two indexes differ at {key_row[0] or row[0]!r}")
     return documents
 
 
@@ -377,15 +379,11 @@ def _discard_damaged_row(connection: sqlite3.Connection, key: str) -> None:
         connection.execute(_UPSERT, _encode_row(put, create_revision()))
 
 
-def _require_intact_neighbors(connection: sqlite3.Connection, key: str) -> None:
-    """A search that a changed index entry has misdirected ends next to that entry."""
-    if connection.execute(_SELECT_DAMAGED_NEIGHBOR, (key,)).fetchall():
-        raise DamagedStoreError(f"the index next to {key!r} differs from its rows")
-
-
 def _write_batch(connection: sqlite3.Connection, batch: WriteBatch) -> bool:
     for key, expected_revision in batch.expected_revisions.items():
         row = connection.execute("SELECT revision FROM documents WHERE key = ?", (key,)).fetchone()
+        if row is None:
+            _select_keys(connection, [key])  # Raises if a damaged index hides the row.
         if (row[0].partition(_CHECKSUM_SEPARATOR)[0] if row else None) != expected_revision:
             return False
     connection.executemany(_UPSERT, [_encode_row(put, batch.revision) for put in batch.puts])
