@@ -43,8 +43,17 @@ after its whole duration.
 
 **Cause.** The expiry is the holding node's time plus the duration, and both of the sweeper's clocks agreed that it had passed.
 
-**Fix.** A hold is no older than the node's last sweep that did not find it, so it does not expire before its duration has passed since then.
+**First fix.** A hold is no older than the node's last sweep that did not find it, so it was not voided before its duration had passed since then.
+A second model tester showed that this failed on a cluster. The sweep recorded that time only while a payment had stalled, and the unit test had recorded it directly.
+Where the bound did apply, no healthy node could settle the payment, so it stayed held after its holder crashed.
 
-**Test.** `test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration`.
+**Fix.** Every sweep records the time. If it is over a minute after the hold's `created_at`, the node moves the deadline by that lag, for settling as for voiding.
+A smaller lag may be a slow commit. The bound is the earlier one by the wall and the monotonic clock, so neither a suspension nor a step back extends it.
 
-**Cost.** A node that has just taken over the sweep has no such bound, and can still void that hold. No money is lost.
+**Rejected.** The holder could add its lag behind the primary's clock. SQLite has no such clock, and a primary that is ahead would then extend every hold.
+
+**Tests.** `test_sweep_resumes_the_hold_of_a_node_whose_clock_is_behind`, `test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration` and
+`test_slow_commit_of_a_hold_does_not_extend_it`.
+
+**Cost.** Such a settlement takes one more transaction. A node that has just taken over the sweep, or that only gets the buyer's retry, has no such bound, and can still
+void that hold. No money is lost.

@@ -71,17 +71,38 @@ async def test_node_whose_clock_steps_ahead_voids_no_current_hold(store, clock):
     assert (await ledger.settle_payment(held.payment_id, ["c"])).status == "settled"
 
 
-async def test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration(store, clock):
+@pytest.mark.parametrize("is_swept", [False, True])
+@pytest.mark.parametrize(
+    ("wall_time", "monotonic_time", "is_expired"),
+    [(1599.0, 599.0, False), (1600.0, 600.0, True), (1000.0, 600.0, True)],
+    ids=["current", "expired", "stepped_back"],
+)
+async def test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration(
+    store, clock, wall_time, monotonic_time, is_expired, is_swept
+):
     ledger, wrong_ledger = Ledger(store, lambda: clock.time()), Ledger(store, lambda: 0.0)
     assert await ledger.void_expired_payments() == []
     held = await hold_for_ten_minutes(wrong_ledger)
 
     assert await ledger.void_expired_payments() == []
-    with pytest.raises(LatticeError, match="clock"):
-        await ledger.settle_payment(held.payment_id, ["c"])
 
-    clock.monotonic, clock.time = lambda: 600.0, lambda: 1600.0
-    assert [item.payment_id for item in await ledger.void_expired_payments()] == [held.payment_id]
+    clock.monotonic, clock.time = lambda: monotonic_time, lambda: wall_time
+
+    if is_swept:
+        assert len(await ledger.void_expired_payments()) == is_expired
+    payment = await ledger.settle_payment(held.payment_id, ["c"])
+    expected = ("voided", "hold_expired") if is_expired else ("settled", None)
+    assert (payment.status, payment.void_reason) == expected
+
+
+async def test_slow_commit_of_a_hold_does_not_extend_it(store, clock):
+    ledger = Ledger(store, lambda: clock.time())
+    assert await ledger.void_expired_payments() == []
+    held = await hold_for_ten_minutes(Ledger(store, lambda: 970.0))
+
+    clock.monotonic, clock.time = lambda: 570.0, lambda: 1570.0
+
+    assert (await ledger.settle_payment(held.payment_id, ["c"])).void_reason == "hold_expired"
 
 
 async def test_hold_expires_after_its_duration_while_the_clocks_disagree(store, clock):

@@ -168,10 +168,14 @@ class SettlePayment(_PaymentCommand, frozen=True):
     """Pay the sellers from escrow, or void the payment if a party is ineligible.
 
     A payment that has expired by this node's clock stays held, because that clock may be wrong.
+
+    Attributes:
+        deadline: Replaces the payment's `expires_at`, if a clock that was behind has set that.
     """
 
     audited_commitment_ids: frozenset[str]
     scope: PurchaseScope | None = None
+    deadline: float | None = None
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         required_keys = super().list_required_keys(rows)
@@ -190,7 +194,7 @@ class SettlePayment(_PaymentCommand, frozen=True):
             require_active_account(state.get_account(buyer_account_id))
         except LatticeError as refusal:
             return _void_payment(state, payment, refusal.code.value, refusal.seller_id)
-        if state.now >= payment.expires_at:
+        if state.now >= (payment.expires_at if self.deadline is None else self.deadline):
             return payment
         _require_unpaused(state)
         self._require_audits(payment)

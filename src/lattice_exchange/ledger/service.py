@@ -38,9 +38,12 @@ from lattice_exchange.ledger.types import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
+from lattice_exchange.store.purge_clock import ClockReading
 
 # A smaller difference between two clocks may be the delay of reading them.
 _CLOCK_TOLERANCE_SECONDS = 2.0
+# A smaller difference between `created_at` and a hold's appearance may be the delay of its commit.
+_MAX_COMMIT_DELAY_SECONDS = 60.0
 
 
 class Ledger(LedgerReader):
@@ -58,8 +61,9 @@ class Ledger(LedgerReader):
         self._earlier_transfer_keys: set[str] | None = None
         # By payment ID, the monotonic time of the first sweep that found the payment held.
         self._observation_times: dict[str, float] = {}
-        self._earliest_hold_times: dict[str, float] = {}
-        self._sweep_time = -math.inf
+        # By payment ID, the start of the last sweep that did not find the payment.
+        self._earliest_hold_times: dict[str, ClockReading] = {}
+        self._sweep_time = ClockReading(-math.inf, -math.inf)
 
     async def close(self) -> None:
         """Cancel pending calls. The store stays open."""
@@ -147,6 +151,10 @@ class Ledger(LedgerReader):
         """
         command = SettlePayment(payment_id, frozenset(audited_commitment_ids), scope)
         payment = await self._committer.submit_command(command)
+        if payment.status is PaymentStatus.HELD and (
+            (deadline := self.compute_hold_deadline(payment)) > payment.expires_at
+        ):
+            payment = await self._committer.submit_command(replace(command, deadline=deadline))
         if payment.status is not PaymentStatus.HELD:
             return payment
         if not await self._confirm_expiry([payment]):
@@ -169,10 +177,10 @@ class Ledger(LedgerReader):
         command = RefusePayment(buyer_id, idempotency_key, quote_id, refusal)
         await self._committer.submit_command(command)
 
-    async def void_expired_payments(self) -> list[Payment]:
-        """Void the held payments past `expires_at`, and return them. Needs no lease."""
-        sweep_time = time.monotonic()
-        now, held = self._clock(), await self.list_held_payments()
+    async def observe_held_payments(self) -> list[Payment]:
+        """Return the held payments, and record when each appeared. Call it in every sweep."""
+        sweep_time = ClockReading(self._clock(), time.monotonic())
+        held = await self.list_held_payments()
         self._earliest_hold_times = {
             item.payment_id: self._get_earliest_hold_time(item) for item in held
         }
@@ -181,7 +189,24 @@ class Ledger(LedgerReader):
             item.payment_id: self._observation_times.get(item.payment_id, time.monotonic())
             for item in held
         }
-        expired = await self._confirm_expiry([item for item in held if item.expires_at <= now])
+        return held
+
+    def compute_hold_deadline(self, payment: Payment) -> float:
+        """Return `expires_at`, or a later time if the holding node's clock was behind this one.
+
+        A hold is younger than the last sweep that did not find it, by both clocks of this node.
+        """
+        wall_time, monotonic_time = self._get_earliest_hold_time(payment)
+        start_time = min(wall_time, self._clock() - (time.monotonic() - monotonic_time))
+        lag_seconds = start_time - payment.created_at
+        return payment.expires_at + (lag_seconds if lag_seconds > _MAX_COMMIT_DELAY_SECONDS else 0)
+
+    async def void_expired_payments(self) -> list[Payment]:
+        """Void the held payments past their deadline, and return them. Needs no lease."""
+        now, held = self._clock(), await self.observe_held_payments()
+        expired = await self._confirm_expiry(
+            [item for item in held if self.compute_hold_deadline(item) <= now]
+        )
         results: list[Payment] = []
         for start in range(0, len(expired), MAX_BATCH_SIZE):
             results += await asyncio.gather(
@@ -192,8 +217,7 @@ class Ledger(LedgerReader):
             )
         return [payment for payment in results if payment.void_reason == EXPIRY_VOID_REASON]
 
-    def _get_earliest_hold_time(self, payment: Payment) -> float:
-        """Return the monotonic time of this node's last sweep that did not find `payment`."""
+    def _get_earliest_hold_time(self, payment: Payment) -> ClockReading:
         return self._earliest_hold_times.get(payment.payment_id, self._sweep_time)
 
     async def _confirm_expiry(self, payments: Sequence[Payment]) -> list[Payment]:
@@ -201,13 +225,6 @@ class Ledger(LedgerReader):
 
         The monotonic clock ends a hold if it is the store's clock that is wrong.
         """
-        # A holding node whose clock is behind writes an expiry that has already passed.
-        payments = [
-            item
-            for item in payments
-            if time.monotonic() - self._get_earliest_hold_time(item)
-            >= item.expires_at - item.created_at
-        ]
         if not payments:
             return []
         lead_seconds = time.time() - await self._store.read_purge_time()
@@ -217,7 +234,7 @@ class Ledger(LedgerReader):
         return [
             item
             for item in payments
-            if item.expires_at <= store_time
+            if self.compute_hold_deadline(item) <= store_time
             or now - self._observation_times.get(item.payment_id, now)
             >= item.expires_at - item.created_at
         ]

@@ -147,22 +147,24 @@ class PaymentService:
         The lease of `fence` only saves duplicate work, because the ledger applies each step once.
         """
         ledger = self.ledger
-        held = await ledger.list_held_payments()
+        held = await ledger.observe_held_payments()
         # After a takeover, the payments have already waited for the previous holder's lease.
         stalled = self._stall_detector.find_stalled(held, is_overdue=fence != self._sweep_fence)
         self._sweep_fence = fence
         if stalled:
             start_time = time.time()
+            deadlines = {item.payment_id: ledger.compute_hold_deadline(item) for item in stalled}
             expired_ids = {payment.payment_id for payment in await ledger.void_expired_payments()}
             is_paused = (await ledger.get_head()).is_paused
             for payment in stalled:
+                if payment.payment_id in expired_ids:
+                    continue
                 # This clock may be the only one by which a payment that is still held has expired.
-                is_expired = payment.payment_id in expired_ids or time.time() >= payment.expires_at
-                if not is_paused and not is_expired:
+                if not is_paused and time.time() < deadlines[payment.payment_id]:
                     self.start_settlement(payment)
             await asyncio.gather(*map(self.deliveries.cancel_job, expired_ids))
             await asyncio.gather(*map(self._void_if_declined, stalled))
-            if any(x.expires_at <= start_time and x.payment_id not in expired_ids for x in stalled):
+            if any(deadlines[key] <= start_time for key in deadlines.keys() - expired_ids):
                 self.unconfirmed_expiry.set()
 
     async def void_payment(
