@@ -74,3 +74,32 @@ def test_summary_ignores_a_few_added_or_removed_rows(row_count, change):
         assert summary.shape_id in variant.nearby_shape_ids
         assert variant.has_same_rows(summary.encoded_means)
         assert not other.has_same_rows(summary.encoded_means)
+
+
+@pytest.mark.parametrize(("row_count", "change"), [(10, 1), (127, 3), (2_400, 48), (5_000, 100)])
+def test_summary_ignores_a_few_added_or_removed_rows_of_one_class(row_count, change):
+    rng = np.random.default_rng(0)
+    features = rng.standard_normal((row_count, 64))
+    extended = rng.permutation(np.vstack([features, rng.normal(2.0, size=(change, 64))]))
+    summary, extended_summary = summarize_table(features), summarize_table(extended)
+
+    assert extended_summary.has_nested_rows(summary.row_hashes)
+    assert summary.has_nested_rows(extended_summary.row_hashes)
+
+
+@pytest.mark.parametrize("row_count", [10, 100, 2_000])
+def test_cross_validation_folds_are_not_nested(row_count):
+    features = np.random.default_rng(0).standard_normal((row_count, 64))
+    summaries = [summarize_table(features[np.arange(row_count) % 10 != fold]) for fold in range(10)]
+
+    for summary in summaries:
+        assert sum(summary.has_nested_rows(other.row_hashes) for other in summaries) == 1
+
+
+def test_tables_with_many_repeated_rows_are_not_nested():
+    rng = np.random.default_rng(0)
+    features = rng.standard_normal((1_000, 64))
+
+    for tables in (rng.integers(2, size=(2, 1_000, 4)), (features, rng.choice(features, 1_000))):
+        first, second = map(summarize_table, tables)
+        assert not first.has_nested_rows(second.row_hashes)

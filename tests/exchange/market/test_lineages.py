@@ -2,6 +2,7 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -107,6 +108,22 @@ async def test_seller_is_not_sold_again_for_a_training_set_with_one_row_more_or_
     assert (await buyer.request_quote(shorter_task, FIRST_ID, ignore_purchases=True)).lines
     other_quote = await buyer.request_quote(await create_task(61, 120), FIRST_ID)
     assert (len(other_quote.lines), other_quote.purchased_sellers) == (1, [])
+
+
+@run_with_market()
+async def test_added_rows_of_one_class_keep_the_lineage(market):
+    features, labels = purchase_harness.generate_table(2_400, seed=3)
+    features[labels == labels[0]] += 1
+    added_indices = 1_200 + np.flatnonzero(labels[1_200:] == labels[0])[:34]
+
+    task, extended_task, other_task = [
+        await market.buyer.create_task(train=encode_dataset(features[indices], labels[indices]))
+        for indices in (np.r_[:1_200], np.r_[added_indices, :1_200], np.r_[1_200:2_400])
+    ]
+
+    joined_ids = await market.nodes[0].lineages.list_joined_ids(BUYER_ID, task.lineage_id)
+    assert joined_ids == (extended_task.lineage_id,)
+    assert other_task.lineage_id != task.lineage_id
 
 
 @pytest.mark.parametrize("cents_per_point", [1_000, 100_000])

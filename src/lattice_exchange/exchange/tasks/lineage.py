@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+import zlib
 from typing import NamedTuple
 
 import msgspec
@@ -21,6 +22,9 @@ _MAX_ROW_DISTANCE, _MAX_SMALL_TABLE_DISTANCE = 2.5, 0.4
 _MAX_ROW_COUNT_CHANGE_SHARE = 0.03
 # Each other row count is one more key to read.
 _MAX_ROW_COUNT_CHANGE = 100
+_ROW_HASH_COUNT = 128
+# With more repetitions, different tables can have nested rows: discrete ones, or bootstrap samples.
+_MIN_DISTINCT_ROW_SHARE = 0.9
 
 
 class TrainingSummary(NamedTuple):
@@ -32,6 +36,7 @@ class TrainingSummary(NamedTuple):
         standard_errors: Those of `means`.
         max_distance: The distance of `means`, in standard errors, up to which two sets are equal.
         nearby_shape_ids: The `shape_id` of the table with a few rows more or fewer.
+        row_hashes: The smallest hashes of the distinct rows, as little-endian uint32, or none.
     """
 
     shape_id: str
@@ -39,6 +44,7 @@ class TrainingSummary(NamedTuple):
     standard_errors: FloatArray
     max_distance: float
     nearby_shape_ids: tuple[str, ...]
+    row_hashes: bytes
 
     @property
     def encoded_means(self) -> bytes:
@@ -53,6 +59,16 @@ class TrainingSummary(NamedTuple):
         distances = np.abs(differences[is_variable]) / self.standard_errors[is_variable]
         # Rounding can move a nearly constant column by many standard errors.
         return bool(np.quantile(distances, 0.75) <= self.max_distance)
+
+    def has_nested_rows(self, row_hashes: bytes) -> bool:
+        """Return whether this set contains the one with `row_hashes`, or is contained in it.
+
+        A few added rows move `means` beyond `max_distance` if they are alike, as in one class.
+        """
+        if not (self.row_hashes and row_hashes):
+            return False
+        union = np.unique(np.frombuffer(self.row_hashes + row_hashes, "<u4"))
+        return union[:_ROW_HASH_COUNT].astype("<u4").tobytes() in (self.row_hashes, row_hashes)
 
     def derive_new_lineage_id(self) -> str:
         """Return the ID of the lineage that this training set starts."""
@@ -93,7 +109,15 @@ def summarize_training_set(
         columns.std(axis=0, dtype=float) / math.sqrt(len(columns)),
         max(_MAX_MEAN_DISTANCE, min(row_distance, _MAX_SMALL_TABLE_DISTANCE)),
         tuple(derive_shape_id(count) for count in nearby_counts if count != row_count),
+        _sample_row_hashes(features),
     )
+
+
+def _sample_row_hashes(features: FloatArray) -> bytes:
+    hashes = np.unique([zlib.crc32(row.data) for row in features])
+    if len(hashes) < _MIN_DISTINCT_ROW_SHARE * len(features):
+        return b""
+    return hashes[:_ROW_HASH_COUNT].astype("<u4").tobytes()
 
 
 def derive_lineage_id(request: TaskRequest, label_groups: dict[str, list[str]] | None) -> str:

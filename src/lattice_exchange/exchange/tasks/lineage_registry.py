@@ -19,15 +19,28 @@ from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Store
 
 
-class _TrainingSets(msgspec.Struct, frozen=True):
-    """The `TrainingSummary.encoded_means` and the lineage ID of each set with one `shape_id`."""
+class _TrainingSet(msgspec.Struct, frozen=True, array_like=True):
+    """The stored fields of a `TrainingSummary`, and the set's lineage."""
 
-    entries: tuple[tuple[bytes, str], ...] = ()
+    encoded_means: bytes
+    lineage_id: str
+    row_hashes: bytes = b""
+
+
+class _TrainingSets(msgspec.Struct, frozen=True):
+    """A buyer's training sets with one `shape_id`."""
+
+    entries: tuple[_TrainingSet, ...] = ()
     format_version: int = 1
 
     def list_lineage_ids(self, summary: TrainingSummary) -> list[str]:
         """Return the lineages of the training sets that have the rows of `summary`."""
-        return [key for means, key in self.entries if summary.has_same_rows(means)]
+        return [
+            entry.lineage_id
+            for entry in self.entries
+            if summary.has_same_rows(entry.encoded_means)
+            or summary.has_nested_rows(entry.row_hashes)
+        ]
 
 
 class _JoinedLineages(msgspec.Struct, frozen=True):
@@ -163,7 +176,9 @@ class LineageRegistry:
         alias_key = _build_alias_key(buyer_id, derived_id)
         alias = await self._store.get_object(alias_key, _Assignment)
         alias_id = alias.lineage_id if alias else None
-        entry = (summary.encoded_means, lineage_id or alias_id or derived_id)
+        entry = _TrainingSet(
+            summary.encoded_means, lineage_id or alias_id or derived_id, summary.row_hashes
+        )
 
         def add_entry(stored: _TrainingSets | None) -> _TrainingSets:
             sets = stored or _TrainingSets()
