@@ -21,7 +21,9 @@ The statements give each seller's refund, so only a line that was kept in full e
 had 69 outdated quotes that sold a line. For 32 the bound rose above 0.3 points, and none of those used over 0.1 of the tolerance.
 
 **Limit.** Otherwise the bound stays 0.2 points. The check of 0.2.0 took every margin as exact and ignored the cap, which
-repricing does not promise. The purchase tests compare exact totals with a sequential buyer's.
+repricing does not promise. That check would reject right prices: on 300 validation rows, a new quote prices a delivered
+margin of 6.7 points at 6.2. The purchase tests compare exact totals with a sequential buyer's, and
+`test_store_faults_do_not_change_the_refund_of_an_outdated_quote` does so while the writes of the delivery and of its refund fail.
 
 **Test.** `tests/faults/test_checker_repricing.py`.
 

@@ -189,3 +189,14 @@ def test_empty_operator_key_is_refused(initialize_node, tmp_path):
 
     assert "at least 32 characters" in result.stderr
     assert hash_secret("") not in result.stderr
+
+
+@pytest.mark.parametrize("key_length", [0, 31])
+def test_short_operator_key_is_refused_for_the_first_node(tmp_path, key_length):
+    MarketKeys.load_or_create(tmp_path / "keys")
+    (tmp_path / "keys" / "operator-api-key").write_text(key_length * "k")
+
+    result = call_lattice("exchange", "init", "node-0", "--directory", tmp_path, "--host", "node0")
+
+    assert "at least 32 characters" in result.stderr
+    assert list(tmp_path.rglob("config.toml")) == []

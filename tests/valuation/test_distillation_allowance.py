@@ -22,9 +22,9 @@ def site_and_market():
     return site, market.add_sellers(seller=site.sample_rows(60_000, rng))
 
 
-def deliver_models(site, market, metric, *quoted_gains):
+def deliver_models(site, market, metric, *quoted_gains, seed=1):
     """Return the quote of a task, and the model for each of `quoted_gains`."""
-    rng, model = np.random.default_rng(1), ModelSpec("mlp", HIDDEN_UNITS)
+    rng, model = np.random.default_rng(seed), ModelSpec("mlp", HIDDEN_UNITS)
     train, validation = site.sample_rows(500, rng), site.sample_rows(3_000, rng)
     point = OperatingPoint(0, 0.95) if metric == "sensitivity" else None
     data = TaskData(*train, *validation, model, metric, operating_point=point)
@@ -42,6 +42,16 @@ def test_narrow_student_reaches_the_deliverable_gain(site_and_market, metric):
     assert quote.lines
     assert model.gain >= quote.deliverable_gain - 0.1
     assert len(model.layers[0][1]) <= 4 * HIDDEN_UNITS
+
+
+def test_mean_gain_beyond_the_deliverable_gain_is_under_five_points(site_and_market):
+    deliveries = [
+        deliver_models(*site_and_market, "balanced_accuracy", None, seed=seed) for seed in range(6)
+    ]
+
+    excess_gains = [model.gain - quote.deliverable_gain for quote, model in deliveries]
+
+    assert -0.1 <= np.mean(excess_gains) < 5
 
 
 def test_student_is_widened_only_for_a_shortfall_and_is_then_better_on_new_rows(site_and_market):

@@ -25,6 +25,8 @@ from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
 
 WIDTH = 120
+# A copied unit has a cosine of 1.
+MAX_UNIT_SIMILARITY = 0.95
 CLASS_MEANS = np.random.default_rng(0).normal(0, 0.16, (4, WIDTH))
 LOGISTIC, MLP = ModelSpec("logistic_regression"), ModelSpec("mlp", hidden_units=16)
 
@@ -49,13 +51,17 @@ SELLERS = {
 CONTEXT = build_context(fit_transform(*REFERENCE, max_dimension=16), *REFERENCE, 4)
 
 
-@pytest.fixture(scope="module")
-def profiles():
-    rng = np.random.default_rng(0)
+def simulate_profiles(seed):
+    rng = np.random.default_rng(seed)
     tables = {key: build_table(CONTEXT.transform, *rows) for key, rows in SELLERS.items()}
     tables["without-residuals"] = tables["useful"][:2]
     evidence = {key: simulate_evidence(CONTEXT, key, table, rng) for key, table in tables.items()}
     return build_simulated_market(CONTEXT, evidence).profiles
+
+
+@pytest.fixture(scope="module")
+def profiles():
+    return simulate_profiles(seed=0)
 
 
 @functools.cache
@@ -172,6 +178,19 @@ def get_input_weights(pilot):
     return CONTEXT.transform.projection @ split_layers(pilot.parameters, pilot.architecture)[0][0]
 
 
+def measure_similarities(profiles, layers):
+    """Return each unit's largest absolute cosine with the fused pilot's units, and the control's.
+
+    All good units point along the class differences, so the control is a pilot that is not fused.
+    """
+    weights = (get_input_weights(profiles[x].pilots.mlp) for x in ("useful", "without-residuals"))
+    return [abs(cosine_similarity(x.T, layers[0][0].T)).max(axis=0) for x in weights]
+
+
+def compute_max_similarity(control_similarities):
+    return min(control_similarities.max() + 0.05, MAX_UNIT_SIMILARITY)
+
+
 @pytest.mark.parametrize(
     ("hidden_units", "quoted_gain", "max_width"),
     [(16, None, 128), (128, None, 1_024), (16, -100, 16), (128, -100, 128)],
@@ -188,21 +207,29 @@ def test_a_delivered_mlp_has_the_tasks_width_and_gain_and_no_unit_of_a_pilot(
     teacher = fuse_layers(task_fusion, [profile])
     pilot_units = get_input_weights(profile.pilots.mlp).T
     assert cosine_similarity(pilot_units, teacher[0][0].T).max(axis=1) == pytest.approx(1, abs=1e-5)
-    # All good units point along the class differences, so the control is a pilot that is not fused.
-    similarities, control_similarities = (
-        abs(cosine_similarity(units, layers[0][0].T)).max(axis=0)
-        for units in (pilot_units, get_input_weights(profiles["without-residuals"].pilots.mlp).T)
-    )
-    # A copied unit has 1, and the control's nearest unit 0.91. For 30 students of 16 to 160 units,
-    # the maximum was 0.89 ± 0.03, and the mean exceeded the control's by 0.03 ± 0.02.
-    is_first_student = max_width == hidden_units
-    max_similarity = min(control_similarities.max() + 0.05, 0.95) if is_first_student else 0.98
-    assert similarities.max() < max_similarity
+    similarities, control_similarities = measure_similarities(profiles, layers)
+    assert similarities.max() < MAX_UNIT_SIMILARITY
+    if len(similarities) == hidden_units:  # The next test also has widened students.
+        assert similarities.max() < compute_max_similarity(control_similarities)
+    # For 30 students of 16 to 160 units, the mean exceeded the control's by 0.03 ± 0.02.
     assert similarities.mean() < control_similarities.mean() + 0.12
     assert len(layers[0][0]) == WIDTH
     assert hidden_units <= len(similarities) <= max_width
     assert gain == pytest.approx(task_fusion.fuse_sellers([profile]).gain, abs=0.6)
     assert measure_accuracy(layers) > measure_accuracy(teacher) - 0.5
+
+
+# Over half of the seeds fail, and the first failure ends the test.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a student relearns a pilot's units")
+def test_no_delivered_unit_is_much_more_similar_to_the_fused_pilot_than_to_another():
+    for seed in range(24):
+        profiles = simulate_profiles(seed)
+        for hidden_units in (16, 128):
+            _, layers = deliver_model(ModelSpec("mlp", hidden_units), profiles["useful"])
+
+            similarities, control_similarities = measure_similarities(profiles, layers)
+
+            assert similarities.max() < compute_max_similarity(control_similarities)
 
 
 def test_only_a_retry_with_eight_units_per_class_oversamples_the_validation_rows(

@@ -74,6 +74,19 @@ async def test_receipt_from_before_a_restore_keeps_its_rank(market):
 
 
 @run_with_market()
+async def test_segment_ranks_after_one_from_a_clock_that_was_ahead(market):
+    node, future_sequence = market.nodes[0], 2**62
+    first, second = [await market.add_seller() for _ in range(2)]
+    manifest = first.commit_table()
+    receipt = create_receipt(node.signer, messages.hash_manifest(manifest), future_sequence)
+    await offer_manifest(first, manifest, receipt)
+
+    verdict = await offer_manifest(second, second.commit_table())
+
+    assert node.evidence.compute_enrollment_sequence(verdict.segment_id) > future_sequence
+
+
+@run_with_market()
 async def test_node_of_the_previous_release_gets_no_unknown_field(market):
     seller = await market.add_listed_seller()
 

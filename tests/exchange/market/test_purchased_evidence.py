@@ -11,9 +11,10 @@ from lattice_exchange.exchange.settlement.purchased_evidence import list_line_ev
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import decode_document
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.store.base import StoreError
 from lattice_exchange.valuation.pilots import fusion, planning
 from lattice_exchange.valuation.pricing import offers
 from tests.exchange.market import purchase_harness
@@ -201,6 +202,39 @@ async def test_outdated_quote_pays_each_seller_what_a_new_quote_would(market, mo
     margin = min(new_quote.priced_gain, delivery.realized_gain - new_quote.free_gain)
     expected_cents = min(10_000 * margin, quote.lines[-1].amount_cents)
     assert credits[THIRD_ID] == pytest.approx(expected_cents, abs=1_500 if model == MLP else 0.5)
+
+
+@run_with_market()
+async def test_store_faults_do_not_change_the_refund_of_an_outdated_quote(market, monkeypatch):
+    await add_sellers(market, 3)
+    buyer, node, failed_steps = market.buyer, market.nodes[0], []
+    # With so few validation rows, the priced gain is well below the delivered margin.
+    task = await buyer.create_task(validation_row_count=300)
+    quote = await buyer.request_quote(task, FIRST_ID, THIRD_ID)
+    await buyer.purchase_sellers(task, FIRST_ID)
+    (expected_line,) = (await buyer.request_quote(task, FIRST_ID, THIRD_ID)).lines
+
+    def inject_faults(owner, name):
+        """Fail the first call of the method `name` before its effect, and the second after it."""
+        method = getattr(owner, name)
+
+        async def call_method(*arguments):
+            if failed_steps.count(name) == 2:
+                return await method(*arguments)
+            if name in failed_steps:
+                await method(*arguments)
+            failed_steps.append(name)
+            raise StoreError(ErrorCode.UNAVAILABLE, f"injected failure of {name}")
+
+        monkeypatch.setattr(owner, name, call_method)
+
+    inject_faults(node.deliveries._purchases, "record_delivery")
+    inject_faults(node.ledger, "release_credits")
+    delivery, credits = await buyer.purchase_quote(quote)
+
+    assert failed_steps[:3] == ["record_delivery", "record_delivery", "release_credits"]
+    assert credits == {THIRD_ID: min(expected_line.amount_cents, quote.lines[-1].amount_cents)}
+    assert delivery.refunded_cents == quote.price_cents - credits[THIRD_ID]
 
 
 @run_with_market()
