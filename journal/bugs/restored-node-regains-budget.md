@@ -36,3 +36,20 @@ records in their first batch. Their reported epsilon fell from 8.97 to 7.10, and
 
 **Cost.** On returning to the newer backup, every batch that the older one lacked is charged the most that any later batch spent, even if its records were not added again.
 A batch that inherited on 0.2.0 is not tracked.
+
+## An uncommitted batch in the older backup hid that spending
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** The older backup had one batch that was added and not yet committed. After a return to its history, the file that was added again showed
+epsilon 0.16 for a true 7.1, and 1,500 records reached 10.19 against a ceiling of 10.
+
+**Cause.** That batch's ID was both a lost one and a successor's. The newer backup's spending under it therefore "explained" that of the other lost batch.
+
+**Fix.** Such a successor explains only what the checkpoint has under its alias, on which the other backup spends nothing of its own.
+
+Dropping the explanation altogether was rejected: any second restore would then raise every later batch to the largest spending.
+
+**Test.** `test_uncommitted_batch_of_a_backup_hides_no_spending_of_a_lost_one`.
+
+**Lead, not reproduced.** If both backups have uncommitted batches, one of the newer backup can have the alias's ID.

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Checkpoint, Spending
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
@@ -98,3 +99,71 @@ def test_batch_that_only_inherited_spending_can_be_erased_and_added_again(state)
 
         assert (report.record_count, get_pilot_rho(state, report.batch_id)) == (100, expected_rho)
         erase_selection(state, batch_ids=[report.batch_id])
+
+
+def test_uncommitted_batch_of_a_backup_hides_no_spending_of_a_lost_one(state, tmp_path):
+    """The older backup's batch 1 is both a lost ID and a successor."""
+    add_selection(state, [0])
+    shutil.copytree(state.directory, tmp_path / "older")
+    add_selection(state, [1])
+    newer = Accountant(state)
+    newer.charge_batches(dict.fromkeys([1, 2], compute_gaussian_curve(0.1)), "pilot")
+    with closing(SellerState(tmp_path / "older")) as older_state:
+        older = Accountant(older_state)
+        older.merge_remote_checkpoint(newer.report_checkpoint())
+        older_id = add_selection(older_state, [1]).batch_id
+        older.charge_batches(dict.fromkeys([1, older_id], compute_gaussian_curve(0.2)), "pilot")
+        newer.merge_remote_checkpoint(older.report_checkpoint())
+        newer.charge_batches(dict.fromkeys([1, 2], compute_gaussian_curve(0.15)), "pilot")
+
+        older.merge_remote_checkpoint(newer.report_checkpoint())
+
+        assert get_pilot_rho(older_state, older_id) == pytest.approx(0.45)
+
+
+def lose_second_commit(state):
+    """Merge the checkpoint of a lost history that has committed batch 2."""
+    spending = Spending(2, "pilot", compute_gaussian_curve(0.5), 1)
+    Accountant(state).merge_checkpoint(Checkpoint(7, 1, (spending,)))
+
+
+@pytest.mark.parametrize(("was_committed", "expected_erased_count"), [(True, 100), (False, 0)])
+def test_erasure_of_a_batch_whose_commit_was_lost_needs_its_history(
+    state, was_committed, expected_erased_count
+):
+    add_selection(state, np.arange(100))
+    SketchAccountant(state).commit_batches([1])
+    add_selection(state, np.arange(200))
+    lose_second_commit(state)
+
+    with pytest.raises(LatticeError, match=r"nothing was erased: batch 2 .* Pass --committed"):
+        erase_selection(state, batch_ids=[2])
+    assert erase_selection(state, batch_ids=[2], was_committed=was_committed).erased_count == 100
+
+    # Another batch's undo forgets each erased batch that counts as uncommitted.
+    erase_selection(state, batch_ids=[add_selection(state, [300]).batch_id])
+    report = add_selection(state, np.arange(300))
+    assert report.erased_count == expected_erased_count
+    assert report.record_count == 200 - expected_erased_count
+
+
+def test_erasure_of_a_lost_batch_spares_the_earlier_records_of_its_file(state):
+    add_selection(state, np.arange(100))
+    SketchAccountant(state).commit_batches([1])
+    lose_second_commit(state)
+    batch_id = add_selection(state, np.arange(150)).batch_id
+
+    erasure = erase_selection(state, batch_ids=[batch_id], was_committed=True)
+
+    assert (erasure.erased_count, erasure.remaining_count) == (50, 100)
+    assert add_selection(state, np.arange(200)).erased_count == 50
+
+
+@pytest.mark.parametrize(("batch_id", "was_committed"), [(1, False), (2, True)])
+def test_erasure_refuses_a_history_that_the_spending_contradicts(state, batch_id, was_committed):
+    add_selection(state, [0])
+    SketchAccountant(state).commit_batches([1])
+    add_selection(state, [1])
+
+    with pytest.raises(LatticeError, match="committed does not apply"):
+        erase_selection(state, batch_ids=[batch_id], was_committed=was_committed)

@@ -266,6 +266,14 @@ def erase_selected_records(
             "records leave the listing, so try --dry-run first.",
         ),
     ] = False,
+    was_committed: Annotated[
+        bool | None,
+        typer.Option(
+            "--committed/--uncommitted",
+            help="Whether the records of --batch were committed before a restore. Only then does "
+            "the erasure keep them from being added again.",
+        ),
+    ] = None,
     normalizes_ids: Annotated[
         bool,
         typer.Option(
@@ -289,6 +297,8 @@ def erase_selected_records(
         )
     if withdraws_evidence and not batch_ids:
         raise LatticeError(ErrorCode.INVALID_REQUEST, "--withdraw needs --batch")
+    if was_committed is not None and not batch_ids:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "--committed and --uncommitted need --batch")
     if (label_column or record_column or excluded_columns) and not files:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
@@ -307,6 +317,7 @@ def erase_selected_records(
                 batch_ids or (),
                 withdraws_evidence,
                 normalizes_ids,
+                was_committed,
             )
             report = erase_records(clinic.state, request, is_dry_run=is_dry_run)
         if not (is_dry_run or report.unmatched_count):

@@ -45,6 +45,7 @@ class ErasureRequest:
         withdraws_evidence: End every segment that covers one of `batch_ids`, although other
             batches have paid for its sketch and pilots.
         normalizes_ids: An ID also names those that differ in case, spacing or number format.
+        was_committed: Whether the records of `batch_ids` were committed before a restore.
     """
 
     patient_ids: Sequence[str] = ()
@@ -53,6 +54,7 @@ class ErasureRequest:
     batch_ids: Sequence[int] = ()
     withdraws_evidence: bool = False
     normalizes_ids: bool = False
+    was_committed: bool | None = None
 
 
 class ErasureReport(msgspec.Struct, frozen=True):
@@ -84,7 +86,7 @@ def erase_records(
 
     Raises:
         LatticeError: The request names only unknown batches, or a file is invalid, or a patient ID
-            may stand for several patients. Nothing changes.
+            may stand for several patients, or `was_committed` is missing or wrong. Nothing changes.
     """
     with open_store_for_writing(state) as store:
         batches, index = state.get_all(Batch), store.map_index()
@@ -96,7 +98,7 @@ def erase_records(
             raise LatticeError(ErrorCode.NOT_FOUND, f"batch {min(unknown_ids)} does not exist")
         record_count = _count_records(index)
         patients, unmatched_count = _erase_named_records(store, index, request)
-        charged_ids = Accountant(state).list_released_batch_ids()
+        charged_ids = _list_committed_ids(state, request)
         forgotten = []
         for batch in batches:
             is_named = batch.batch_id in request.batch_ids
@@ -126,6 +128,32 @@ def erase_records(
             *_list_warnings(index, request, charged_ids & set(withdrawn_ids)),
         ),
     )
+
+
+def _list_committed_ids(state: SellerState, request: ErasureRequest) -> set[int]:
+    """Return the batches whose erasure keeps their records out, instead of undoing their `add`."""
+    accountant = Accountant(state)
+    released_ids = accountant.list_released_batch_ids()
+    named_ids = {key for key in request.batch_ids if not state.get_batch(key).is_erased}
+    if request.was_committed is None:
+        invalid_ids = named_ids & accountant.list_ambiguous_batch_ids()
+        problem = (
+            "or another batch with its ID was committed, and a restore has lost that. Pass "
+            "--committed to keep its records from being added again, or --uncommitted to only "
+            "undo its `add`"
+        )
+    elif request.was_committed:
+        invalid_ids = set(request.batch_ids) - accountant.list_charged_batch_ids()
+        problem = "has no spending, so --committed does not apply. After a restore, start the node"
+        released_ids |= named_ids
+    else:
+        invalid_ids = released_ids.intersection(request.batch_ids)
+        problem = "was committed, so --uncommitted does not apply"
+    if invalid_ids:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST, f"nothing was erased: batch {min(invalid_ids)} {problem}"
+        )
+    return released_ids
 
 
 def _select_withdrawn_ids(
@@ -277,6 +305,7 @@ def _commit_erasure(
                 settings.decision_count += 1
         if forgotten_ids & Accountant(state).list_released_batch_ids():
             raise LatticeError(ErrorCode.UNAVAILABLE, "a `commit` ran meanwhile; retry")
+        Accountant(state).mark_batches_released(charged_ids.intersection(request.batch_ids))
         for batch in map(state.get_batch, request.batch_ids):
             batch.is_erased = True
             state.put_document(batch, batch.batch_id)

@@ -6,7 +6,7 @@ sending.
 """
 
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -42,7 +42,7 @@ RESTORE_PAUSE_REASON = (
 )
 _CANCELLED_COMMIT_PROBLEM = (
     "a restore has lost a batch, whose spending the new batches inherit; run `lattice seller "
-    "commit` again, or first `erase --batch` and `add --never-released`"
+    "commit` again, or first `erase --batch N --uncommitted` and `add --never-released`"
 )
 
 _logger = logging.getLogger(__name__)
@@ -70,6 +70,17 @@ class Accountant:
     def list_released_batch_ids(self) -> set[int]:
         """Return the batches that have paid for anything beyond what they inherited."""
         return self.list_charged_batch_ids() - self._get_lost_spending().inheriting_ids
+
+    def list_ambiguous_batch_ids(self) -> set[int]:
+        """Return the unreleased batches under whose IDs a lost history has released records."""
+        lost = self._get_lost_spending()
+        return lost.alias_ids.keys() & lost.inheriting_ids
+
+    def mark_batches_released(self, batch_ids: Collection[int]) -> None:
+        """Count the inherited spending of `batch_ids` as their own. Call this in a transaction."""
+        if not (lost := self._get_lost_spending()).inheriting_ids.isdisjoint(batch_ids):
+            lost.inheriting_ids = lost.inheriting_ids.difference(batch_ids)
+            self._state.put_document(lost)
 
     def report_checkpoint(self) -> Checkpoint:
         """Return the checkpoint to send. Call this only after merging the exchange's."""
@@ -125,9 +136,7 @@ class Accountant:
         with self._state.open_transaction():
             budget = self.get_budget().charge_batches(costs, purpose, release_count=release_count)
             self._store_spending(budget.spending)
-            if (lost := self._get_lost_spending()).inheriting_ids & costs.keys():
-                lost.inheriting_ids = lost.inheriting_ids.difference(costs)
-                self._state.put_document(lost)
+            self.mark_batches_released(costs.keys())
 
     def record_manifest_sequence(self, sequence_number: int) -> None:
         """Mark `sequence_number` as used. Call this in the transaction that charges for it."""
@@ -275,7 +284,10 @@ class Accountant:
         """Inherit what a backup that holds the lost batches has spent on them since."""
         lost, spending = self._get_lost_spending(), self.get_checkpoint().spending
         lost_ids = self._list_lost_ids() & shared_ids
-        known = merge_spending(lost.spending, self._summarize_successors(spending))
+        # That backup also spends under an aliased ID, so only the alias shows this history's part.
+        own_ids = {lost.alias_ids.get(key, key) for key in lost.successor_ids}
+        own_spending = _assign_batch((x for x in spending if x.batch_id in own_ids), batch_id=1)
+        known = merge_spending(lost.spending, own_spending)
         later = _assign_batch((x for x in new_entries if x.batch_id in lost_ids), batch_id=1)
         if merge_spending(known, later) == known:
             return  # The successors' own spending explains it.
