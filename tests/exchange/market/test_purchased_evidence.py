@@ -163,6 +163,44 @@ async def test_reserve_of_an_append_excludes_the_predictions_that_were_purchased
     assert line.reserve_cents < 0.9 * full_line.reserve_cents
 
 
+@pytest.mark.parametrize("is_partly_listed", [False, True])
+@run_with_market()
+async def test_reserve_excludes_the_owned_gain_of_evidence_that_is_no_longer_listed(
+    market, monkeypatch, is_partly_listed
+):
+    monkeypatch.setitem(purchase_harness.SEGMENT_CLASSES, FIRST_ID, (range(7), range(7, 9)))
+    monkeypatch.setitem(purchase_harness.SEGMENT_CLASSES, SECOND_ID, (range(12), ()))
+    (seller, _), buyer = await add_sellers(market, 2), market.buyer
+    await append_segment(market, seller)
+    task = await buyer.create_task(validation_row_count=480)
+    await buyer.purchase_sellers(task, FIRST_ID)
+    await publish_segments(market, seller, seller.segments[1:] if is_partly_listed else [])
+
+    (line,) = (await buyer.request_quote(task, SECOND_ID)).lines
+
+    (full_line,) = (await buyer.request_quote(task, SECOND_ID, ignore_purchases=True)).lines
+    assert line.reserve_cents < 0.6 * full_line.reserve_cents
+
+
+@run_with_market(outcome_audit_share=0.0)
+async def test_logistic_purchase_does_not_own_the_mlp_pilot_for_an_mlp_task(market, monkeypatch):
+    monkeypatch.setattr(offers, "_MIN_RESALE_GAIN", -100.0)
+    (seller, _), buyer = await add_sellers(market, 2), market.buyer
+    await run_pilots(market, seller)
+    task, get_entry = await buyer.create_task(), market.nodes[0].evidence.get_pilot_entry
+    await buyer.purchase_sellers(task, FIRST_ID)
+
+    async def describe_ownership(**options):
+        later_task = await buyer.create_task(builds_on=task.task_id, **options)
+        (owned,) = (await buyer.request_quote(later_task, SECOND_ID)).purchased_sellers
+        repeat = await buyer.request_quote(later_task, FIRST_ID)
+        is_purchased = repeat.no_sale_reason == "already_purchased"
+        return sorted(bool(get_entry(key).hidden_units) for key in owned.pilot_ids), is_purchased
+
+    assert await describe_ownership(metric="balanced_accuracy") == ([False, True], True)
+    assert await describe_ownership(model=MLP) == ([False], False)
+
+
 @run_with_market()
 async def test_purchased_evidence_is_not_sold_again_for_a_task_that_gains_more_from_it(market):
     await add_sellers(market, 1)

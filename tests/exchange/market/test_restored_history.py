@@ -106,12 +106,12 @@ async def test_payment_of_the_first_release_waits_for_its_sellers_upgrade(market
 async def test_buyer_has_one_earlier_purchase_measured_at_a_time(market, monkeypatch):
     models, running_ids, running_counts = market.nodes[0].owned_models, set(), []
 
-    async def measure_gain(_, payment_id):
+    async def measure_model(_, payment_id):
         running_ids.add(payment_id)
         await asyncio.sleep(0.01)
         running_counts.append(len(running_ids))
         running_ids.remove(payment_id)
-        return 1.0
+        return 1.0, b""
 
     purchase = SimpleNamespace(
         decode_quote=lambda: SimpleNamespace(task_id="task", lineage_id=None),
@@ -119,7 +119,7 @@ async def test_buyer_has_one_earlier_purchase_measured_at_a_time(market, monkeyp
     )
     monkeypatch.setattr(owned_models, "list_kept_evidence", AsyncMock(return_value=["seller"]))
     monkeypatch.setattr(models._purchases, "get_purchase", AsyncMock(return_value=purchase))
-    monkeypatch.setattr(models, "_measure_gain", measure_gain)
+    monkeypatch.setattr(models, "_measure_model", measure_model)
 
     await models.find_purchases(SimpleNamespace(buyer_id=BUYER_ID, task_id="task"), "abcd")
 

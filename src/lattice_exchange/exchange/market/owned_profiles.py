@@ -36,6 +36,7 @@ class PurchaseReader(Protocol):
 
     async def load_listed_ownership(
         self,
+        task: Task,
         purchases: Sequence[EarlierPurchase],
         listings: Mapping[str, Listing],
         snapshot: MarketSnapshot,

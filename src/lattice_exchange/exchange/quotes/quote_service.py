@@ -97,7 +97,7 @@ class QuoteService:
             self.selector.select_sellers(buyer_id, request.seller_ids),
             self.owned_models.list_purchases(cached.task),
         )
-        ownership, _ = await self._load_ownership(purchases, selection)
+        ownership, _ = await self._load_ownership(cached.task, purchases, selection)
         results = await self._value_sellers(cached, selection, ownership)
         sellers = [
             RankedSeller(
@@ -127,7 +127,9 @@ class QuoteService:
         if not selection.available_ids or (request.require_all and selection.omitted):
             raise selection.build_refusal()
         with self.metrics.time_quote_stage("valuation"):
-            ownership, purchased_sellers = await self._load_ownership(purchases, selection)
+            ownership, purchased_sellers = await self._load_ownership(
+                cached.task, purchases, selection
+            )
             valuation = await self.workers.run_for_buyer(
                 cached.task.buyer_id,
                 os.fspath(cached.file),
@@ -180,14 +182,14 @@ class QuoteService:
         return () if request.ignore_purchases else await self.owned_models.list_purchases(task)
 
     async def _load_ownership(
-        self, purchases: Sequence[EarlierPurchase], selection: SellerSelection
+        self, task: Task, purchases: Sequence[EarlierPurchase], selection: SellerSelection
     ) -> tuple[Ownership, list[PurchasedSeller]]:
         if not purchases:
             return NO_OWNERSHIP, []
         seller_ids = (seller.seller_id for purchase in purchases for seller in purchase.sellers)
         listings = await self.selector.get_listings(selection, seller_ids)
         return await self.owned_models.load_listed_ownership(
-            purchases, listings, selection.snapshot
+            task, purchases, listings, selection.snapshot
         )
 
     def _get_tariff(self) -> Tariff:

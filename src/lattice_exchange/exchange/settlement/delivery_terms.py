@@ -84,8 +84,9 @@ class TermsResolver:
         # The settlement has checked the commitments that the quote names, and no others.
         commitment_ids = {key: listing.commitment_id for key, listing in snapshot.listings.items()}
         commitment_ids |= {x.seller_id: x.commitment_id for x in quote.list_included_sellers()}
+        task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
         ownership, owned = await self.owned_models.load_ownership(
-            earlier, commitment_ids, lines, snapshot
+            task, earlier, commitment_ids, lines, snapshot
         )
         quoted_sellers = _merge_sellers(_select_quoted_evidence(quote, owned), lines)
         quoted_mix, settings = (

@@ -21,8 +21,10 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.settlement.lineage_migration import LineageMigration
 from lattice_exchange.exchange.settlement.purchased_evidence import (
     find_extended_ids,
+    intersect_evidence,
     list_kept_evidence,
     list_owned_evidence,
+    omit_mlp_pilots,
 )
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.exchange.tasks.lineage_registry import LineageRegistry
@@ -41,6 +43,7 @@ from lattice_exchange.store.base import Store
 from lattice_exchange.valuation.pricing.entitlement import Ownership
 
 _MAX_CACHED_COUNT = 65_536
+_MAX_CACHED_PREDICTION_BYTES = 32 * 2**20
 
 
 @dataclass(kw_only=True)
@@ -60,6 +63,9 @@ class OwnedModels:
     def __post_init__(self) -> None:
         self._purchases = PurchaseStore(self.store)
         self._delivered: LRUCache[tuple[str, str], EarlierPurchase] = LRUCache(_MAX_CACHED_COUNT)
+        self._predictions: LRUCache[tuple[str, str], bytes] = LRUCache(
+            _MAX_CACHED_PREDICTION_BYTES, getsizeof=len
+        )
         self._measurements: KeyedTasks[EarlierPurchase] = KeyedTasks("owned model measurement")
         # Measurements precede all quotes in the workers' queue, so a buyer has one at a time.
         self._measurement_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -83,6 +89,7 @@ class OwnedModels:
 
     async def load_listed_ownership(
         self,
+        task: Task,
         purchases: Sequence[EarlierPurchase],
         listings: Mapping[str, Listing],
         snapshot: MarketSnapshot,
@@ -97,10 +104,11 @@ class OwnedModels:
                 segment_ids = tuple(commitment.credited_segment_ids)
                 pilot_ids = snapshot.profiles[seller_id].inputs.solo_pilot_ids
                 offered.append(replace(seller, segment_ids=segment_ids, pilot_ids=pilot_ids))
-        return await self.load_ownership(purchases, commitment_ids, offered, snapshot)
+        return await self.load_ownership(task, purchases, commitment_ids, offered, snapshot)
 
     async def load_ownership(
         self,
+        task: Task,
         purchases: Sequence[EarlierPurchase],
         commitment_ids: Mapping[str, str],
         offered: Sequence[PurchasedSeller],
@@ -118,7 +126,16 @@ class OwnedModels:
         gains = {x.payment_id: x.gain for x in purchases if x.gain is not None}
         extended_ids = find_extended_ids(sellers, offered)
         replaced_ids = frozenset(seller.seller_id for seller in kept).difference(files)
-        return Ownership(gains, ProfileFiles(files), extended_ids, replaced_ids), sellers
+        has_unlisted = any(intersect_evidence(seller, sellers) != seller for seller in kept)
+        delivered_ids = [purchase.payment_id for purchase in purchases if purchase.is_delivered]
+        predictions = {}
+        if has_unlisted and delivered_ids:
+            payment_id = max(delivered_ids, key=gains.__getitem__)
+            predictions[payment_id] = await self._get_predictions(task, payment_id)
+        ownership = Ownership(
+            gains, ProfileFiles(files), extended_ids, replaced_ids, has_unlisted, predictions
+        )
+        return ownership, sellers
 
     async def get_model_file(self, task: Task, payment_id: str) -> bytes:
         """Return the model of a delivered payment, with the label names of `task`."""
@@ -153,6 +170,10 @@ class OwnedModels:
             return None
         quote = purchase.decode_quote()
         is_same_task = quote.task_id == task.task_id
+        if not is_same_task and task.model.kind == "mlp":
+            sold_task = await self.lineage_migration.tasks.find_task(task.buyer_id, quote.task_id)
+            if sold_task is not None and sold_task.model.kind != "mlp":
+                sellers = await omit_mlp_pilots(self.evidence, sellers)
         if (result := purchase.result) is None:
             quoted_gain = quote.deliverable_gain if is_same_task else None
             return EarlierPurchase(payment_id, sellers, quoted_gain, is_delivered=False)
@@ -164,13 +185,21 @@ class OwnedModels:
 
         async def measure_purchase() -> EarlierPurchase:
             async with self._measurement_locks[task.buyer_id]:
-                gain = await self._measure_gain(task, payment_id)
+                gain, _ = await self._measure_model(task, payment_id)
             self._delivered[key] = measured = earlier._replace(gain=gain)
             return measured
 
         return await asyncio.shield(self._measurements.start_task(key, measure_purchase))
 
-    async def _measure_gain(self, task: Task, payment_id: str) -> float:
+    async def _get_predictions(self, task: Task, payment_id: str) -> bytes:
+        if (predictions := self._predictions.get(key := (task.task_id, payment_id))) is None:
+            async with self._measurement_locks[task.buyer_id]:
+                if (predictions := self._predictions.get(key)) is None:
+                    _, predictions = await self._measure_model(task, payment_id)
+                    self._predictions[key] = predictions
+        return predictions
+
+    async def _measure_model(self, task: Task, payment_id: str) -> tuple[float, bytes]:
         schema = await self.schemas.wait_for_schema()
         model_file, task_file, encoded_request = await asyncio.gather(
             self.get_model_file(task, payment_id),
@@ -178,20 +207,21 @@ class OwnedModels:
             self.tasks.get_request(task),
         )
         return await self.workers.run_urgent(
-            measure_model_gain, model_file, task_file, encoded_request, schema
+            measure_model, model_file, task_file, encoded_request, schema
         )
 
 
-def measure_model_gain(
+def measure_model(
     model_file: bytes, task_file: FilePath, encoded_request: bytes, schema: Schema
-) -> float:
-    """Score a model with the task's labels on the task's validation rows."""
+) -> tuple[float, bytes]:
+    """Return the gain of a model with the task's labels, and its class for each validation row."""
     model, task = decode_model(model_file), worker_state.load_task(task_file)
     request = decode_record(encoded_request, TaskRequest)
     data = decode_task(request, schema.input_width, schema.class_names)[0]
     features = data.validation_features[np.argsort(data.validation_labels, kind="stable")]
     probabilities = compute_softmax(model.compute_logits(features))
-    return task.scorer.compute_score(probabilities) - task.baseline_score
+    predictions = probabilities.argmax(axis=0).astype(np.uint8).tobytes()
+    return task.scorer.compute_score(probabilities) - task.baseline_score, predictions
 
 
 def _rename_groups(

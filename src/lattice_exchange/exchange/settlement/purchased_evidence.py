@@ -64,6 +64,24 @@ async def list_kept_evidence(evidence: EvidenceStore, purchase: Purchase) -> lis
     ]
 
 
+async def omit_mlp_pilots(
+    evidence: EvidenceStore, sellers: Sequence[PurchasedSeller]
+) -> list[PurchasedSeller]:
+    """Return what a logistic purchase of `sellers` owns for an MLP task of its lineage.
+
+    Its price included only the linear approximation of each MLP pilot.
+    """
+    pilot_ids = [key for seller in sellers for key in seller.pilot_ids]
+    if not all(map(evidence.get_pilot_entry, pilot_ids)):
+        await evidence.refresh_index()
+    entries = filter(None, map(evidence.get_pilot_entry, pilot_ids))
+    mlp_ids = {entry.pilot_id for entry in entries if entry.hidden_units}
+    return [
+        replace(seller, pilot_ids=tuple(key for key in seller.pilot_ids if key not in mlp_ids))
+        for seller in sellers
+    ]
+
+
 async def list_owned_evidence(
     evidence: EvidenceStore, kept: Iterable[PurchasedSeller], commitment_ids: Mapping[str, str]
 ) -> list[PurchasedSeller]:

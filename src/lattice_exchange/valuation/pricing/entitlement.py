@@ -1,5 +1,6 @@
 """What a buyer has without a further payment: the free alternative and its earlier purchases."""
 
+import math
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
@@ -19,12 +20,17 @@ class Ownership:
         profiles: By seller ID, the purchased evidence that the seller still lists.
         extended_ids: The sellers in `profiles` that also list evidence that was not purchased.
         replaced_ids: The purchased sellers that list none of the purchased evidence any more.
+        has_unlisted_evidence: Whether `profiles` lacks a segment or pilot that was purchased.
+        predictions: In that case, by payment ID, the best delivered model's class for each
+            validation row, in one byte each. `profiles` no longer reproduce that model.
     """
 
     model_gains: Mapping[str, float] = field(default_factory=dict)
     profiles: Mapping[str, SellerProfile] = field(default_factory=dict)
     extended_ids: Set[str] = frozenset()
     replaced_ids: Set[str] = frozenset()
+    has_unlisted_evidence: bool = False
+    predictions: Mapping[str, bytes] = field(default_factory=dict)
 
 
 NO_OWNERSHIP = Ownership()
@@ -41,6 +47,8 @@ class Entitlement:
         deliverable: The model from `profiles` alone.
         unpriced_gain: An offer is priced by its gain beyond this.
         operator_gain: The largest of any purchased seller. The buyer has paid its reserve.
+            It is infinite if purchased evidence is no longer listed, and so cannot be measured.
+        predictions: See `Ownership`.
     """
 
     free_alternative: FreeAlternative
@@ -50,6 +58,7 @@ class Entitlement:
     deliverable: Fusion
     unpriced_gain: float
     operator_gain: float
+    predictions: Mapping[str, bytes]
 
 
 def assess_entitlement(session: TaskSession, ownership: Ownership = NO_OWNERSHIP) -> Entitlement:
@@ -74,5 +83,6 @@ def assess_entitlement(session: TaskSession, ownership: Ownership = NO_OWNERSHIP
         purchased_ids,
         deliverable,
         unpriced_gain,
-        operator_gain,
+        math.inf if ownership.has_unlisted_evidence else operator_gain,
+        ownership.predictions,
     )

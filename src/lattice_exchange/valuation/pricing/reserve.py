@@ -64,8 +64,10 @@ def compute_reserve_gain(
     ]
     if reserve_share and find_validation_defect(session):
         before, after = (x.logits.argmax(axis=0) for x in (entitlement.deliverable, deliverable))
+        owned = (np.frombuffer(x, np.uint8) for x in entitlement.predictions.values())
+        changed_share = min(float(np.mean(x != after)) for x in (before, *owned))
         gains += [
             min(_DEFECT_SHARE_FACTOR * reserve_share, 1) * (operator_gain - paid_gain),
-            _GAIN_PER_CHANGED_PERCENT * 100 * float(np.mean(before != after)),
+            _GAIN_PER_CHANGED_PERCENT * 100 * changed_share,
         ]
     return _METRIC_FACTORS.get(session.task.scorer.metric, 1.0) * max(gains)

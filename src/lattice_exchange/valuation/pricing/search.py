@@ -226,7 +226,8 @@ class _FinalistSelection:
     def add_mix(self, profiles: Sequence[SellerProfile]) -> None:
         """Price `profiles`, and record a finalist or the reason against one."""
         builder, entitlement = self._builder, self._builder.entitlement
-        terms = *astuple(builder.tariff), entitlement.unpriced_gain, entitlement.operator_gain
+        gains = entitlement.unpriced_gain, entitlement.operator_gain
+        terms = *astuple(builder.tariff), *gains, *entitlement.predictions
         finalist = builder.session.cache.get_or_compute(
             ("finalist", builder.build_cache_key(profiles), terms),
             lambda: _price_mix(builder, profiles),
