@@ -13,3 +13,19 @@ A task then takes the copy of any other of its versions. `verify` reports an unf
 **Test.** `test_restore_of_a_buyer_store_repairs_a_sold_tasks_request`.
 
 **Cost.** `verify` and `backup` read each permanent blob a second time.
+
+## A row of 0.2.0 that no longer decoded
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** With one flipped bit in a task's field name, or in its blob's `format_version`, the restore of an intact backup failed each time. Its marker stayed,
+so the store served nobody, and `ledger backup` exited with 1.
+
+**Cause.** Such a row has no checksum to fail, and the repair decoded it.
+
+**Fix.** A task, quote or manifest without a checksum counts as damaged if it does not decode, in the store and in the backup. No later release writes such a row, so
+an unknown version is damage too.
+
+**Test.** `test_restore_of_a_buyer_store_treats_an_undecodable_old_row_as_lost`.
+
+**Cost.** The restore decodes those rows once more.

@@ -417,6 +417,39 @@ async def test_restore_of_a_buyer_store_repairs_a_sold_tasks_request(
     await asyncio.gather(store.close(), east.close())
 
 
+@pytest.mark.parametrize(
+    ("key", "old_bytes", "new_bytes"),
+    [
+        ("task/b/t", b"buyer_id", b"buyer_ie"),
+        ("blob/task/b/t/retained", b"format_version\x01", b"format_version\x03"),
+    ],
+)
+@pytest.mark.parametrize("backup_name", ["intact", "damaged"])
+async def test_restore_of_a_buyer_store_treats_an_undecodable_old_row_as_lost(
+    tmp_path, key, old_bytes, new_bytes, backup_name
+):
+    store, east = [await SqliteStore.open(tmp_path / name) for name in ("main", "east")]
+    tasks = TaskStore(AsyncMock(return_value=east), 0.0)
+    task = await tasks.save_task(msgspec.structs.replace(TASK, expires_at=None), b"request")
+    execute_sql(tmp_path / "east", "UPDATE documents SET revision = ''")
+    await write_backup(store, tmp_path / "intact", {"east": east})
+    value = (await east.get_document(key)).value.replace(old_bytes, new_bytes)
+    await overwrite_field(SqliteConfig(str(tmp_path / "east")), key, "value", value)
+    await write_backup(store, tmp_path / "damaged", {"east": east})
+
+    report = await restore_buyer_store(
+        store, tmp_path / backup_name, "east", east, lambda: tasks.repair_incomplete_tasks("b")
+    )
+
+    if backup_name == "intact":
+        assert (report.problems, await tasks.get_request(task)) == ([], b"request")
+    else:
+        assert report.problems == [f"buyer_stores.east had {key}, which cannot be decoded"]
+    assert await tasks.find_task("b", "t") == (task if backup_name == "intact" else None)
+    assert await east.get_document(RESTORE_MARKER_KEY) is None
+    await asyncio.gather(store.close(), east.close())
+
+
 async def test_gap_in_the_evidence_log_fails_an_append_and_each_check_of_a_backup(tmp_path):
     config = ("--config", write_node_config(tmp_path / "restored"))
     store = await SqliteStore.open(tmp_path / "main")

@@ -29,9 +29,11 @@ from lattice_exchange.ledger.verification import (
     verify_documents,
     verify_store,
 )
+from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import sync_path
 from lattice_exchange.protocol.formats import require_format_version
+from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store.base import (
     MAX_VALUE_BYTES,
     STORE_FORMAT_VERSION,
@@ -41,7 +43,7 @@ from lattice_exchange.store.base import (
     RowChanges,
     Store,
 )
-from lattice_exchange.store.blobs import delete_damaged_blobs
+from lattice_exchange.store.blobs import MANIFEST_PREFIX, delete_damaged_blobs, list_chunk_keys
 from lattice_exchange.store.leases import LEASE_PREFIXES
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES, build_replacement
 
@@ -189,7 +191,8 @@ async def restore_buyer_store(
     damaged = [
         document
         async for document in buyer_store.iterate_snapshot("")
-        if document.is_damaged and document.key.startswith(_BUYER_KEY_PREFIXES)
+        if document.key.startswith(_BUYER_KEY_PREFIXES)
+        and (document.is_damaged or _is_undecodable(document))
     ]
     await buyer_store.write_documents([Put(RESTORE_MARKER_KEY, b"")], [x.key for x in damaged])
     # The blobs of release 0.2.0 have only their hash to show damage, here or in the backup.
@@ -214,6 +217,11 @@ async def restore_buyer_store(
                 yield item
 
     report = await verify_store(store, {name: buyer_store})
+    report.problems.extend(
+        f"{describe_store(name)} had {document.key}, which cannot be decoded"
+        for document in damaged
+        if not document.checksum and document.key not in replaced
+    )
     return await add_damaged_documents(report, iterate_reportable_documents())
 
 
@@ -234,9 +242,25 @@ async def _verify_for_restore(path: Path) -> VerificationReport:
     return report
 
 
+def _is_undecodable(document: Document) -> bool:
+    """Detect damage in a buyer's row of release 0.2.0 or earlier, which has no checksum."""
+    if document.checksum:
+        return False
+    try:
+        if document.key.startswith(("task/", "task-history/")):
+            document.decode(Task)
+        elif document.key.startswith("quote/"):
+            document.decode(SignedDocument)
+        elif document.key.startswith(MANIFEST_PREFIX):
+            list_chunk_keys(document)
+    except (LatticeError, msgspec.DecodeError, ValueError):
+        return True
+    return False
+
+
 def _is_restore_needed(saved: Document, stored: Document | None) -> bool:
     """A sold task that was uploaded again after its loss must become permanent again."""
-    if saved.is_damaged:
+    if saved.is_damaged or _is_undecodable(saved):
         return False
     return stored is None or (saved.expires_at is None and stored.expires_at is not None)
 
