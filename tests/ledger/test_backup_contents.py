@@ -17,7 +17,8 @@ from lattice_exchange.ledger.types import PaymentLine
 from lattice_exchange.ledger.verification import verify_documents, verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Put, StoreError
+from lattice_exchange.store.base import MAX_VALUE_BYTES, Put, StoreError
+from lattice_exchange.store.blobs import find_intact_blob, put_blob
 from lattice_exchange.store.config import open_store
 from lattice_exchange.store.sqlite import SqliteStore
 
@@ -137,6 +138,19 @@ async def test_backup_has_a_quote_that_is_only_in_the_spools(
     await restore_backup(stores[0], tmp_path / "backup")
 
     assert [item.value for item in await stores[0].scan_documents(prefix)] == [b"signed"]
+
+
+async def test_blobs_are_verified_on_replicas_of_an_earlier_release(replica_set):
+    content = bytes(MAX_VALUE_BYTES + 1)
+    await asyncio.to_thread(replica_set.wait_until_healthy)
+    config = msgspec.structs.replace(replica_set.store_config, timeout_seconds=30.0)
+    with replica_set.hide_readiness():
+        store = await open_store(config)
+        try:
+            await put_blob(store, "verified", content)
+            assert await find_intact_blob(store, "verified") == content
+        finally:
+            await store.close()
 
 
 @pytest.mark.parametrize("buyer_store_index", [1, 2])

@@ -45,16 +45,21 @@ async def get_blob(store: Store, key: str, *, allow_stale: bool = False) -> byte
     With `allow_stale`, a stored value may be one that was since replaced or deleted, which suits
     immutable blobs. Absence is always confirmed by a quorum.
     """
-    manifest_key = _build_manifest_key(key)
-    manifest_document = await _get_document(store, manifest_key, allow_stale)
+    # A chunk's key determines its content, so it cannot be stale.
+    return await _read_blob(store, key, allow_stale_manifest=allow_stale, allow_stale_chunks=True)
+
+
+async def _read_blob(
+    store: Store, key: str, *, allow_stale_manifest: bool, allow_stale_chunks: bool
+) -> bytes | None:
+    manifest_document = await _get_document(store, _build_manifest_key(key), allow_stale_manifest)
     if manifest_document is None:
         return None
     manifest = manifest_document.decode(_Manifest)
     chunks = [manifest.first_chunk]
     for index in range(1, manifest.chunk_count):
-        # A chunk's key determines its content, so it cannot be stale.
         chunk_key = _build_chunk_key(key, manifest.sha256, index)
-        document = await _get_document(store, chunk_key, allow_stale=True)
+        document = await _get_document(store, chunk_key, allow_stale_chunks)
         if document is None:
             return None
         chunks.append(document.value)
@@ -67,7 +72,8 @@ async def get_blob(store: Store, key: str, *, allow_stale: bool = False) -> byte
 async def find_intact_blob(store: Store, key: str) -> bytes | None:
     """Like `get_blob`, but return None for a damaged blob too."""
     try:
-        return await get_blob(store, key, allow_stale=True)
+        # Stale reads need upgraded replicas, and the backup of an upgrade precedes that step.
+        return await _read_blob(store, key, allow_stale_manifest=False, allow_stale_chunks=False)
     except (DamagedStoreError, ValueError):  # A row of release 0.2.0 has no checksum.
         return None
 
