@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 
 from lattice_exchange.datasets.reader import read_table
+from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.datasets.uploads import read_reference_dataset, read_task_datasets
 from lattice_exchange.exchange.market.schemas import describe_schema, fit_schema
 from lattice_exchange.protocol.api import SchemaInfo, decode_features
@@ -169,3 +170,24 @@ def test_arrow_table_with_separate_labels_is_matched_by_name():
     table = pa.Table.from_pandas(ROTATED_FRAME.drop(columns="label"))
 
     assert read_datasets((table, [0, 1]), FRAME) == read_datasets(FRAME, FRAME)
+
+
+def test_null_in_a_separate_arrow_dictionary_is_refused():
+    values = pa.chunked_array([pa.DictionaryArray.from_arrays([0, None], [1, 2])])
+
+    with pytest.raises(LatticeError, match="data row 2 has no label"):
+        read_table((FEATURES, values))
+    with pytest.raises(LatticeError, match="feature 1 of data row 2 is empty"):
+        read_table((pa.table({"area": values}), [0, 1]))
+
+
+def test_separate_arrow_columns_are_read_like_their_table():
+    labels = pa.array(map(Decimal, (0, 1)), pa.decimal128(20, 10))
+    features = pa.table({"area": [0.5, 1.5], "visit": pa.array([1, 2], pa.date32())})
+
+    table = read_table((features, labels), columns=ColumnNames(excluded=("visit",)))
+
+    expected = read_table(features.append_column("label", labels))
+    assert table.features.tolist() == expected.features.tolist() == [[0.5], [1.5]]
+    assert table.labels.tolist() == expected.labels.tolist()
+    assert not table.has_text_labels

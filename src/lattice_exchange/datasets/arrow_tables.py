@@ -204,6 +204,15 @@ def read_frame_blocks(frame: Any, columns: ColumnNames) -> Iterator[RawBlock]:
         ) from None
 
 
+def decode_dictionaries(values: Any) -> Any:
+    """Decode an Arrow table or column for NumPy, which would replace a null index with a value."""
+    if isinstance(values, pa.Table | pa.RecordBatch):
+        return pa.table(list(map(decode_dictionaries, values.columns)), values.column_names)
+    if isinstance(values, pa.Array | pa.ChunkedArray) and pa.types.is_dictionary(values.type):
+        return values.cast(values.type.value_type)
+    return values
+
+
 def _convert_series(series: Any) -> pa.Array:
     try:
         return pa.array(series, from_pandas=True)

@@ -32,6 +32,11 @@ def read_array_blocks(
     features: Any, *category_values: Any, excluded_names: Sequence[str] = ()
 ) -> Iterator[RawBlock]:
     """Yield the rows of `features`, with one array or None for each of the first `ROLES`."""
+    excluded_keys = set(map(normalize_name, excluded_names))
+    names = find_column_names(features) or []
+    if names and _is_arrow_object(features):  # NumPy cannot convert a date beside numbers.
+        features = features.select(_list_included_indices(names, excluded_keys))
+        names = features.column_names
     matrix = _convert_to_array(features, "features")
     categories = {
         role: _convert_to_array(values, f"{role}s")
@@ -39,10 +44,7 @@ def read_array_blocks(
         if values is not None or role == "label"
     }
     validate_shapes(matrix.shape, {role: values.shape for role, values in categories.items()})
-    names = find_column_names(features) or []
-    excluded_keys = set(map(normalize_name, excluded_names))
-    indices = [i for i, name in enumerate(names) if normalize_name(name) not in excluded_keys]
-    order = sort_feature_indices(names, indices)
+    order = sort_feature_indices(names, _list_included_indices(names, excluded_keys))
     feature_names = list_feature_names([names[index] for index in order], [1] * len(order))
     row_count, step = len(matrix), limits.get_block_row_count(matrix.shape[1])
     for start in range(0, row_count, step):
@@ -62,7 +64,19 @@ def read_mapping_blocks(arrays: Mapping[Any, Any], columns: ColumnNames) -> Iter
     return read_array_blocks(arrays[feature_key], *category_values, excluded_names=columns.excluded)
 
 
+def _list_included_indices(names: Sequence[str], excluded_keys: set[str]) -> list[int]:
+    return [index for index, name in enumerate(names) if normalize_name(name) not in excluded_keys]
+
+
+def _is_arrow_object(values: object) -> bool:
+    return type(values).__module__ == "pyarrow.lib"
+
+
 def _convert_to_array(values: Any, name: str) -> NDArray[Any]:
+    if _is_arrow_object(values):
+        from lattice_exchange.datasets.arrow_tables import decode_dictionaries
+
+        values = decode_dictionaries(values)
     if isinstance(values, str | os.PathLike):
         try:
             return np.lib.format.open_memmap(os.path.expanduser(values), mode="r")

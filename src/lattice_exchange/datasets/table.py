@@ -3,6 +3,7 @@
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any, Literal, get_args
 
 import numpy as np
@@ -263,11 +264,16 @@ def _refuse_rounded_ids(indices: Sequence[int], role: Role, first_row_index: int
         )
 
 
+def _normalize_item(item: object) -> object:
+    if isinstance(item, Decimal) and item.is_zero():  # With ten decimal places, it prints "0E-10".
+        return f"{item:f}"
+    return item.decode() if isinstance(item, bytes) else item
+
+
 def _convert_to_text(values: NDArray[Any], role: Role) -> NDArray[np.str_]:
     try:
         if values.dtype.kind in "SO":
-            items = [item.decode() if isinstance(item, bytes) else item for item in values]
-            values = np.fromiter(items, object, len(items))
+            values = np.fromiter(map(_normalize_item, values), object, len(values))
     except UnicodeDecodeError:
         raise build_file_error(
             f"the {role} column has bytes that are not UTF-8: convert it to text"
