@@ -30,3 +30,9 @@ seller could then choose it.
 **Cost.** Each erasure leaves one file for each segment at the clinic, of about a manifest's size: 0.1 MB at 20,000 rows of 64
 columns, and 4.4 MB at 2 million, by the table in `docs/audits.md`. Speed was not measured. The gateway protocol gains one optional field
 and keeps its version. What release 0.2.0 enrolled or erased after a backup cannot be resent, and lost pilots are not run again.
+
+## A retirement on 0.2.0
+
+An independent model tester of the operator's tools retired a clinic on 0.2.0, upgraded, took a backup, relisted it and restored. The node took the restored
+`delisted_id` for a new delisting, because 0.2.0 had not stored that ID. A node that lists nothing now remembers the `delisted_id` of each welcome
+(`test_clinic_that_retired_on_release_0_2_0_relists_after_a_restore`). It cannot if it relisted before its upgrade.

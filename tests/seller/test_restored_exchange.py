@@ -1,6 +1,7 @@
 """What a node sends and lists after the exchange has lost its latest segment."""
 
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
@@ -131,3 +132,25 @@ def test_node_keeps_only_its_own_pilots_and_drops_withdrawn_ones(node, gateway, 
 
     assert gateway.send_request(ListPilotCopies()) == PilotCopyList(())
     assert gateway.send_request(GetPilotCopy(copy.pilot_id)) == messages.RefusalCode.UNKNOWN_PILOT
+
+
+def test_clinic_that_retired_on_release_0_2_0_relists_after_a_restore(node, gateway, commitment_id):
+    def restart_with_retired_listing():
+        gateway.commitment_id, gateway.segments, gateway.delisted_id = None, (), commitment_id
+        node.start()
+        gateway.wait_for_heartbeat(lambda _: True)
+
+    with node.open_clinic() as clinic:
+        clinic.retire_listing()
+        clinic.wait_for_listing(300)
+        node.kill()
+        clinic.state.put_document(replace(clinic.state.get_listing(), replaced_ids=set()))
+        restart_with_retired_listing()
+        clinic.request_commit()
+        assert clinic.wait_for_listing(300).commitment_id not in (None, commitment_id)
+        node.kill()
+
+        restart_with_retired_listing()
+
+        assert clinic.get_status().enrollment_problem is None
+        gateway.wait_for_heartbeat(lambda _: gateway.commitment_id is not None)

@@ -59,6 +59,9 @@ class ListingService:
             if is_exchange_behind and segments.list_offered_references(self._state):
                 listing.is_confirmed = False
                 self._state.put_document(listing)
+            if welcome.delisted_id and listing.published.commitment_id is None:
+                listing.replaced_ids.add(welcome.delisted_id)  # Release 0.2.0 stored none.
+                self._state.put_document(listing)
             self.record_listing(ListingState(welcome.commitment_id, welcome.segments))
 
     def has_unpublished_segment(self) -> bool:
