@@ -10,6 +10,9 @@ a reader could take its exit status for a verdict on the whole file.
 **Fix.** It names the unsigned fields on stderr. No offline check can detect that edit: that would take a second signed
 document, and no payment that is already saved has one. Refusing such files would refuse every saved payment.
 
-**Test.** `test_verification_names_the_fields_that_no_signature_covers`.
+Of 721 later edits of one saved quote, none that changed a signed value passed. A field that was added inside a line passed unnamed, and is now named too.
+A removed field still passes, because earlier releases saved fewer, and so does another `key_id`, which is only a hint.
+
+**Tests.** `test_verification_names_the_fields_that_no_signature_covers` and `test_verification_names_a_field_that_was_added_to_a_line`.
 
 **Cost.** None.

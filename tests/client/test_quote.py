@@ -20,7 +20,7 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.signatures import DocumentSigner
-from testing.cli import run_lattice, run_lattice_json
+from testing.cli import call_lattice, run_lattice, run_lattice_json
 
 SIGNER = DocumentSigner(Ed25519PrivateKey.generate())
 SIGNED_QUOTE = SIGNER.sign_document(
@@ -95,6 +95,16 @@ def test_verification_names_the_fields_that_no_signature_covers(tmp_path):
 
     assert process.stderr == "not signed, and so not verified: ['refunded_cents']\n"
     assert "refunded_cents" not in process.stdout
+
+
+def test_verification_names_a_field_that_was_added_to_a_line(tmp_path):
+    fields = msgspec.to_builtins(verify_quote(SIGNED_QUOTE, SIGNER.public_key))
+    fields["lines"][0]["discount_cents"] = 5
+    (path := tmp_path / "quote.json").write_bytes(msgspec.json.encode(fields))
+
+    process = call_lattice("buyer", "verify", path, "--public-key", SIGNER.public_key.hex())
+
+    assert process.stderr == "not signed, and so not verified: ['lines.discount_cents']\n"
 
 
 def format_quote(**changes):

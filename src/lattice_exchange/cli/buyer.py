@@ -285,11 +285,11 @@ def verify_file(
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file}: {error}") from None
     if saved.signed is not None:
         _require_signed_fields(fields, quote := verify_quote(saved.signed, public_key))
-        _print_unsigned_names(fields.keys() - {"signed", *quote.__struct_fields__})
+        _print_unsigned_names(_find_unsigned_names(quote, fields))
         _print_valuation(quote, as_json=as_json)
     elif saved.receipt is not None:
         _require_signed_fields(fields, receipt := verify_receipt(saved.receipt, public_key))
-        _print_unsigned_names(fields.keys() - {"receipt", *receipt.__struct_fields__})
+        _print_unsigned_names(_find_unsigned_names(receipt, fields) - {"receipt"})
         print_result(receipt, as_json=as_json)
     else:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file} holds no signed quote or receipt")
@@ -303,6 +303,21 @@ def _require_signed_fields(fields: dict[str, object], signed: msgspec.Struct) ->
     raise LatticeError(
         ErrorCode.INVALID_SIGNATURE, "the file's fields differ from its signed payload"
     )
+
+
+def _find_unsigned_names(signed: object, saved: object, prefix: str = "") -> set[str]:
+    """Return the dotted names of the fields of `saved`, at any depth, that `signed` lacks."""
+    names: set[str] = set()
+    if isinstance(signed, msgspec.Struct) and isinstance(saved, dict):
+        for name, item in saved.items():
+            if name in signed.__struct_fields__:
+                names |= _find_unsigned_names(getattr(signed, name), item, f"{prefix}{name}.")
+            else:
+                names.add(prefix + name)
+    elif isinstance(signed, list | tuple) and isinstance(saved, list):
+        for signed_item, item in zip(signed, saved, strict=False):
+            names |= _find_unsigned_names(signed_item, item, prefix)
+    return names
 
 
 def _print_unsigned_names(names: set[str]) -> None:
