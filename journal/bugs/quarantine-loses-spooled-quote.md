@@ -27,3 +27,4 @@ one of two voters can be followed by an election.
 A later run had 100,000 rows of 1,500 bytes in each spool, on a busy machine. Of its 160 s, the export took 5, the copy between supervisors 100,
 and the import 52. The copy opens one TLS connection for each 256 KB. Sending only the rows that a starter lacks needs new messages and a
 new recovery version, so the cost stays. Spools grow that large only during a long time without a primary.
+With that many retained rows on each replica, one round gave a primary after 149 s, no step timed out, and the primary had all rows 16 s later.

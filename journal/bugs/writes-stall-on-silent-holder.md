@@ -28,11 +28,15 @@ Restarting the server would end the other wait. But every start is untrusted, an
 
 **Cost.** One command in each supervisor step while the source is silent.
 
-## Two stalls without a test
+## A slow failover, and a saturated primary
 
-A pause of settlement for over 5 s appeared in 3 of 29 losses of the primary on separate machines, and no fail point is known to produce it. Its only
-symptom is a duration, on which no test may assert. The replacement of a saturated primary took 37 nodes with 16 pilots each. A test could
-slow a primary down, but replacing a slow primary is intended, so it would have no right behavior to assert.
+A pause of settlement for over 5 s appeared in 3 of 29 losses of the primary on separate machines. In one of them a node had crashed, probably with the ledger's lock.
+`test_transaction_commits_in_time_if_a_node_dies_during_a_failover` repeats that: the election took 1.5 s, and the next commit ended after 4.9 to 5.7 s.
+It missed its 5 s in 5 of 6 further runs. The causes of the other two pauses are unknown.
+
+The replacement of a saturated primary took 37 nodes with 16 pilots each. Replacing a slow primary is intended, but it cannot help if the load moves to the successor.
+`test_load_that_follows_the_primary_causes_no_series_of_elections` gives the real detector such latencies, and counts 10 elections in a simulated minute.
+A longer term after each replacement was not built, because it would also delay the failover after a second, real fault.
 
 ## A paused SQLite writer
 

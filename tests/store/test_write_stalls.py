@@ -1,4 +1,4 @@
-"""Single faults that still stop all writes for a time. No write is lost."""
+"""Faults that still stop all writes for a time. No write is lost."""
 
 import asyncio
 import os
@@ -8,7 +8,7 @@ import sys
 import msgspec
 import pytest
 
-from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.base import RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig, open_store
 from testing.replica_set import REPLICA_INDEXES, ReplicaSet
 
@@ -28,6 +28,35 @@ async def run_transaction():
 
 asyncio.run(run_transaction())
 """
+SETTLEMENT_TIMEOUT_SECONDS = 5.0
+CRASH_IN_TRANSACTION = """
+import asyncio, os, sys, msgspec
+from lattice_exchange.store.config import MongoConfig, open_store
+
+class CrashingProgram:
+    def list_required_keys(self, rows):
+        return []
+
+    def compute_changes(self, rows):
+        os._exit(0)
+
+async def run_transaction():
+    store = await open_store(msgspec.json.decode(sys.argv[1], type=MongoConfig))
+    await store.get_document("")
+    print(flush=True)
+    await asyncio.to_thread(sys.stdin.readline)
+    await store.run_transaction(CrashingProgram())
+
+asyncio.run(run_transaction())
+"""
+
+
+class InsertingProgram:
+    def list_required_keys(self, rows):
+        return []
+
+    def compute_changes(self, rows):
+        return RowChanges(inserts={"ledger/key": b""})
 
 
 async def write_document(config):
@@ -58,6 +87,34 @@ def test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen(tmp_p
         replica_set.set_fail_point("stopReplProducer", "off", *followers)
 
         asyncio.run(write_document(config))
+
+
+@pytest.mark.xfail(
+    raises=(StoreError, TimeoutError),
+    strict=False,
+    reason="the server frees a dead node's lock only after 3 to 4.5 s, which add to the election",
+)
+def test_transaction_commits_in_time_if_a_node_dies_during_a_failover(tmp_path):
+    async def commit_after_faults(holder):
+        store = await open_store(config)
+        try:
+            await asyncio.to_thread(holder.stdout.readline)
+            await asyncio.to_thread(
+                lambda: replica_set.pause_replicas(replica_set.wait_for_primary())
+            )
+            async with asyncio.timeout(SETTLEMENT_TIMEOUT_SECONDS):
+                os.write(holder.stdin.fileno(), b"\n")
+                await asyncio.to_thread(holder.wait)
+                await store.run_transaction(InsertingProgram())
+        finally:
+            holder.kill()
+            await store.close()
+
+    with ReplicaSet(tmp_path).run() as replica_set:
+        config = replica_set.store_config
+        command = [sys.executable, "-c", CRASH_IN_TRANSACTION, msgspec.json.encode(config)]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+            asyncio.run(commit_after_faults(holder))
 
 
 @pytest.mark.xfail(
