@@ -9,6 +9,8 @@
 **Fix.** The segment stores each unsent update's checksum. A mismatch ends the segment, like its other damaged files, and nothing is sent.
 The update cannot be proven again, because the erased rows and the earlier key are destroyed.
 
-**Test.** `test_damaged_update_ends_its_segment_and_is_not_sent`.
+An independent model tester of the operator's tools then deleted the file instead, and the node logged `FileNotFoundError` without end. That now ends the segment too.
+
+**Tests.** `test_damaged_update_ends_its_segment_and_is_not_sent` and `test_missing_update_ends_its_segment`.
 
 **Cost.** One optional field. The segment's records need another sketch.

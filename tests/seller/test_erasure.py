@@ -352,6 +352,19 @@ def test_damaged_update_ends_its_segment_and_is_not_sent(node, gateway, commitme
     assert not any(bytes(content) in frame for frame in gateway.frames)
 
 
+def test_missing_update_ends_its_segment(node, gateway, commitment_id):
+    node.kill()
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, [7])
+        SegmentFiles(clinic.state, 1).get_update_path(1).unlink()
+
+        node.start()
+
+        problem = wait_until(lambda: clinic.get_status().enrollment_problem, "it has a problem")
+    assert problem == "segment 1 ended: its files are damaged"
+    wait_until(lambda: gateway.commitment_id is None, "it is delisted")
+
+
 def count_padded_rows(state, session):
     request = msgspec.structs.replace(session.request, sampling_rate=1.0)
     session = msgspec.structs.replace(session, request=request)

@@ -154,8 +154,8 @@ class ListingService:
         await self._replicator.confirm_checkpoint(channel)
         version_number = segment.sent_version_number + 1
         path = SegmentFiles(self._state, segment.sequence_number).get_update_path(version_number)
-        checksum = zlib.crc32(update := path.read_bytes())
-        if segment.update_checksums.get(version_number, checksum) != checksum:
+        checksum = zlib.crc32(update := path.read_bytes() if path.exists() else b"")
+        if not update or segment.update_checksums.get(version_number, checksum) != checksum:
             problem = f"segment {segment.sequence_number} ended: its files are damaged"
             _logger.error(problem)
             segments.end_segment(self._state, segment.sequence_number, problem)
