@@ -55,6 +55,23 @@ async def test_names_of_label_groups_do_not_split_a_lineage(market):
     assert quote.free_gain == pytest.approx(delivery.realized_gain, abs=0.11)
 
 
+@pytest.mark.parametrize("is_renamed_first", [False, True])
+@run_with_market()
+async def test_groups_of_one_class_each_do_not_split_a_lineage(market, is_renamed_first):
+    await add_sellers(market, 1)
+    # The names sort in the reverse order of their classes.
+    groups = {f"group{99 - index}": [index] for index in range(purchase_harness.CLASS_COUNT)}
+    tasks = [await market.buyer.create_task(label_groups=item) for item in (None, groups)]
+    task, later_task = tasks[::-1] if is_renamed_first else tasks
+    delivery, _ = await market.buyer.purchase_sellers(task, FIRST_ID)
+
+    quote = await market.buyer.request_quote(later_task, FIRST_ID)
+
+    assert quote.no_sale_reason == "already_purchased"
+    assert quote.free_alternative.payment_id == delivery.payment_id
+    assert quote.free_gain == pytest.approx(delivery.realized_gain, abs=0.11)
+
+
 @run_with_market()
 async def test_stored_tasks_with_one_training_set_and_two_lineages_are_joined(market):
     await add_sellers(market, 1)
@@ -108,6 +125,23 @@ async def test_seller_is_not_sold_again_for_a_training_set_with_one_row_more_or_
     assert (await buyer.request_quote(shorter_task, FIRST_ID, ignore_purchases=True)).lines
     other_quote = await buyer.request_quote(await create_task(61, 120), FIRST_ID)
     assert (len(other_quote.lines), other_quote.purchased_sellers) == (1, [])
+
+
+@run_with_market()
+async def test_sold_rows_that_were_uploaded_before_the_restore_regain_their_lineage(market):
+    buyer, node = market.buyer, market.nodes[0]
+    features, labels = purchase_harness.generate_table(120, seed=3)
+    train = encode_dataset(features, labels)
+    sold_task = await buyer.create_task(train=train)
+    keys = [x.key async for x in node.store.iterate_documents("training-sets/")]
+    await node.store.write_documents([], [*keys, build_task_key(BUYER_ID, sold_task.task_id)])
+    await buyer.create_task(train=encode_dataset(features.round(2), labels))
+    renamed_task = await buyer.create_task(train=train, name="renamed")
+
+    await node.lineages.restore_assignment(BUYER_ID, sold_task.task_id, sold_task.lineage_id)
+
+    joined_ids = await node.lineages.list_joined_ids(BUYER_ID, renamed_task.lineage_id)
+    assert joined_ids == (sold_task.lineage_id,)
 
 
 @run_with_market()

@@ -141,26 +141,30 @@ class OwnedModels:
         """Return the model of a delivered payment, with the label names of `task`."""
         schema = await self.schemas.wait_for_schema()
         model_file = await self._purchases.get_model_file(payment_id, schema)
-        if task.label_groups is None:
-            return model_file
-        purchase = await self._purchases.get_purchase(payment_id)
-        quote, model_groups = purchase.decode_quote(), None
-        if purchase.result is not None:
-            model_groups = purchase.result.label_groups
+        names = list(map(normalize_label, decode_model(model_file).class_names))
+        class_groups = {name: [name] for name in schema.class_names}
+        groups = dict(sorted(task.label_groups.items())) if task.label_groups else class_groups
+        has_equal_names = names == list(map(normalize_label, groups))
         try:
-            if model_groups is None:
-                model_task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
-                model_groups = model_task.label_groups
+            # A group with the name of a class contains that class.
+            is_ungrouped = names == list(map(normalize_label, class_groups))
+            model_groups = class_groups if is_ungrouped else await self._find_groups(payment_id)
         except LatticeError as error:
             # A restore has lost that task, so only equal names tell which output is which group.
-            names = list(map(normalize_label, decode_model(model_file).class_names))
-            expected_names = list(map(normalize_label, sorted(task.label_groups)))
-            if error.code is not ErrorCode.NOT_FOUND or names != expected_names:
+            if error.code is not ErrorCode.NOT_FOUND or not has_equal_names:
                 raise
             return model_file
-        if model_groups is None or model_groups == task.label_groups:
+        if model_groups is None or (has_equal_names and model_groups == groups):
             return model_file
-        return await asyncio.to_thread(_rename_groups, model_file, model_groups, task.label_groups)
+        return await asyncio.to_thread(_rename_groups, model_file, model_groups, groups)
+
+    async def _find_groups(self, payment_id: str) -> dict[str, list[str]] | None:
+        """Return the `label_groups` of a delivered payment's task."""
+        purchase = await self._purchases.get_purchase(payment_id)
+        if purchase.result is not None and purchase.result.label_groups is not None:
+            return purchase.result.label_groups
+        quote = purchase.decode_quote()
+        return (await self.tasks.get_task(quote.buyer_id, quote.task_id)).label_groups
 
     async def _find_purchase(self, task: Task, payment_id: str) -> EarlierPurchase | None:
         if (cached := self._delivered.get(key := (task.task_id, payment_id))) is not None:
@@ -227,8 +231,8 @@ def measure_model(
 def _rename_groups(
     model_file: bytes, model_groups: Mapping[str, list[str]], groups: Mapping[str, list[str]]
 ) -> bytes:
-    """Give a model the names of `groups`, an equal partition. Outputs are sorted by name."""
-    model, names = decode_model(model_file), tuple(sorted(groups))
+    """Give a model the names and the output order of `groups`, an equal partition."""
+    model, names = decode_model(model_file), tuple(groups)
     classes_by_key = {normalize_label(name): classes for name, classes in model_groups.items()}
     output_classes = [classes_by_key[normalize_label(name)] for name in model.class_names]
     order = [output_classes.index(groups[name]) for name in names]

@@ -77,8 +77,13 @@ class TrainingSummary(NamedTuple):
 
 
 def get_partition(label_groups: dict[str, list[str]] | None) -> list[list[str]] | None:
-    """Return the classes of each of the resolved `label_groups`, whatever the groups' names."""
-    return None if label_groups is None else sorted(label_groups.values())
+    """Return the classes of each of the resolved `label_groups`, whatever the groups' names.
+
+    Groups of one class each only rename the classes, so they give None, as no groups do.
+    """
+    if label_groups is None or all(len(classes) == 1 for classes in label_groups.values()):
+        return None
+    return sorted(label_groups.values())
 
 
 def summarize_training_set(

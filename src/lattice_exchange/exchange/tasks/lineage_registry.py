@@ -97,15 +97,19 @@ class LineageRegistry:
         The training set that started the lineage may be lost, so an upload cannot derive that ID.
         """
         # That set derives `lineage_id` again, even if a draft has since started another lineage.
-        alias = msgspec.msgpack.encode(_Assignment(lineage_id))
-        await self._store.put_if_absent(_build_alias_key(buyer_id, lineage_id), alias)
+        alias = await self._store.update_object(
+            _build_alias_key(buyer_id, lineage_id),
+            _Assignment,
+            lambda stored: stored or _Assignment(lineage_id),
+        )
         task = await self._tasks.find_task(buyer_id, task_id)
         stored_id = task.lineage_id if task else await self.find_assignment(buyer_id, task_id)
         if stored_id is None:
             await self._store_assignment(buyer_id, task_id, lineage_id)
-        elif stored_id != lineage_id:
+        # An upload before the restore may have given the task, or only its rows, another lineage.
+        if other_ids := {alias.lineage_id, stored_id or lineage_id} - {lineage_id}:
             joined = await self._get_joined_lineages(buyer_id)
-            await self._join_lineages(buyer_id, joined, [stored_id, lineage_id])
+            await self._join_lineages(buyer_id, joined, [*other_ids, lineage_id])
 
     async def record_assignment(self, task: Task) -> None:
         """Let a task with `builds_on` be created again after the task that it names is purged."""
