@@ -53,14 +53,15 @@ class ResultDirectory:
         return TrueScores(SCORES_PATH, self._weighted_scores_path)
 
     def train_weighted_mixes(self, market: CorpusMarket, run: list[TaskRecord]) -> None:
-        """Compute the ground truth that depends on the weights in a run's quotes."""
+        """Compute the ground truth of `run` that is not committed: new weights or a new market."""
         scores = self.read_scores()
         evaluation = MarketEvaluation(market, scores)
         trainings = {
-            task.get_training(quote.seller_ids)
+            task.get_training(mix)
             for record in run
             for quote in record.quotes
             if (task := evaluation.find_corpus_task(record.task, quote))
+            for mix in ((), quote.seller_ids)
         }
         for training in trainings:
             if not scores.has_scores(market, training):

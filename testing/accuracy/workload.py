@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from calibration.corpus.catalogue import HELD_OUT_ENCODER_MARKETS
-from calibration.corpus.market import CorpusMarket, Split
+from calibration.corpus.market import LEAN_SELLER_COUNT, CorpusMarket, Split
 from calibration.corpus.tasks import SEARCH_SELLER_LIMIT, CorpusTask, list_tasks
 from calibration.corpus.truth import METRICS
 from testing.accuracy.records import BenchmarkTask
@@ -27,7 +27,17 @@ _GROUP_NAMES = ("benign", "malignant")
 
 
 def build_tasks(market: CorpusMarket) -> list[BenchmarkTask]:
-    """Return every metric for the two smaller buyers, and one metric for each other task."""
+    """Return every metric for the two smaller buyers, and one metric for each other task.
+
+    A lean market has every metric for each task without a fixed `buyer_share`.
+    """
+    if len(market.sellers) == LEAN_SELLER_COUNT:
+        return [
+            _build_task(index, task, metric)
+            for index, task in enumerate(list_tasks(market))
+            if task.buyer_share is None
+            for metric in METRICS
+        ]
     small_buyer, medium_buyer, _ = market.buyers
     tasks = []
     for index, task in enumerate(list_tasks(market)):
