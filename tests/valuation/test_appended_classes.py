@@ -218,3 +218,16 @@ def test_logistic_interval_holds_for_an_append_that_outgrows_its_pilot(width):
         relative_errors.append(abs(error) / (np.ptp(quote.gain_interval) / 2))
 
     assert np.mean(relative_errors) < 0.7
+
+
+def test_logistic_gain_is_not_overestimated_after_an_append_to_a_large_table():
+    draw_rows, errors = GaussianClasses(CLASS_COUNT, 8, 0.6).draw_records, []
+    for seed in range(100 * SEED, 100 * SEED + 40, 10):
+        row_counts = 1_500, 240, 8_000, 10_000, 30_000
+        reference, train, validation, *segments = map(draw_rows, row_counts, range(seed, seed + 5))
+        task = TaskData(*train, *validation, ModelSpec())
+        evidence = InProcessMarket(reference, seed).simulate_evidence("clinic", segments[0])
+        quote = build_appended_market(evidence, segments[1], reference).quote_task(task, ["clinic"])
+        errors.append(quote.predicted_gain - measure_task_gain(task, segments))
+
+    assert np.mean(errors) == pytest.approx(0, abs=0.5)
