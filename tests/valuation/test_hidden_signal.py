@@ -33,11 +33,11 @@ def build_task(draw_records, model):
     return TaskData(*draw_records(240, SEED + 2), *draw_records(4_000, SEED + 3), model)
 
 
-def quote_without_pilots(draw_records, records):
+def quote_without_pilots(draw_records, records, l2_penalty=1.0):
     market = InProcessMarket(draw_records(400, SEED + 1), SEED)
     table = build_table(market.context.transform, *records)
     market.add_evidence(clinic=(simulate_sketch(table, market.context.class_count, market.rng), []))
-    task = build_task(draw_records, ModelSpec("mlp", 64))
+    task = build_task(draw_records, ModelSpec("mlp", 64, l2_penalty))
     return market.quote_task(task), task
 
 
@@ -68,6 +68,30 @@ def test_noisy_seller_without_pilots_is_not_quoted_the_whole_nonlinear_gain():
 
     scores = measure_scores(train, validation, [records], task.model, seeds=(0,))
     assert quote.predicted_gain < scores.balanced_accuracy - quote.baseline_score + 4
+
+
+def quote_small_noisy_table(class_count, width, row_count, l2_penalty=1.0):
+    """Return the quote without pilots and the true gain, with half of the labels shuffled."""
+    draw_records = BimodalClasses(class_count, width).draw_records
+    records = draw_records(row_count, SEED + 10)
+    np.random.default_rng(SEED).shuffle(records.labels[: row_count // 2])
+    quote, task = quote_without_pilots(draw_records, records, l2_penalty)
+    return quote, measure_task_gain(task, [records])
+
+
+def test_small_noisy_table_is_quoted_the_nonlinear_gain_only_under_a_strong_penalty():
+    results = [quote_small_noisy_table(12, 64, 4_000, l2_penalty) for l2_penalty in (1.0, 30.0)]
+
+    weak_error, strong_error = (quote.predicted_gain - true_gain for quote, true_gain in results)
+    assert weak_error < 11
+    assert strong_error > -10
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no release shows the overfitting")
+def test_mlp_interval_holds_for_a_small_binary_table_with_noisy_labels():
+    quote, true_gain = quote_small_noisy_table(2, 32, 3_000)
+
+    assert quote.gain_interval[0] <= true_gain
 
 
 def test_quote_without_pilots_is_not_widened_for_classes_of_one_shape():
