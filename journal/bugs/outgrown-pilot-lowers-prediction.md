@@ -20,4 +20,5 @@ teacher instead of 85% removed 2 of its 3 points in two draws. That changes pric
 
 **A regression.** The shift was fitted on small tables. An independent model tester found ordinary appends quoted too high, with an error of 1.21 points instead
 of 1.03. The shift is now a third of what it was, for which that tester's logs give 1.01 points and 96% coverage. The width is unchanged. The small tables above were
-not measured again, beyond their test.
+not measured again, beyond their test. `test_logistic_gain_is_not_overestimated_after_an_append_to_a_large_table` has a mean error of 0.2 points, and 0.7 with the
+earlier shift. On a cluster, the tester's seller is now 0.8 to 1.5 points too high right after its append, and 1.1 to 1.4 after its pilots, in three runs. Listed in one batch, it is 0.9 to 1.0 too high.

@@ -36,6 +36,4 @@ prediction before the correction, for other reasons than a linear teacher, and t
 falls to 35% between predicted gains of 0 and -5 points. The half-width is unchanged, so the interval covers no shift and the whole one.
 `test_harmful_seller_is_not_quoted_the_whole_nonlinear_gain_of_its_sketch` checks that.
 
-**A second regression, still open.** A `histogram` seller with 24% wrong labels is quoted 12 to 17 points for a true 6, where it was 4 to 6. The correction
-stays, because over 75 fresh markets it lowers the error of MLP quotes without pilots from 4.5 to 3.8 points, and raises their coverage from 86 to 94%.
-No fix was tried. `test_noisy_seller_without_pilots_is_not_quoted_the_whole_nonlinear_gain` is an expected failure.
+**A second regression.** Small sellers with noisy labels were [quoted too high](noisy-seller-credited-with-nonlinear-gain.md).
