@@ -16,7 +16,7 @@ from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
 from lattice_exchange.protocol.signatures import decode_document
-from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
+from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
 from lattice_exchange.valuation.pilots.planning import compute_round_size
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
 from lattice_exchange.valuation.pricing.search import SearchResult
@@ -232,3 +232,70 @@ async def test_pilots_whose_ids_the_seller_has_used_run_under_new_ids(market):
 
     await wait_until(lambda: node.presence.sellers[seller.seller_id].piloted_commitment_id)
     assert len(node.evidence.get_solo_pilot_ids(seller.commitment_id)) == 2
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_approval_that_ends_during_an_audit_fails_no_audit(market):
+    seller, quote_fields = await add_piloted_seller(market)
+
+    async def refuse_sixth_round(request):
+        # A node refuses before its heartbeat reports the new policy.
+        return Refusal(RefusalCode.NOT_APPROVED) if request.round_index >= 5 else None
+
+    seller.overrides[TrainingRound] = refuse_sixth_round
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert payment.void_reason == "purpose_not_approved"
+    assert await count_offered_pilots(market, seller) == 0  # Although its heartbeat approves them.
+    seller.overrides = {}
+    await wait_until(lambda: market.nodes[0].evidence.has_outcome_pilot(seller.commitment_id))
+    await market.nodes[0].market_cache.refresh_snapshot()
+    assert await count_offered_pilots(market, seller) == 2
+    assert (await market.pay_quote([seller], **quote_fields)).status == "settled"
+    assert await list_failures(market) == []
+    assert len(seller.opened_sessions) == 3  # Two solo pilots, and one charge for the audit.
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_claim_of_a_withdrawn_approval_only_postpones_a_failure(market):
+    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+    seller.overrides[OpenTraining] = reply_with(Refusal(RefusalCode.NOT_APPROVED))
+    drawn = await market.pay_quote([seller], **quote_fields)
+    market.configure_nodes(outcome_audit_share=0.0)
+    undrawn = await market.pay_quote([seller], **quote_fields)
+    assert drawn.void_reason == undrawn.void_reason == "purpose_not_approved"
+    seller.overrides = {}
+    await wait_until(lambda: market.nodes[0].evidence.has_outcome_pilot(seller.commitment_id))
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert payment.void_reason == "outcome_audit_failed"
+    assert (await market.get_status(seller)).state == "locked"
+
+
+@pytest.mark.parametrize(
+    ("remaining_share", "expected_void_reason"), [(0.3, None), (0.0, "outcome_audit_failed")]
+)
+@run_with_market(outcome_audit_share=1.0)
+async def test_audit_that_exceeds_a_lowered_ceiling_is_planned_again(
+    market, monkeypatch, remaining_share, expected_void_reason
+):
+    seller, quote_fields = await add_piloted_seller(market)
+    monkeypatch.setattr(outcome_pilots, "_MAX_HEARTBEAT_WAIT_SECONDS", 60.0)
+    rho, noise_multipliers = remaining_share * harness.BUDGET.fresh_pilot_rho, []
+
+    async def refuse_first_cost(request):
+        noise_multipliers.append(request.noise_multiplier)
+        is_cheaper = request.noise_multiplier > noise_multipliers[0]
+        return None if is_cheaper else Refusal(RefusalCode.BUDGET_EXCEEDED)
+
+    seller.overrides[OpenTraining] = refuse_first_cost
+    payment = await market.hold_payment([seller], **quote_fields)
+    await wait_until(
+        lambda: any(x.pilot_id.startswith("outcome") for x in seller.list_requests(CloseTraining))
+    )
+    monkeypatch.setattr(harness, "BUDGET", replace(harness.BUDGET, fresh_pilot_rho=rho))
+    await wait_for_heartbeat(market, seller)
+
+    assert (await market.wait_for_payment(payment)).void_reason == expected_void_reason
+    assert len(await list_failures(market)) == (expected_void_reason is not None)

@@ -18,6 +18,7 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAudi
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.protocol.api_quotes import QuoteLine
+from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
 from lattice_exchange.valuation.pilots.planning import (
     GENERATION_GROWTH,
@@ -31,6 +32,7 @@ from lattice_exchange.valuation.pilots.shortfall import is_informative
 _MAX_INTERRUPTED_ATTEMPT_COUNT = 8
 _PRESENCE_POLL_SECONDS = 0.5
 _MAX_COPY_WAIT_SECONDS = 5.0
+_MAX_HEARTBEAT_WAIT_SECONDS = 5.0
 
 
 class MissingPilot(Enum):
@@ -54,15 +56,22 @@ class OutcomePilots:
     async def get_pilot(self, line: QuoteLine, solo: PilotResult) -> PilotResult | MissingPilot:
         """Return a stored or new pilot that ran to its end, or why there is none.
 
-        A truncated pilot's under-trained model is no evidence against the seller.
+        A truncated pilot's under-trained model is no evidence against the seller. Nor is its first
+        refusal, since the plan may predate a lower ceiling.
         """
+        has_refused = is_refused = False
         for _ in range(_MAX_INTERRUPTED_ATTEMPT_COUNT):
+            candidate = self._build_candidate(line)
             result = await self._run_attempt(line, solo)
             if isinstance(result, MissingPilot) or result.is_complete:
                 return result
-            if not result.is_interrupted:
-                return await self._record_refusal(line, solo)
-        return MissingPilot.UNANSWERED
+            is_refused = not result.is_interrupted
+            if is_refused and self._build_candidate(line) == candidate:
+                if has_refused:
+                    break
+                await self._wait_for_budget_change(line, candidate)
+                has_refused = True
+        return await self._record_refusal(line, solo) if is_refused else MissingPilot.UNANSWERED
 
     async def record_state(
         self,
@@ -124,11 +133,19 @@ class OutcomePilots:
         try:
             job = await self.runner.submit_job(PilotJob("outcome", attempt))
             await self._run_while_present(job, line.seller_id)
-        except SellerUnresponsiveError:
+        except SellerUnresponsiveError as error:
             await self.record_state(line, solo, is_due=True, stalled_pilot_id=attempt.pilot_id)
-            return MissingPilot.UNANSWERED
+            is_unapproved = error.cause == RefusalCode.NOT_APPROVED
+            return MissingPilot.NOT_APPROVED if is_unapproved else MissingPilot.UNANSWERED
         (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
         return result
+
+    async def _wait_for_budget_change(self, line: QuoteLine, candidate: PilotCandidate) -> None:
+        """Let a heartbeat with another budget than that of `candidate` follow a refusal."""
+        for _ in range(round(_MAX_HEARTBEAT_WAIT_SECONDS / _PRESENCE_POLL_SECONDS)):
+            if self._build_candidate(line) != candidate:
+                break
+            await asyncio.sleep(_PRESENCE_POLL_SECONDS)
 
     async def _wait_for_pilot_copies(self, seller_id: str) -> None:
         """Let a seller that has just connected return the generations that a restore has lost."""

@@ -59,6 +59,10 @@ class Federation:
         """Return whether a seller has refused only because it cannot continue under this ID."""
         return not _LOST_SESSION_REFUSALS.isdisjoint(self.refusals.values())
 
+    def has_withdrawn_approval(self) -> bool:
+        """Return whether a seller has refused by its policy, which leaves its session open."""
+        return messages.RefusalCode.NOT_APPROVED in self.refusals.values()
+
     def has_used_id(self) -> bool:
         """Return whether a seller has closed this ID or used it for another plan."""
         return not _USED_ID_REFUSALS.isdisjoint(self.refusals.values())

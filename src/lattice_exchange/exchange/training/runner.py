@@ -186,7 +186,8 @@ class PilotRunner:
         """Run a stored job, or wait while another node does, and return its evidence entry.
 
         Raises:
-            SellerUnresponsiveError: The seller of an outcome pilot is silent. The job stays stored.
+            SellerUnresponsiveError: The seller of an outcome pilot is silent, or `cause` is its
+                `NOT_APPROVED` refusal. The job stays stored.
         """
         pilot_id = job.plan.pilot_id
         while True:
@@ -247,9 +248,10 @@ class PilotRunner:
             elif job.kind == "solo" or (job.kind == "training_job" and not result.is_complete):
                 result = msgspec.structs.replace(result, is_interrupted=federation.has_used_id())
             elif job.kind == "outcome" and not result.is_complete:
-                if not federation.refusals:
+                if not federation.refusals or federation.has_withdrawn_approval():
                     await store.put_object(_build_state_key(plan.pilot_id), state, fence=fence)
-                    raise SellerUnresponsiveError(f"no update for round {state.round_index}")
+                    cause = f"no update for round {state.round_index}"
+                    raise SellerUnresponsiveError(next(iter(federation.refusals.values()), cause))
                 is_interrupted = federation.has_lost_session()
                 result = msgspec.structs.replace(result, is_interrupted=is_interrupted)
             await evidence.record_pilot(
