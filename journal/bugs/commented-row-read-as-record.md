@@ -21,7 +21,13 @@ A first column of dates counted as free text too, so its commented rows stayed r
 (`test_row_that_starts_with_a_date_can_be_commented_out`). The first fix also took notes that mostly start with a date for such a column,
 and dropped their rows of `# none` (`test_notes_that_start_with_dates_are_free_text`).
 
+An independent model tester of the clients then showed that one cell reversed the meaning of `# ` in such a column. With one `NA`, quoted dates
+or a time zone, a commented row was stored. Below 200 bare dates, later notes of `# none` were dropped. The test of the column now accepts those
+spellings (`test_date_spelling_keeps_no_commented_row`). Because it sees only a sample, each `# ` row is also checked against it: other text among
+dates, or a date among other text, is refused (`test_comment_mark_among_dates_and_other_text_is_refused`).
+
 **Limit.** In a first column of free text, `# none` is a valid note, and the property test writes it. Such a row stays data.
+A column of dates in a spelling that the reader does not know counts as free text.
 
 **Tests.** The last eight tests of `tests/datasets/test_exact_rows.py`, from `test_row_that_is_commented_out_is_skipped`.
 

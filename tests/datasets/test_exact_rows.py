@@ -336,6 +336,44 @@ def test_row_that_starts_with_a_date_can_be_commented_out(tmp_path, date, row_in
     assert_equal_rows(read_text(tmp_path, "\n".join(lines)), build_frame().drop(index=row_index))
 
 
+def build_visit_lines(visits, **options):
+    frame = build_frame(len(visits))
+    frame.insert(0, "visited", visits)
+    return frame.to_csv(index=False, **options).splitlines()
+
+
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_NONNUMERIC])
+@pytest.mark.parametrize("row_index", [7, 20])
+@pytest.mark.parametrize(
+    "visit",
+    [
+        *("NA", "NaT", "NULL", "", "01-Mar-2024", "01MAR2024", "1 March 2024", "01.03.2024"),
+        *("2024-03-01 10:00:00 UTC", "2024-03-01 10:00:00 +0100", "3/1/24 9:30 pm"),
+    ],
+)
+def test_date_spelling_keeps_no_commented_row(tmp_path, visit, row_index, quoting):
+    lines = build_visit_lines(["2024-03-01"] * 20 + [visit] * 20, quoting=quoting)
+    lines[row_index + 1] = f"# {lines[row_index + 1]}"
+
+    assert_equal_rows(read_text(tmp_path, "\n".join(lines)), build_frame().drop(index=row_index))
+
+
+@pytest.mark.parametrize(
+    "visits",
+    [["2024-03-01"] * 300 + ["# none"], ["2024-03-01"] * 38 + ["cancelled", "# 2024-03-01"]],
+)
+def test_comment_mark_among_dates_and_other_text_is_refused(tmp_path, visits):
+    with pytest.raises(LatticeError, match="mixes dates and other text"):
+        read_text(tmp_path, "\n".join(build_visit_lines(visits)))
+
+
+def test_comment_without_numbers_may_stand_among_dates(tmp_path):
+    lines = build_visit_lines(["2024-03-01"] * 40)
+    lines.insert(5, "# units" + ",mm" * (WIDTH + 1))
+
+    assert_equal_rows(read_text(tmp_path, "\n".join(lines)), build_frame())
+
+
 def test_notes_that_start_with_dates_are_free_text(tmp_path):
     frame = build_frame()
     frame.insert(0, "notes", ["2024-03-01 seen again"] * 36 + ["# none"] * 4)

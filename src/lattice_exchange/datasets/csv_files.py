@@ -23,6 +23,7 @@ from lattice_exchange.datasets.csv_layout import (
     MAX_LINE_BYTES,
     Layout,
     find_layout,
+    is_ambiguous_comment,
     spans_rows,
 )
 from lattice_exchange.datasets.limits import MAX_BLOCK_ROW_COUNT, require_plausible_compression
@@ -166,6 +167,8 @@ def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.Rec
             for batch in batches:
                 if layout.starts_with_metadata_id:
                     _require_distinct_comments(batch, comment_cells)
+                if layout.starts_with_date or layout.starts_with_free_text:
+                    _refuse_comments_among_dates(batch, layout)
                 yield _remove_rows_without_data(batch, layout)
     except (pa.ArrowException, UnicodeError):
         # Arrow's own message quotes the row.
@@ -240,6 +243,17 @@ def _require_distinct_comments(batch: pa.RecordBatch, comment_cells: set[str]) -
                 "they are comments, or else put another column first"
             )
         comment_cells.add(cell)
+
+
+def _refuse_comments_among_dates(batch: pa.RecordBatch, layout: Layout) -> None:
+    """Refuse a row that starts with "# none" among dates, or with "# 2024-03-01" among notes."""
+    rows = batch.filter(pc.match_substring_regex(batch.column(0), _COMMENT_PATTERN))
+    for cells in zip(*(column.to_pylist() for column in rows.columns), strict=True):
+        if is_ambiguous_comment(list(cells), layout):
+            raise build_file_error(
+                "the first column mixes dates and other text, so a row that starts with '# ' may "
+                "be data or a comment: delete the comments, or else put another column first"
+            )
 
 
 def _remove_padded_quotes(cells: pa.Array) -> pa.Array:

@@ -19,7 +19,12 @@ from lattice_exchange.datasets.table import ColumnNames, build_file_error
 MAX_LINE_BYTES = 2**22
 DELIMITERS = ",;\t| "
 DATE_PATTERN = r"\d{1,4}([-/.])\d{1,2}\1\d{1,4}([ T]\d\d?(:\d\d){1,2})?"
-_DATE_CELL_PATTERN = re.compile(rf"(?:#\s+)?{DATE_PATTERN}[\d.:+Z-]*( [AP]M)?")
+_MONTH_PATTERN = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+_DATE_CELL_PATTERN = re.compile(
+    rf"(?:{DATE_PATTERN}|\d\d?[- ]?{_MONTH_PATTERN}[- ]?\d{{2,4}}|{_MONTH_PATTERN} \d\d?, \d{{4}})"
+    r"( \d\d?:)?[\d.:+Z-]*( (?i:[ap]m))?( (UTC|GMT|[A-Z]{1,3}T))?( ?[+-]\d\d(:?\d\d)?)?"
+)
+_MISSING_DATES = frozenset(["", "NA", "N/A", "#N/A", "NaT", "NaN", "nan", "NULL", "null", r"\N"])
 _MAX_HEADER_ROW_COUNT = 100
 _SAMPLE_ROW_COUNT = 200
 _NUMBER_PATTERN = re.compile(r"[+\-\N{MINUS SIGN}]?[.,]?\d[\d.,]*([eE][+-]?\d+)?")
@@ -36,7 +41,7 @@ class Layout:
 
     A table `starts_with_free_text` if its first column is a textual group or site, or is no
     feature, role, index, date or ID. It `starts_with_metadata_id` if that is a textual ID without
-    a role.
+    a role, and `starts_with_date` if it has dates where it could have free text.
     """
 
     delimiter: str
@@ -46,6 +51,7 @@ class Layout:
     number_count: int
     starts_with_free_text: bool
     starts_with_metadata_id: bool
+    starts_with_date: bool
 
 
 def find_layout(sample: str, columns: ColumnNames) -> Layout:
@@ -87,15 +93,13 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
             data_rows = [cells for cells in data_rows if cells[0] != "#"]
             field_names = _align_names(names, data_rows, columns) if data_rows else names
             separator = _find_decimal_separator(field_names, data_rows, columns, delimiter)
-            is_text, is_id = _classify_first_column(field_names, data_rows, columns)
             return Layout(
                 delimiter,
                 field_names,
                 line_counts[index],
                 separator,
                 max_number_count,
-                is_text,
-                is_id,
+                *_classify_first_column(field_names, data_rows, columns),
             )
     problems.append(
         f"no header row above numeric data in the first {_MAX_HEADER_ROW_COUNT} rows; "
@@ -150,16 +154,36 @@ def _is_longer_header(cells: list[str], names: list[str], columns: ColumnNames) 
     return len(cells) >= len(names) and any(is_label_name(cell, columns) for cell in cells)
 
 
-def _classify_first_column(names: list[str], rows: Rows, columns: ColumnNames) -> tuple[bool, bool]:
-    """Return `Layout.starts_with_free_text` and `Layout.starts_with_metadata_id`."""
+def is_ambiguous_comment(cells: list[str], layout: Layout) -> bool:
+    """Return whether `cells`, which start with "# ", could be a record or a commented-out one."""
+    value = _remove_comment_mark(cells[0])
+    is_date = _DATE_CELL_PATTERN.fullmatch(value) is not None
+    is_unexpected = (layout.starts_with_free_text and is_date) or (
+        layout.starts_with_date and not is_date and value not in _MISSING_DATES
+    )
+    return is_unexpected and 2 * _count_numbers([x.strip() for x in cells]) >= layout.number_count
+
+
+def _remove_comment_mark(cell: str) -> str:
+    """A parser keeps the quotes that follow the mark."""
+    return re.sub(r"^#(\s+|$)", "", cell.strip()).strip('"')
+
+
+def _classify_first_column(
+    names: list[str], rows: Rows, columns: ColumnNames
+) -> tuple[bool, bool, bool]:
+    """Return `starts_with_free_text`, `starts_with_metadata_id` and `starts_with_date`."""
     first_cells = [cells[0] for cells in rows]
-    is_date = all(_DATE_CELL_PATTERN.fullmatch(cell) for cell in first_cells if cell)
-    if _count_numbers(first_cells) or (is_date and any(first_cells)):
-        return False, False
+    values = set(map(_remove_comment_mark, first_cells)) - _MISSING_DATES
+    is_date = bool(values) and all(map(_DATE_CELL_PATTERN.fullmatch, values))
+    if _count_numbers(first_cells) and not is_date:
+        return False, False, False
     role_indices = find_role_indices(names, columns)
     is_candidate = 0 in list_feature_indices(names, role_indices, replace(columns, excluded=()))
     is_text = is_candidate or 0 in (role_indices.get("group"), role_indices.get("site"))
-    return is_text, not is_text and 0 not in role_indices.values()
+    if is_date:
+        return False, False, is_text
+    return is_text, not is_text and 0 not in role_indices.values(), False
 
 
 def _is_title(names: list[str], next_rows: Rows) -> bool:
