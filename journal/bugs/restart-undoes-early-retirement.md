@@ -10,4 +10,8 @@
 
 **Test.** `test_retirement_before_the_initial_file_outlasts_a_restart`.
 
+**Regression.** An independent model tester of the clients found that this `commit` failed with `empty_dataset`, because its plan
+needs records. So nothing undid the retirement. It now requests the initial listing, without a plan, as a first start does
+(`test_commit_undoes_a_retirement_before_the_initial_file`). `--dry-run` still reports that the node has no records.
+
 **Cost.** One optional field.

@@ -7,6 +7,7 @@ from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import decode_frame
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.protocol.training_messages import TrainingUpdate
+from testing.cli import run_lattice_json
 from testing.waiting import wait_until
 from tests.seller.harness import (
     LABELS,
@@ -94,6 +95,19 @@ def test_retirement_before_the_initial_file_outlasts_a_restart(node, gateway):
     assert not gateway.wait_for_heartbeat(lambda heartbeat: True).is_enrolling
     with node.open_clinic() as clinic:
         assert not clinic.state.get_listing().is_offered
+
+
+def test_commit_undoes_a_retirement_before_the_initial_file(node, gateway):
+    with node.open_clinic() as clinic:
+        clinic.retire_listing()
+    node.start()
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+
+    status = run_lattice_json("seller", "commit", "--no-wait", "--config", node.config_file)
+
+    assert status["is_enrolling"]
+    gateway.enroll_node()
+    assert len(gateway.list_segment_ids()) == 1
 
 
 def test_linking_patients_lowers_the_reported_unit_count(node, gateway, commitment_id):

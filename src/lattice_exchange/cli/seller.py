@@ -199,16 +199,18 @@ def commit_records(
     """
     _require_exclusive_options(context, "is_dry_run", "is_queued", "timeout_seconds")
     with _open_clinic(config) as clinic:
-        plan = clinic.plan_commit()
-        if is_dry_run:
-            _print_report(plan, as_json)
-            if plan.omissions and not (allows_partial or as_json):
-                _print_warnings(["`commit` refuses this plan without --allow-partial"])
-            return
-        if not as_json:
-            _print_plan(plan)
-        require_complete_plan(plan, allows_partial=allows_partial)
-        clinic.request_commit()
+        plan = None  # `initial_data_file` has none, because the node adds it later.
+        if is_dry_run or not clinic.request_initial_listing():
+            plan = clinic.plan_commit()
+            if is_dry_run:
+                _print_report(plan, as_json)
+                if plan.omissions and not (allows_partial or as_json):
+                    _print_warnings(["`commit` refuses this plan without --allow-partial"])
+                return
+            if not as_json:
+                _print_plan(plan)
+            require_complete_plan(plan, allows_partial=allows_partial)
+            clinic.request_commit()
         with show_progress("Enrolling"):
             status = (
                 clinic.get_status() if is_queued else _wait_for_request(clinic, timeout_seconds)

@@ -190,6 +190,18 @@ class Clinic:
         """Have the node list its segments, and sketch the buffered records if they are enough."""
         commit_plan.request_commit(self._open_store())
 
+    def request_initial_listing(self) -> bool:
+        """Undo a retirement that preceded `initial_data_file`, and return whether there was one."""
+        with self.state.open_transaction():
+            is_due = (
+                self.config.initial_data_file is not None
+                and self.state.get_listing().is_retired
+                and not segments.has_held_records(self.state)
+            )
+            if is_due:
+                segments.request_listing(self.state, starts_enrollment=True)
+        return is_due
+
     def request_reissue(self) -> None:
         """Have the listed commitment get a new ID, which invalidates its open quotes."""
         with self.state.edit_listing() as listing:

@@ -121,9 +121,8 @@ class Enroller:
 
     def _get_initial_file(self) -> Path | None:
         """Return `initial_data_file` if the node has never held a record."""
-        has_history = self._state.get_all(Batch) or self._state.get_settings().erasure_count
         path = self._config.initial_data_file
-        return None if has_history or path is None else Path(path)
+        return None if segments.has_held_records(self._state) or path is None else Path(path)
 
     async def _create_segment(self) -> Segment | None:
         config, state = self._config, self._state

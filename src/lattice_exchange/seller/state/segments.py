@@ -143,6 +143,11 @@ def find_quotable_id(state: SellerState) -> str | None:
     return published.commitment_id if find_auditable_segments(state, published.segments) else None
 
 
+def has_held_records(state: SellerState) -> bool:
+    """Return whether the node has a batch, or has erased one."""
+    return bool(state.get_all(Batch) or state.get_settings().erasure_count)
+
+
 def request_listing(state: SellerState, *, starts_enrollment: bool) -> None:
     """Have the node list its verified segments and, if `starts_enrollment`, enroll another."""
     with state.edit_settings() as settings, state.edit_listing() as listing:
