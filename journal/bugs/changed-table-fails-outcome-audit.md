@@ -22,6 +22,7 @@ If the exchange's own record, with the append's running pilots, leaves too littl
 
 **Limit.** A heartbeat has only the least and the most budget of any batch. If the least cannot pay for an informative audit although that record says it can, the audit includes
 the appended rows. A shortfall then voids the payment, marks nobody and leaves the audit due. Excusing it would let a seller waive audits by
-appending. A node of 0.2.0 does not withhold its updates, so it can still race with its own erasure.
+appending. A node of 0.2.0 does not withhold its updates, so it can still race with its own erasure. The exchange does not know of that erasure yet, so only the clinic's
+upgrade prevents this, as the changelog says.
 
 **Cost.** With `label_groups`, the audit on the buyer's task ignores each whole group that has an erased class.

@@ -1,6 +1,7 @@
 """A search must not report `no_gain` for candidates that are sold when a request names them."""
 
 import functools
+import itertools
 
 import pytest
 
@@ -49,3 +50,31 @@ def test_complementary_sellers_beyond_the_budget_are_over_budget(request_quote):
     assert quote.no_sale_reason == "over_budget"
     assert {reasons[seller_id] for seller_id in COMPLEMENTARY_IDS} == {"over_budget"}
     assert request_quote(budget_cents=quote.cheapest_price_cents).lines
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the search is not exhaustive")
+def test_budget_search_is_as_good_as_an_affordable_named_mix():
+    tables = [
+        (20_000, range(12)),
+        (20_000, [0, 3, 4, 6, 7, 8, 10, 11]),
+        (20_000, [0, 1, 4, 5, 6, 8, 10, 11]),
+        (3_000, [1, 5, 6, 7]),
+        (8_000, [0, 2, 9, 10]),
+        (3_000, [1, 2, 5, 6, 7, 8, 9, 10]),
+    ]
+    sellers = {
+        f"s{index}": draw_records(row_count, 410 + index, classes)
+        for index, (row_count, classes) in enumerate(tables)
+    }
+    market = InProcessMarket(draw_records(120, 1)).add_sellers(**sellers)
+    task = TaskData(*draw_records(120, 2), *draw_records(3_000, 3), ModelSpec())
+    request_quote = functools.partial(market.request_quote, market.create_valuator(task))
+    named = [request_quote(seller_ids) for seller_ids in itertools.combinations(sellers, 3)]
+
+    losses = [
+        quote.offered_gain - request_quote(budget_cents=quote.price_cents).offered_gain
+        for quote in named
+        if quote.lines
+    ]
+
+    assert max(losses) < 1.0

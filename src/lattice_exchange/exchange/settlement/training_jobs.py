@@ -50,7 +50,7 @@ class TrainingJobService:
         commitment_ids = tuple(line.commitment_id for line in quote.lines)
         finished = await self._list_final_jobs(commitment_ids, hidden_units)
         if any(len(job.commitment_ids) == len(quote.lines) for job in finished):
-            return None  # Budgets only shrink, so a second job on this mix would be no better.
+            return None  # A mix trains once. After an append, its new pilots cover the new rows.
         for line in quote.lines:
             presence = self.presence.sellers.get(line.seller_id)
             is_piloting = presence and presence.has_pilots_due and line.pilot_ids is not None

@@ -1,0 +1,28 @@
+"""A quote reads back for its lifetime, whatever the clock of the node that issued it."""
+
+import dataclasses
+import time
+
+import pytest
+
+from lattice_exchange.protocol.api_quotes import QuoteRequest
+from tests.exchange.market import purchase_harness
+from tests.exchange.market.harness import BUYER_ID, run_with_market
+
+configure_market = purchase_harness.configure_market
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its clock sets the purge time")
+@run_with_market()
+async def test_quote_of_a_node_whose_clock_is_behind_is_not_purged_early(market):
+    (seller,), node = await purchase_harness.add_sellers(market, 1), market.nodes[0]
+    task = await market.buyer.create_task(validation_row_count=500)
+    slow_service = dataclasses.replace(node.quote_service, clock=lambda: time.time() - 3 * 3600)
+    signed = await slow_service.create_quote(
+        BUYER_ID, QuoteRequest(task.task_id, [seller.seller_id])
+    )
+
+    await node.store.purge_expired(await node.store.read_purge_time())
+
+    page = await slow_service.quote_store.list_quotes(BUYER_ID, None, 10)
+    assert page.items == [signed]
