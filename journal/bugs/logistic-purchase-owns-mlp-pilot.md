@@ -1,6 +1,6 @@
 # A logistic purchase gave the MLP's gain away
 
-**Found by** an independent model tester of purchases.
+**Found by** an independent model tester of purchases. Release 0.2.0 charged the full price.
 
 **Symptom.** A buyer bought a clinic for a logistic task, and created an MLP task with `builds_on`. A model 17 to 19 points over the free alternative
 then cost 10,000 to 12,000 cents, all for a second clinic. Naming only the first gave `already_purchased`, and no MLP.

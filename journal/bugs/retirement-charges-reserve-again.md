@@ -14,7 +14,10 @@ tasks. The owned model had changed far more predictions than its lead suggests. 
 **Fix.** If a purchased segment or pilot is no longer listed, a worker runs the best delivered model on the validation rows, and the reserve takes the
 smaller count. The operator's part counts as paid. The same purchases then cost 16,000 to 29,000 cents.
 
-**Test.** `test_reserve_excludes_the_owned_gain_of_evidence_that_is_no_longer_listed`.
+A large erasure had the same effect, because it outdates the purchased pilots. Under AUROC it raised a price from 3,000 to 13,000 cents without any defect: the
+owned model's lead in AUROC was subtracted from an implied margin in accuracy. That margin is now also measured against the owned predictions.
+
+**Tests.** `test_reserve_excludes_the_owned_gain_of_evidence_that_is_no_longer_listed` and `test_an_owned_model_of_unlisted_evidence_has_no_reserve_under_auroc`.
 
 **Cost.** One worker job for each such task and node. If the earlier seller's operator gain was the smaller one, the reserve lacks the difference: at most one point,
 or 2.5 with a `validation_defect`.

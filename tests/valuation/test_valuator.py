@@ -322,6 +322,20 @@ def test_the_operators_reserve_is_bounded_and_is_paid_once_in_a_lineage(market, 
     assert reserves == pytest.approx([0.6, 1.0, 0.4, 0.0])
 
 
+def test_an_owned_model_of_unlisted_evidence_has_no_reserve_under_auroc(market):
+    data = TaskData(*TRAIN, *VALIDATION, MLP, metric="auroc")
+    session, profiles = Valuator(prepare_task(CONTEXT, data)).session, [market.profiles["good"]]
+    fused = session.fusion.fuse_sellers(profiles)
+    predictions = {"pay_1": fused.logits.argmax(axis=0).astype(np.uint8).tobytes()}
+    owned = Ownership({"pay_1": fused.gain}, has_unlisted_evidence=True, predictions=predictions)
+
+    reserve_gain = compute_reserve_gain(
+        session, profiles, fused, assess_entitlement(session, owned), 0.2
+    )
+
+    assert reserve_gain == pytest.approx(0.0, abs=0.01)
+
+
 def test_a_lower_cap_does_not_lower_the_reserve(market, task, monkeypatch):
     honest = value_sellers(market, task, "good")
     monkeypatch.setattr(offers, "compute_priced_gain", lambda margin, estimate: 0.2)

@@ -7,6 +7,7 @@ journal/reserve.md compares the alternatives.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -58,13 +59,19 @@ def compute_reserve_gain(
     )
     expected_margin = session.fusion.compute_expected_margin(deliverable, entitlement.deliverable)
     expected_margin -= entitlement.unpriced_gain - entitlement.deliverable.gain
+    owned = [np.frombuffer(classes, np.uint8) for classes in entitlement.predictions.values()]
+    for classes in owned:
+        # `unpriced_gain` is in points of the task's metric, which understates a lead in accuracy.
+        decisions = np.eye(len(deliverable.logits), dtype=np.float32)[:, classes]
+        model = replace(deliverable, logits=np.ascontiguousarray(decisions), distillation_loss=0.0)
+        owned_margin = session.fusion.compute_expected_margin(deliverable, model)
+        expected_margin = min(expected_margin, owned_margin)
     gains = [
         reserve_share * max(operator_gain - paid_gain, 0.0),
         min(_MARGIN_SHARE_FACTOR * reserve_share, 1) * expected_margin,
     ]
     if reserve_share and find_validation_defect(session):
         before, after = (x.logits.argmax(axis=0) for x in (entitlement.deliverable, deliverable))
-        owned = (np.frombuffer(x, np.uint8) for x in entitlement.predictions.values())
         changed_share = min(float(np.mean(x != after)) for x in (before, *owned))
         gains += [
             min(_DEFECT_SHARE_FACTOR * reserve_share, 1) * (operator_gain - paid_gain),
