@@ -216,6 +216,24 @@ def test_retirement_closes_the_sessions(node, gateway, commitment_id):
     assert gateway.send_request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
 
 
+def test_retirement_suspends_a_paid_solo_pilot_until_the_next_commit(node, gateway, commitment_id):
+    for pilot_id in ("solo-paid", "solo-unpaid"):
+        gateway.send_request(build_open_request(commitment_id, pilot_id))
+    assert isinstance(gateway.send_request(build_round_request(0, "solo-paid")), TrainingUpdate)
+    spending = gateway.checkpoint.spending
+
+    with node.open_clinic() as clinic:
+        clinic.retire_listing()
+        for round_index in (0, 1):
+            request = build_round_request(round_index, "solo-paid")
+            assert gateway.send_request(request) == RefusalCode.PAUSED
+        clinic.request_commit()
+
+    assert isinstance(gateway.send_request(build_round_request(1, "solo-paid")), TrainingUpdate)
+    assert gateway.send_request(build_round_request(0, "solo-unpaid")) == RefusalCode.UNKNOWN_PILOT
+    assert gateway.checkpoint.spending == spending
+
+
 def test_policy_applies_to_the_next_request(node, gateway, commitment_id):
     def open_job(buyer_id):
         request = build_open_request(commitment_id, "job", purpose="training", buyer_id=buyer_id)

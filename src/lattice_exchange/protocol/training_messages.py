@@ -26,6 +26,7 @@ PARAMETER_DTYPE = "<f4"
 RESERVATION_SECONDS = 86_400.0
 # Starts the `pilot_id` of an outcome audit.
 OUTCOME_PILOT_PREFIX = "outcome-"
+SOLO_PILOT_PREFIX = "solo-"
 
 Coefficient = Annotated[float, Meta(ge=0, le=MAX_MAGNITUDE)]
 MeanWeight = Annotated[float, Meta(ge=0, le=1)]

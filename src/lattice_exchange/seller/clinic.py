@@ -212,9 +212,8 @@ class Clinic:
     def retire_listing(self) -> None:
         """Withdraw from the market, keeping the records, the segments and the spent budget."""
         with self.state.open_transaction():
-            segments.withdraw_listing(self.state)
-            with self.state.edit_settings() as settings, self.state.edit_listing() as listing:
-                listing.is_retired = True
+            segments.withdraw_listing(self.state, is_retirement=True)
+            with self.state.edit_settings() as settings:
                 settings.decision_count += 1
 
     def wait_for_listing(

@@ -237,6 +237,31 @@ async def test_pilots_that_a_withdrawn_approval_ended_run_after_the_next_approva
 
 
 @run_with_market()
+async def test_paid_solo_pilot_continues_after_the_next_approval(market):
+    seller, node = await market.add_seller(policy=Policy()), market.nodes[0]
+    refused_ids = []
+
+    async def refuse_sixth_round(request):
+        if request.round_index < 5:
+            return None
+        refused_ids.append(request.pilot_id)
+        return Refusal(RefusalCode.NOT_APPROVED)
+
+    seller.overrides[TrainingRound] = refuse_sixth_round
+    await seller.enroll_table()
+    await wait_until(lambda: len(refused_ids) > 1)  # The refusal precedes its heartbeat.
+    await send_policy(seller, NO_PILOTS)
+    seller.overrides = {}
+
+    await send_policy(seller, Policy())
+
+    await wait_until(lambda: len(node.evidence.get_solo_pilot_ids(seller.commitment_id)) == 2)
+    pilot_ids = node.evidence.get_solo_pilot_ids(seller.commitment_id)
+    assert [x.is_complete for x in await node.evidence.get_pilot_results(pilot_ids)] == [True] * 2
+    assert len(seller.opened_sessions) == 2
+
+
+@run_with_market()
 async def test_pilots_whose_ids_the_seller_has_used_run_under_new_ids(market):
     seller, node = await market.add_seller(policy=Policy()), market.nodes[0]
 

@@ -300,6 +300,8 @@ async def _run_round(
         except LatticeError as error:
             if error.code is not ErrorCode.SELLER_UNAVAILABLE:
                 raise
+        if job.kind == "solo" and state.round_index and federation.has_withdrawn_approval():
+            federation.refusals.clear()  # It is charged. The next heartbeat suspends it.
         if not federation.can_reach_quorum():
             break
         await asyncio.sleep(_RETRY_DELAY_SECONDS)

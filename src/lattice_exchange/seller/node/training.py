@@ -157,6 +157,8 @@ class TrainingService:
         session = self._state.get_document(TrainingSession, pilot_id)
         if session is None or session.is_closed:
             raise RefusedError(RefusalCode.UNKNOWN_PILOT)
+        if self._state.get_listing().is_retired:
+            raise RefusedError(RefusalCode.PAUSED)
         self._check_policy(session.request)
         return session
 

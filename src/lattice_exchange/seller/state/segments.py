@@ -157,14 +157,20 @@ def request_listing(state: SellerState, *, starts_enrollment: bool) -> None:
         listing.is_retired = False
 
 
-def withdraw_listing(state: SellerState, problem: str | None = None) -> None:
-    """Stop offering and training at once. The segments stay, so listing them again is free."""
+def withdraw_listing(
+    state: SellerState, problem: str | None = None, *, is_retirement: bool = False
+) -> None:
+    """Stop offering and training at once. The segments stay, so listing them again is free.
+
+    If `is_retirement`, a solo pilot that has been charged is only suspended until then.
+    """
     with state.open_transaction():
-        close_sessions(state)
+        close_sessions(state, keeps_paid_solo_pilots=is_retirement)
         abandon_enrollment(state)
         with state.edit_settings() as settings, state.edit_listing() as listing:
             settings.is_enrollment_requested, settings.enrollment_problem = False, problem
             listing.is_offered, listing.is_confirmed = False, True
+            listing.is_retired |= is_retirement
 
 
 def end_segment(state: SellerState, sequence_number: int, problem: str | None = None) -> None:
