@@ -10,8 +10,9 @@ and judged by the earlier heartbeat. Likewise it planned a pilot for the budget 
 `budget_exceeded` for a declined audit, although the clinic could afford a smaller pilot.
 
 **Fix.** `not_approved` stalls the pilot, as silence does. The payment is voided as `purpose_not_approved`, and the pilot resumes
-in the same session once the clinic approves again. After any other final refusal, the exchange waits up to 5 s for another budget
-and plans again. The audit is declined at the second refusal with an unchanged budget, or at the eighth attempt.
+in the same session once the clinic approves again. After any other refusal to start, the exchange waits up to 5 s for another budget
+and plans again. The audit is declined at the second refusal with an unchanged budget, or at the eighth attempt. A refusal after
+the first round declines it at once: the first version retried that too, which an existing test showed to cost a needless pilot.
 
 **Rejected.** Believing the code and ending the pilot: a seller that always answers `not_approved` would keep its pilots on sale.
 Waiting for the policy's heartbeat: an approval that is withdrawn and given again between two heartbeats never appears in one.

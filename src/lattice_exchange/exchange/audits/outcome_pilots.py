@@ -57,7 +57,7 @@ class OutcomePilots:
         """Return a stored or new pilot that ran to its end, or why there is none.
 
         A truncated pilot's under-trained model is no evidence against the seller. Nor is its first
-        refusal, since the plan may predate a lower ceiling.
+        refusal to start one, since the plan may predate a lower ceiling.
         """
         has_refused = is_refused = False
         for _ in range(_MAX_INTERRUPTED_ATTEMPT_COUNT):
@@ -66,6 +66,8 @@ class OutcomePilots:
             if isinstance(result, MissingPilot) or result.is_complete:
                 return result
             is_refused = not result.is_interrupted
+            if is_refused and result.completed_round_count:
+                break  # The first round is charged the whole cost.
             if is_refused and self._build_candidate(line) == candidate:
                 if has_refused:
                     break
