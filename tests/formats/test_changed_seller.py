@@ -15,8 +15,13 @@ RELEASES = sorted(
 
 
 @pytest.fixture(params=RELEASES)
-def paths(request, tmp_path):
-    return unpack_fixture(FIXTURE_DIRECTORY / f"{request.param}.tar.xz", tmp_path)
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def paths(release, tmp_path):
+    return unpack_fixture(FIXTURE_DIRECTORY / f"{release}.tar.xz", tmp_path)
 
 
 def run_seller_command(paths, *arguments):
@@ -32,11 +37,12 @@ def test_counts_and_budgets_are_preserved(paths, expectations):
     assert_fields_preserved(expectations.changed_spent_budget, budget, "budget", tolerance=1e-9)
 
 
-def test_stored_and_erased_records_are_not_added_again(paths):
+def test_stored_and_erased_records_are_not_added_again(paths, release):
     for path, erased_count in zip(paths.exports, (2, 1, 0), strict=True):
-        report = run_seller_command(paths, "add", path)  # It stores the spellings of the IDs.
-        counts = [report[f"{name}_count"] for name in ("record", "linked", "erased")]
-        assert counts == [0, 0, erased_count]
+        if release == "0.2.0":  # It did not store the spellings of the IDs, so `add` does.
+            report = run_seller_command(paths, "add", path)
+            counts = [report[f"{name}_count"] for name in ("record", "linked", "erased")]
+            assert counts == [0, 0, erased_count]
 
         result = run_lattice(
             "seller", "add", path, "--config", paths.changed_seller_config, "--json", check=False

@@ -18,7 +18,7 @@ from lattice_exchange.ledger.backup import read_backup
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.seller_messages import Checkpoint
+from lattice_exchange.protocol.seller_messages import Checkpoint, Heartbeat
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.seller.state import documents
 from lattice_exchange.seller.state.database import SellerState
@@ -79,7 +79,11 @@ def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
     with contextlib.closing(sqlite3.connect(paths.seller_data / "state.sqlite")) as database:
         rows = database.execute("SELECT kind, value FROM documents").fetchall()
         rows += database.execute("SELECT 'SentMessage', value FROM sent_messages").fetchall()
-    record_types = {**vars(documents), "Checkpoint": Checkpoint, "Commitment": CommitmentV1}
+    record_types = vars(documents) | {
+        "Checkpoint": Checkpoint,
+        "Commitment": CommitmentV1,
+        "Heartbeat": Heartbeat,
+    }
 
     for kind, value in rows:
         assert_record_preserved(value, record_types[kind], kind)

@@ -21,9 +21,10 @@ from lattice_exchange.protocol.signatures import load_signer
 from lattice_exchange.seller import config as seller_config
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.simulation.cluster.state import read_state
+from lattice_exchange.store.base import Put, create_revision
 from lattice_exchange.store.config import load_store_config
 from lattice_exchange.store.replication.config import load_replica_config
-from lattice_exchange.store.sqlite import SqliteStore
+from lattice_exchange.store.sqlite import SqliteStore, _encode_row
 from testing.cli import run_lattice
 from tests.formats.fixture import BUYER_ID, SELLER_ID
 
@@ -74,8 +75,10 @@ def test_ledger_and_evidence_log_are_refused(paths):
     }
     with contextlib.closing(sqlite3.connect(paths.sqlite_store)) as database, database:
         for pattern, value in later_values.items():
-            parameters = (msgspec.msgpack.encode(value), pattern)
-            database.execute("UPDATE documents SET value = ? WHERE key GLOB ?", parameters)
+            query = "SELECT key FROM documents WHERE key GLOB ?"
+            for (key,) in database.execute(query, (pattern,)).fetchall():
+                row = _encode_row(Put(key, msgspec.msgpack.encode(value)), create_revision())
+                database.execute("REPLACE INTO documents VALUES (?, ?, ?, ?)", row)
 
     async def use_store():
         store = await SqliteStore.open(paths.sqlite_store)
