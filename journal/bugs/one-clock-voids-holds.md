@@ -56,4 +56,4 @@ A smaller lag may be a slow commit. The bound is the earlier one by the wall and
 `test_slow_commit_of_a_hold_does_not_extend_it`.
 
 **Cost.** Such a settlement takes one more transaction. A node that has just taken over the sweep, or that only gets the buyer's retry, has no such bound, and can still
-void that hold. No money is lost.
+void that hold. No money is lost. `test_first_sweep_keeps_the_hold_of_a_node_whose_clock_is_behind` is expected to fail.

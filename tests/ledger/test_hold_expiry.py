@@ -95,6 +95,13 @@ async def test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration(
     assert (payment.status, payment.void_reason) == expected
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no earlier sweep bounds its age")
+async def test_first_sweep_keeps_the_hold_of_a_node_whose_clock_is_behind(store, clock):
+    await hold_for_ten_minutes(Ledger(store, lambda: 0.0))
+
+    assert await Ledger(store, lambda: clock.time()).void_expired_payments() == []
+
+
 async def test_slow_commit_of_a_hold_does_not_extend_it(store, clock):
     ledger = Ledger(store, lambda: clock.time())
     assert await ledger.void_expired_payments() == []

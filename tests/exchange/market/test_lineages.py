@@ -144,15 +144,32 @@ async def test_sold_rows_that_were_uploaded_before_the_restore_regain_their_line
     assert joined_ids == (sold_task.lineage_id,)
 
 
+@pytest.mark.parametrize(
+    "dtype",
+    [
+        np.float32,
+        pytest.param(
+            np.float16,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="row hashes need exact values"
+            ),
+        ),
+    ],
+    ids=["exact", "rounded"],
+)
 @run_with_market()
-async def test_added_rows_of_one_class_keep_the_lineage(market):
+async def test_added_rows_of_one_class_keep_the_lineage(market, dtype):
     features, labels = purchase_harness.generate_table(2_400, seed=3)
     features[labels == labels[0]] += 1
     added_indices = 1_200 + np.flatnonzero(labels[1_200:] == labels[0])[:34]
 
     task, extended_task, other_task = [
-        await market.buyer.create_task(train=encode_dataset(features[indices], labels[indices]))
-        for indices in (np.r_[:1_200], np.r_[added_indices, :1_200], np.r_[1_200:2_400])
+        await market.buyer.create_task(train=encode_dataset(table[indices], labels[indices]))
+        for table, indices in (
+            (features, np.r_[:1_200]),
+            (features.astype(dtype), np.r_[added_indices, :1_200]),
+            (features, np.r_[1_200:2_400]),
+        )
     ]
 
     joined_ids = await market.nodes[0].lineages.list_joined_ids(BUYER_ID, task.lineage_id)
