@@ -175,7 +175,8 @@ class History:
             return
         batch_id = self.random.choice(batch_ids)
         indices = [index for index, key in self.model.batch_ids.items() if key == batch_id]
-        if self.state.get_batch(batch_id).is_committed:
+        is_committed = self.state.get_batch(batch_id).is_committed
+        if is_committed:
             self.model.erase_records(indices)
         else:
             for index in indices:
@@ -183,7 +184,14 @@ class History:
                 del self.model.batch_ids[index]
         if len(batch_ids) == 1:  # Every batch is withdrawn, and pays for no further record.
             self.model.erased_patients.update(i % PATIENT_COUNT for i in self.model.batch_ids)
-        self.erase_names(batch_ids=[batch_id])
+        try:
+            self.erase_names(batch_ids=[batch_id])
+        except LatticeError as error:
+            # Only a lost history can have spent under the ID of an uncommitted batch.
+            is_spent = any(entry.batch_id == batch_id for entry in self.checkpoint.spending)
+            if is_committed or not is_spent or "--uncommitted" not in str(error):
+                raise
+            self.erase_names(batch_ids=[batch_id], was_committed=False)
 
     def commit_batches(self):
         request_commit(RecordStore(self.state, SCHEMA))
