@@ -1,6 +1,8 @@
 """A student imitates its teacher at every permitted width."""
 
 import numpy as np
+import pytest
+from sklearn.metrics.pairwise import cosine_similarity
 
 from lattice_exchange.models.distillation import distill_network
 from lattice_exchange.models.network import apply_layers
@@ -15,3 +17,36 @@ def test_wide_student_agrees_with_its_teacher_on_new_rows():
 
     predicted, expected = (apply_layers(x, new).argmax(axis=0) for x in (student, teacher))
     assert np.mean(predicted != expected) < 0.005
+
+
+def draw_teacher_and_rows(width, unit_count):
+    rng = np.random.default_rng(0)
+    shapes = ((width, unit_count), (unit_count, 12))
+    teacher = [(rng.normal(size=x) / 2, np.zeros(x[1])) for x in shapes]
+    return teacher, rng.normal(size=(5_000, width))
+
+
+def distill_teacher(teacher, rows, private_units):
+    rng = np.random.default_rng(0)
+    return distill_network(teacher, 32, rows, [], rng, private_units=private_units)
+
+
+@pytest.mark.parametrize(("width", "unit_count"), [(1, 64), (3, 64), (32, 8)])
+def test_student_that_needs_the_private_directions_is_not_worsened(width, unit_count):
+    teacher, rows = draw_teacher_and_rows(width, unit_count)
+
+    student, control = (distill_teacher(teacher, rows, units) for units in (teacher[0][0], None))
+
+    predicted, control_predicted, expected = (
+        apply_layers(x, rows).argmax(axis=0) for x in (student, control, teacher)
+    )
+    assert np.mean(predicted != expected) < np.mean(control_predicted != expected) + 0.005
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no other units imitate the teacher")
+def test_student_relearns_no_unit_that_dominates_its_teacher():
+    teacher, rows = draw_teacher_and_rows(width=32, unit_count=8)
+
+    student = distill_teacher(teacher, rows, private_units=teacher[0][0])
+
+    assert abs(cosine_similarity(teacher[0][0].T, student[0][0].T)).max() < 0.95

@@ -208,9 +208,7 @@ def test_a_delivered_mlp_has_the_tasks_width_and_gain_and_no_unit_of_a_pilot(
     pilot_units = get_input_weights(profile.pilots.mlp).T
     assert cosine_similarity(pilot_units, teacher[0][0].T).max(axis=1) == pytest.approx(1, abs=1e-5)
     similarities, control_similarities = measure_similarities(profiles, layers)
-    assert similarities.max() < MAX_UNIT_SIMILARITY
-    if len(similarities) == hidden_units:  # The next test also has widened students.
-        assert similarities.max() < compute_max_similarity(control_similarities)
+    assert similarities.max() < compute_max_similarity(control_similarities)
     # For 30 students of 16 to 160 units, the mean exceeded the control's by 0.03 ± 0.02.
     assert similarities.mean() < control_similarities.mean() + 0.12
     assert len(layers[0][0]) == WIDTH
@@ -219,8 +217,6 @@ def test_a_delivered_mlp_has_the_tasks_width_and_gain_and_no_unit_of_a_pilot(
     assert measure_accuracy(layers) > measure_accuracy(teacher) - 0.5
 
 
-# Over half of the seeds fail, and the first failure ends the test.
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a student relearns a pilot's units")
 def test_no_delivered_unit_is_much_more_similar_to_the_fused_pilot_than_to_another():
     for seed in range(24):
         profiles = simulate_profiles(seed)

@@ -14,6 +14,7 @@ from lattice_exchange.models.network import (
     initialize_parameters,
     split_layers,
 )
+from lattice_exchange.models.unit_separation import separate_units
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 _STEP_COUNT = 3_000
@@ -40,6 +41,7 @@ def distill_network(
     *,
     is_balanced: bool = False,
     oversamples_scored_rows: bool = False,
+    private_units: FloatArray | None = None,
 ) -> tuple[Layer, Layer]:
     """Train an MLP on the probabilities of `teacher`. It gets none of the teacher's weights.
 
@@ -48,6 +50,7 @@ def distill_network(
         other_features: Tables of further real rows.
         is_balanced: Sample each class that `teacher` predicts equally often.
         oversamples_scored_rows: Draw half of each batch from `scored_features`.
+        private_units: Columns of input weights whose directions the student should not relearn.
     """
     tables = [
         features[:: -(-len(features) // _MAX_REAL_ROW_COUNT)]
@@ -77,15 +80,26 @@ def distill_network(
         other_batches[:] = _draw_balanced_indices(targets, other_batches.shape, rng)
     architecture = Architecture(len(center), hidden_units, len(targets))
     rate_factor = min(max(_MAX_FULL_RATE_HIDDEN_UNITS / hidden_units, _MIN_RATE_FACTOR), 1)
+    learning_rate = rate_factor * _LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(len(center))
     parameters = train_on_batches(
         initialize_parameters(architecture, rng),
         architecture,
         inputs,
         targets,
         batches=batches,
-        learning_rate=rate_factor * _LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(len(center)),
+        learning_rate=learning_rate,
         weight_decay=0.0,  # Decay would align the student's units with the teacher's.
     )
+    if private_units is not None:
+        parameters = separate_units(
+            parameters,
+            architecture,
+            inputs,
+            targets,
+            private_units=private_units * deviations[:, None],
+            batches=batches,
+            learning_rate=learning_rate,
+        )
     (weights, biases), output_layer = split_layers(parameters, architecture)
     weights = weights * scales[:, None]
     return (weights, biases - center @ weights), output_layer

@@ -8,7 +8,10 @@ from lattice_exchange.models.distillation import distill_network
 from lattice_exchange.models.network import Layer, apply_layers
 from lattice_exchange.protocol.specs import MAX_HIDDEN_UNITS
 from lattice_exchange.valuation.estimation.free_ensemble import compute_gain
-from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
+from lattice_exchange.valuation.estimation.fused_layers import (
+    build_fused_layers,
+    collect_pilot_units,
+)
 from lattice_exchange.valuation.estimation.task_fusion import Fusion, TaskFusion
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.types import TaskData
@@ -49,6 +52,7 @@ def build_delivered_model(
         return DeliveredModel(fusion.gain, layers)
     validation = data.validation_features[np.argsort(data.validation_labels, kind="stable")]
     min_gain = (fusion.gain if quoted_gain is None else quoted_gain) - _MAX_SHORTFALL
+    pilot_units = collect_pilot_units(context.transform, task_fusion, fusion)
     rng, models = np.random.default_rng(0), []
     for hidden_units, is_oversampled in _list_attempts(data.model.hidden_units, len(fusion.logits)):
         student = distill_network(
@@ -59,6 +63,7 @@ def build_delivered_model(
             rng,
             is_balanced=data.metric == "balanced_accuracy",
             oversamples_scored_rows=is_oversampled,
+            private_units=pilot_units,
         )
         logits = apply_layers(student, validation).astype(np.float32)
         models.append(DeliveredModel(compute_gain(task_fusion.task, logits), student))

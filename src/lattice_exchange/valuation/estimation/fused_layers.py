@@ -71,6 +71,15 @@ def build_fused_layers(
     )
 
 
+def collect_pilot_units(
+    transform: PublicTransform, task_fusion: TaskFusion, fusion: Fusion
+) -> FloatArray | None:
+    """Return the input weights of the sellers' hidden units as columns, if the fusion has any."""
+    models = (model for source in fusion.sources for model in task_fusion.adapt_models(source))
+    weights = [layer[0] for model in models for layer in _fold_model(transform, model).layers[:-1]]
+    return np.hstack(weights) if weights else None
+
+
 def _fold_model(transform: PublicTransform, model: FullWidthModel) -> _Member:
     layers = split_layers(model.parameters, model.architecture)
     matrix = get_input_scale(transform.dimension) * transform.projection
