@@ -79,12 +79,17 @@ def quote_small_noisy_table(class_count, width, row_count, l2_penalty=1.0):
     return quote, measure_task_gain(task, [records])
 
 
-def test_small_noisy_table_is_quoted_the_nonlinear_gain_only_under_a_strong_penalty():
-    results = [quote_small_noisy_table(12, 64, 4_000, l2_penalty) for l2_penalty in (1.0, 30.0)]
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no release shows the overfitting")
+def test_small_noisy_table_is_not_quoted_the_nonlinear_gain_under_a_weak_penalty():
+    quote, true_gain = quote_small_noisy_table(12, 64, 4_000, l2_penalty=1.0)
 
-    weak_error, strong_error = (quote.predicted_gain - true_gain for quote, true_gain in results)
-    assert weak_error < 11
-    assert strong_error > -10
+    assert quote.predicted_gain - true_gain < 11
+
+
+def test_small_noisy_table_is_quoted_the_nonlinear_gain_under_a_strong_penalty():
+    quote, true_gain = quote_small_noisy_table(12, 64, 4_000, l2_penalty=30.0)
+
+    assert quote.predicted_gain - true_gain > -10
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="no release shows the overfitting")
@@ -92,6 +97,27 @@ def test_mlp_interval_holds_for_a_small_binary_table_with_noisy_labels():
     quote, true_gain = quote_small_noisy_table(2, 32, 3_000)
 
     assert quote.gain_interval[0] <= true_gain
+
+
+def test_mlp_interval_holds_for_a_correctly_labelled_seller_with_closer_class_means():
+    classes = BimodalClasses(12, 64)
+    records = classes.draw_records(5_000, SEED + 10)
+    records.features[:] -= 0.4 * classes.means[records.labels]
+
+    quote, task = quote_without_pilots(classes.draw_records, records)
+
+    assert measure_interval_miss(quote.gain_interval, measure_task_gain(task, [records])) < 0.35
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no correction for a smaller scale")
+def test_mlp_interval_holds_for_a_seller_with_a_smaller_feature_scale():
+    draw_records = BimodalClasses(12, 64).draw_records
+    records = draw_records(5_000, SEED + 10)
+    records.features[:] *= 0.6
+
+    quote, task = quote_without_pilots(draw_records, records)
+
+    assert measure_interval_miss(quote.gain_interval, measure_task_gain(task, [records])) == 0
 
 
 def test_quote_without_pilots_is_not_widened_for_classes_of_one_shape():

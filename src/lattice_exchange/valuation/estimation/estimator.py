@@ -24,10 +24,7 @@ from lattice_exchange.valuation.estimation.ignored_features import estimate_igno
 from lattice_exchange.valuation.estimation.label_purity import estimate_weak_signal
 from lattice_exchange.valuation.estimation.many_classes import estimate_many_class_width
 from lattice_exchange.valuation.estimation.narrow_network import estimate_capacity_loss
-from lattice_exchange.valuation.estimation.nonlinear_gain import (
-    correct_overfitted_labels,
-    estimate_nonlinear_gain,
-)
+from lattice_exchange.valuation.estimation.nonlinear_gain import estimate_nonlinear_gain
 from lattice_exchange.valuation.estimation.prediction import predict_score
 from lattice_exchange.valuation.estimation.rare_classes import estimate_rare_classes, measure_rarity
 from lattice_exchange.valuation.estimation.row_model import (
@@ -156,10 +153,7 @@ def estimate_gain(
     if classifiers.stage == "mlp":
         class_count = len(np.unique(scorer.labels))
         corrections.append(estimate_capacity_loss(task.model.hidden_units, class_count, scores))
-        nonlinear = estimate_nonlinear_gain(task, mix, cache, prediction.score)
-        corrections.append(
-            correct_overfitted_labels(task, mix, classifiers.free_weights, nonlinear)
-        )
+        corrections.append(estimate_nonlinear_gain(task, mix, cache, prediction.score))
     absence = measure_rarity(classifiers.counts, untested).absence
     row_accuracies, absent_recalls = correct_absent_recalls(task, absence, row_accuracies)
     corrections.append(absent_recalls)

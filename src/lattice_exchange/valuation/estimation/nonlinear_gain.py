@@ -10,14 +10,12 @@ from functools import partial
 
 import numpy as np
 
-from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.gaussian_classifiers import (
     Advantage,
     cross_validate_logits,
     predict_logits,
 )
-from lattice_exchange.valuation.estimation.label_purity import measure_purity
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.synthetic_table import get_quantization_step
@@ -32,13 +30,6 @@ _SKETCH_WIDTH, _HIDDEN_WIDTH = 0.7, 1.5
 # The expected share of the sketches' gain at these predicted gains. The prediction for a harmful
 # seller is low for other reasons than a linear teacher.
 _PREDICTED_GAINS, _EXPECTED_SHARES = (-0.05, 0.0), (0.35, 1.0)
-# Below both ranges, an MLP overfits wrong labels and realizes none of the sketches' gain. Above
-# either, it realizes all. The second is in sellers' rows for each weight of the hidden layer.
-_PURITIES, _ROWS_PER_WEIGHT = (0.6, 0.8), (1.4, 2.8)
-# A wider hidden layer needs about as many rows as one of this width.
-_MAX_OVERFITTING_UNITS = 64
-# Between these values of `l2_penalty`, regularization ends the overfitting.
-_L2_PENALTIES = (3.0, 8.0)
 
 
 def estimate_nonlinear_gain(
@@ -60,24 +51,6 @@ def estimate_nonlinear_gain(
     predicted_gain = predicted_score - task.baseline_score / 100
     expected_share = float(np.interp(predicted_gain, _PREDICTED_GAINS, _EXPECTED_SHARES))
     return Correction(expected_share * shift, half_width)
-
-
-def correct_overfitted_labels(
-    task: PreparedTask, mix: Mix, free_weights: FloatArray, nonlinear_gain: Correction
-) -> Correction:
-    """Reduce the shift of `nonlinear_gain` if `mix` has few rows and a low label purity.
-
-    It is unchanged if a seller has an MLP pilot, whose label counts are already in the prediction.
-    """
-    if not nonlinear_gain.shift or any(x.pilots.mlp is not None for x in mix.profiles):
-        return nonlinear_gain
-    hidden_units = min(task.model.hidden_units, _MAX_OVERFITTING_UNITS)
-    weight_count = hidden_units * (task.validation_inputs.shape[1] - 1)
-    overfitted_share = np.interp(mix.seller_row_count / weight_count, _ROWS_PER_WEIGHT, (1, 0))
-    overfitted_share *= np.interp(task.model.l2_penalty, _L2_PENALTIES, (1, 0))
-    purity = measure_purity(task, mix, free_weights)[task.scorer.labels] @ task.scorer.row_weights
-    lost_share = float(overfitted_share * np.interp(purity, _PURITIES, (1, 0)))
-    return Correction((1 - lost_share) * nonlinear_gain.shift, nonlinear_gain.half_width)
 
 
 def _compute_unseen_share(profile: SellerProfile) -> float:
