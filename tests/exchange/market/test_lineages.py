@@ -177,6 +177,23 @@ async def test_added_rows_of_one_class_keep_the_lineage(market, dtype):
     assert other_task.lineage_id != task.lineage_id
 
 
+@run_with_market()
+async def test_added_rows_keep_the_lineage_of_a_table_that_matched_a_draft(market):
+    features, labels = purchase_harness.generate_table(2_400, seed=3)
+    features[labels == labels[0]] += 1
+    indices = np.r_[:1_200, 1_200 + np.flatnonzero(labels[1_200:] == labels[0])[:34]]
+    features, labels = features[indices], labels[indices]
+
+    draft_task, task, extended_task = [
+        await market.buyer.create_task(train=encode_dataset(table, labels[: len(table)]))
+        for table in (features[:1_200].round(3), features[:1_200], features)
+    ]
+
+    joined_ids = await market.nodes[0].lineages.list_joined_ids(BUYER_ID, task.lineage_id)
+    assert task.lineage_id == draft_task.lineage_id
+    assert joined_ids == (extended_task.lineage_id,)
+
+
 @pytest.mark.parametrize("cents_per_point", [1_000, 100_000])
 @run_with_market()
 async def test_tariff_change_keeps_the_number_of_earned_tasks(market, monkeypatch, cents_per_point):

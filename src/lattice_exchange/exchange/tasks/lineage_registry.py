@@ -18,6 +18,9 @@ from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Store
 
+# Bounds the record if each upload of a table has slightly different values.
+_MAX_VARIANT_COUNT = 256
+
 
 class _TrainingSet(msgspec.Struct, frozen=True, array_like=True):
     """The stored fields of a `TrainingSummary`, and the set's lineage."""
@@ -35,8 +38,22 @@ class _TrainingSets(msgspec.Struct, frozen=True):
 
     def list_lineage_ids(self, summary: TrainingSummary) -> list[str]:
         """Return the lineages of the training sets that have the rows of `summary`."""
+        return [entry.lineage_id for entry in self._list_matches(summary)]
+
+    def add_entry(self, summary: TrainingSummary, lineage_id: str) -> "_TrainingSets":
+        """Return the record with `summary`, which has `lineage_id` unless it matches an entry."""
+        entry = _TrainingSet(summary.encoded_means, lineage_id, summary.row_hashes)
+        if matches := self._list_matches(summary):
+            known_hashes = {b"", *(match.row_hashes for match in matches)}
+            if summary.row_hashes in known_hashes or len(matches) >= _MAX_VARIANT_COUNT:
+                return self
+            # Keeping the matched means prevents a chain of variants from reaching another table.
+            entry = msgspec.structs.replace(matches[0], row_hashes=summary.row_hashes)
+        return _TrainingSets((*self.entries, entry))
+
+    def _list_matches(self, summary: TrainingSummary) -> list[_TrainingSet]:
         return [
-            entry.lineage_id
+            entry
             for entry in self.entries
             if summary.has_same_rows(entry.encoded_means)
             or summary.has_nested_rows(entry.row_hashes)
@@ -180,13 +197,10 @@ class LineageRegistry:
         alias_key = _build_alias_key(buyer_id, derived_id)
         alias = await self._store.get_object(alias_key, _Assignment)
         alias_id = alias.lineage_id if alias else None
-        entry = _TrainingSet(
-            summary.encoded_means, lineage_id or alias_id or derived_id, summary.row_hashes
-        )
 
         def add_entry(stored: _TrainingSets | None) -> _TrainingSets:
             sets = stored or _TrainingSets()
-            return sets if sets.list_lineage_ids(summary) else _TrainingSets((*sets.entries, entry))
+            return sets.add_entry(summary, lineage_id or alias_id or derived_id)
 
         store = await self._get_buyer_store(buyer_id)
         key = _build_sets_key(buyer_id, summary.shape_id)
