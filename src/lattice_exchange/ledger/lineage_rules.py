@@ -51,9 +51,16 @@ def get_joined_lineage(state: LedgerState, buyer_id: str, scope: PurchaseScope) 
 
 
 def list_refunded_ids(entries: Sequence[LineageEntry], scope: PurchaseScope) -> list[str]:
-    """Return the sellers that `scope` builds on, and that no settled entry includes."""
-    owned_ids = {key for entry in entries if entry.is_settled for key in entry.seller_ids}
-    return sorted(scope.purchased_commitment_ids.keys() - owned_ids)
+    """Return the sellers that `scope` builds on, and that have refunded their latest purchase.
+
+    An earlier purchase of the same seller does not suffice, because it may own less evidence.
+    """
+    owned_ids = {entry.payment_id: entry.seller_ids for entry in entries if entry.is_settled}
+    return sorted(
+        seller_id
+        for seller_id, payment_id in scope.purchased_payment_ids.items()
+        if seller_id not in owned_ids.get(payment_id, ())
+    )
 
 
 def find_repeated_payment_id(

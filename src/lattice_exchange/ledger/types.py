@@ -102,6 +102,7 @@ class PurchaseScope(msgspec.Struct, frozen=True):
         joined_lineage_ids: The other lineages whose purchases the task shares.
         purchased_commitment_ids: By seller ID, the commitments of the purchased evidence that the
             quoted model includes.
+        purchased_payment_ids: By seller ID, the latest payment that purchased new evidence.
     """
 
     task_id: str
@@ -109,6 +110,7 @@ class PurchaseScope(msgspec.Struct, frozen=True):
     known_payment_ids: frozenset[str] = frozenset()
     joined_lineage_ids: tuple[str, ...] = ()
     purchased_commitment_ids: dict[str, str] = {}
+    purchased_payment_ids: dict[str, str] = {}
 
 
 class LineageEntry(msgspec.Struct, frozen=True):

@@ -177,7 +177,7 @@ class PurchasedSeller(msgspec.Struct, frozen=True):
 
     Attributes:
         commitment_id: The seller's current commitment. Its replacement ends the quote.
-        payment_id: The latest payment that purchased any of this evidence.
+        payment_id: The latest payment that purchased new evidence of this seller.
         segment_ids: The purchased segments of that commitment.
         pilot_ids: The purchased pilots of those segments.
     """

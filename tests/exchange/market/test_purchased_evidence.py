@@ -7,7 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.settlement import training_jobs
-from lattice_exchange.exchange.settlement.purchased_evidence import list_line_evidence
+from lattice_exchange.exchange.settlement.purchased_evidence import (
+    list_line_evidence,
+    list_owned_evidence,
+)
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
@@ -291,6 +294,44 @@ async def test_failed_purchase_enters_no_later_model(market):
     with pytest.raises(LatticeError, match="purchase_refunded"):
         await buyer.hold_payment(open_quote)
     assert (await buyer.request_quote(task, FIRST_ID)).lines
+
+
+@run_with_market()
+async def test_quote_that_builds_on_a_refunded_resale_is_refused(market):
+    (seller, _), buyer = await add_sellers(market, 2), market.buyer
+    task = await buyer.create_task()
+    await buyer.purchase_sellers(task, FIRST_ID)
+    await append_segment(market, seller)
+    independent_quote = await buyer.request_quote(task, SECOND_ID)
+    resale = await buyer.settle_quote(await buyer.request_quote(task, FIRST_ID))
+    dependent_quote = await buyer.request_quote(task, SECOND_ID)
+
+    await buyer.deliver_payment(resale, is_failing=True)
+
+    with pytest.raises(LatticeError, match="purchase_refunded"):
+        await buyer.hold_payment(dependent_quote)
+    _, credits = await buyer.purchase_quote(independent_quote)
+    assert credits.keys() == {SECOND_ID}
+
+
+@run_with_market()
+async def test_owned_evidence_does_not_name_the_payment_of_a_repeated_line(market):
+    await add_sellers(market, 2)
+    buyer, node = market.buyer, market.nodes[0]
+    task = await buyer.create_task()
+    overlapping_quote = await buyer.request_quote(task, FIRST_ID, SECOND_ID)
+    first_payment = await buyer.settle_quote(await buyer.request_quote(task, FIRST_ID))
+    await buyer.deliver_payment(first_payment)
+    payment = await buyer.settle_quote(overlapping_quote)
+    kept = [x for item in await node.owned_models.list_purchases(task) for x in item.sellers]
+    commitment_ids = {line.seller_id: line.commitment_id for line in overlapping_quote.lines}
+
+    owned = await list_owned_evidence(node.evidence, kept, commitment_ids)
+
+    _, credits = await buyer.deliver_payment(payment)
+    assert (len(overlapping_quote.lines), credits.keys()) == (2, {SECOND_ID})
+    payment_ids = {x.seller_id: x.payment_id for x in owned}
+    assert payment_ids == {FIRST_ID: first_payment.payment_id, SECOND_ID: payment.payment_id}
 
 
 @run_with_market()

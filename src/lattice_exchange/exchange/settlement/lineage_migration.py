@@ -68,6 +68,7 @@ class LineageMigration:
             frozenset(quote.known_payment_ids),
             await self.lineages.list_joined_ids(quote.buyer_id, lineage_id),
             {seller.seller_id: seller.commitment_id for seller in quote.purchased_sellers},
+            {seller.seller_id: seller.payment_id for seller in quote.purchased_sellers},
         )
 
     async def close(self) -> None:

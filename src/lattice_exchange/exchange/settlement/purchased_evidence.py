@@ -95,13 +95,21 @@ async def list_owned_evidence(
     for seller_id in sorted(purchases_by_seller.keys() & commitment_ids.keys()):
         commitment = await evidence.get_commitment(commitment_ids[seller_id])
         listed = replace(
-            purchases_by_seller[seller_id][-1],
+            _find_latest_extension(purchases_by_seller[seller_id]),
             commitment_id=commitment.commitment_id,
             segment_ids=tuple(commitment.credited_segment_ids),
             pilot_ids=evidence.get_solo_pilot_ids(commitment.commitment_id),
         )
         sellers.append(intersect_evidence(listed, purchases_by_seller[seller_id]))
     return [seller for seller in sellers if seller.segment_ids]
+
+
+def _find_latest_extension(purchases: Sequence[PurchasedSeller]) -> PurchasedSeller:
+    """Return the last of one seller's `purchases` that adds evidence. Delivery refunds a repeat."""
+    for index in reversed(range(1, len(purchases))):
+        if intersect_evidence(purchases[index], purchases[:index]) != purchases[index]:
+            return purchases[index]
+    return purchases[0]
 
 
 def intersect_evidence(
