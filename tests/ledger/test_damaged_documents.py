@@ -250,6 +250,10 @@ async def create_damaged_index(path, locate_byte, mask, tree_name="sqlite_autoin
     store = await SqliteStore.open(path)
     await store.put_many([Put(key, b"") for key in ("a", *LOG_KEYS, "z")])
     await store.close()
+    flip_page_bits(path, locate_byte, mask, tree_name)
+
+
+def flip_page_bits(path, locate_byte, mask, tree_name="sqlite_autoindex_documents_1"):
     with closing(sqlite3.connect(path)) as connection:
         page_offset = connection.execute(
             "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size WHERE name = ?",
@@ -305,6 +309,82 @@ async def test_hidden_row_is_not_created_again(tmp_path):
     with pytest.raises(StoreError, match="its two indexes differ at 'log/1'"):
         await store.compare_and_swap("log/1", None, b"second")
     await store.close()
+
+
+def select_table_rows(path):
+    with closing(sqlite3.connect(path)) as connection:
+        return connection.execute("SELECT * FROM documents NOT INDEXED").fetchall()
+
+
+@pytest.mark.parametrize("has_checksums", [False, True])
+@pytest.mark.parametrize("operation", ["get", "scan", "put", "update", "delete"])
+async def test_changed_rowid_in_the_index_affects_no_other_row(tmp_path, operation, has_checksums):
+    key = "presence/heartbeat/node"  # A read discards this row if it fails its checksum.
+    store = await SqliteStore.open(path := tmp_path / "store.sqlite3")
+    await store.put_many([Put("a", b""), Put("account", b"balance"), Put(key, b"")])
+    await store.close()
+    if not has_checksums:
+        execute_sql(path, "UPDATE documents SET revision = ''")
+    # The entry's rowid changes from 3 to 2.
+    flip_page_bits(path, lambda page: page.index(key.encode() + b"\x03") + len(key), 1)
+    expected_rows = select_table_rows(path)
+    store = await SqliteStore.open(path)
+    operations = {
+        "get": lambda: store.get_document(key),
+        "scan": lambda: store.scan_documents("presence/"),
+        "put": lambda: store.put_document(key, b"new"),
+        "update": lambda: store.run_transaction(RawChanges(RowChanges(updates={key: b"new"}))),
+        "delete": lambda: store.run_transaction(RawChanges(RowChanges(deletes={key}))),
+    }
+
+    with pytest.raises(StoreError, match=f"its two indexes differ at {key!r}"):
+        await operations[operation]()
+    await store.close()
+
+    assert select_table_rows(path) == expected_rows
+
+
+async def test_changed_expiry_in_the_index_purges_no_unexpired_row(tmp_path):
+    store = await SqliteStore.open(path := tmp_path / "store.sqlite3")
+    await store.put_many([Put("quote", b"", expires_at=100)])
+    await store.close()
+    flip_page_bits(path, lambda page: page.index(100), 64, "expiry")  # From 100 to 36.
+    expected_rows = select_table_rows(path)
+    store = await SqliteStore.open(path)
+
+    purged_count = await store.purge_expired(50)
+    await store.close()
+
+    assert (purged_count, select_table_rows(path)) == (0, expected_rows)
+
+
+async def test_changed_rowid_in_the_expiry_index_purges_no_other_row(tmp_path):
+    store = await SqliteStore.open(path := tmp_path / "store.sqlite3")
+    await store.put_many([Put("a", b""), Put("account", b""), Put("quote", b"", 100)])
+    await store.close()
+    # The entry's rowid changes from 3 to 2.
+    flip_page_bits(path, lambda page: page.index(bytes([100, 3])) + 1, 1, "expiry")
+    store = await SqliteStore.open(path)
+
+    await store.purge_expired(200)
+    await store.close()
+
+    assert "account" in [row[0] for row in select_table_rows(path)]
+
+
+async def test_upgrade_of_a_malformed_table_names_the_file_and_changes_nothing(tmp_path):
+    store = await SqliteStore.open(path := tmp_path / "store.sqlite3")
+    await store.put_document("quote", b"")
+    await store.close()
+    execute_sql(path, "DROP INDEX redundant_keys")
+    flip_page_bits(path, lambda _: 0, 1, "documents")  # The page type becomes invalid.
+    expected_content = path.read_bytes()
+
+    with pytest.raises(StoreError, match=f"{path.name} has a malformed page") as failure:
+        await SqliteStore.open(path)
+
+    assert failure.value.code == "invalid_file"
+    assert path.read_bytes() == expected_content
 
 
 async def test_restore_of_a_buyer_store_treats_damaged_documents_as_lost(tmp_path):

@@ -49,8 +49,9 @@ _SNAPSHOT_PAGE_SIZE = 64
 _SELECT = (
     "SELECT key, value, revision, expires_at FROM documents INDEXED BY sqlite_autoindex_documents_1"
 )
-# A damaged index page can hide intact rows, so a second index confirms the keys of each read.
-_SELECT_REDUNDANT_KEYS = "SELECT key FROM documents INDEXED BY redundant_keys"
+# A damaged index page can hide intact rows, so a second index confirms each read and write.
+_KEY_INDEX_NAMES = ("sqlite_autoindex_documents_1", "redundant_keys")
+_KEYS_CLAUSE = "WHERE key IN (SELECT value FROM json_each(?)) ORDER BY key"
 _INSERT = "INSERT INTO documents VALUES (?, ?, ?, ?)"
 _UPSERT = (
     f"{_INSERT} ON CONFLICT (key) DO UPDATE SET "
@@ -134,7 +135,7 @@ class SqliteStore(Store):
         store = cls(str(path), timeout_seconds)
         try:
             await store._writer.run_operation(_configure_connection)
-            await store._writer.run_exclusively(_create_schema)
+            await store._writer.run_exclusively(partial(_create_schema, path=str(path)))
             store._purge_clock = PurgeClock(await store._writer.run_operation(_select_reading))
         except BaseException:
             await store.close()
@@ -183,10 +184,11 @@ class SqliteStore(Store):
 
     async def purge_expired(self, now: float) -> int:
         def delete_batch(connection: sqlite3.Connection) -> int:
+            # The unary plus reads `expires_at` from the row, in case the index `expiry` is damaged.
             return connection.execute(
-                "DELETE FROM documents WHERE rowid IN "
+                "DELETE FROM documents WHERE +expires_at <= ? AND rowid IN "
                 "(SELECT rowid FROM documents WHERE expires_at <= ? LIMIT ?)",
-                (now, _PURGE_BATCH_SIZE),
+                (now, now, _PURGE_BATCH_SIZE),
             ).rowcount
 
         total_count = 0
@@ -304,7 +306,7 @@ def _configure_connection(connection: sqlite3.Connection) -> None:
     connection.execute("PRAGMA wal_autocheckpoint = 8192")
 
 
-def _create_schema(connection: sqlite3.Connection) -> None:
+def _create_schema(connection: sqlite3.Connection, path: str) -> None:
     (version,) = connection.execute("PRAGMA user_version").fetchone()
     if version == 0:
         connection.execute(
@@ -317,7 +319,16 @@ def _create_schema(connection: sqlite3.Connection) -> None:
         connection.execute(f"PRAGMA user_version = {STORE_FORMAT_VERSION}")
     else:
         require_format_version("the store", version, STORE_FORMAT_VERSION)
-    connection.execute("CREATE INDEX IF NOT EXISTS redundant_keys ON documents (key)")
+    try:
+        connection.execute("CREATE INDEX IF NOT EXISTS redundant_keys ON documents (key)")
+    except sqlite3.DatabaseError as error:
+        if error.sqlite_errorcode != sqlite3.SQLITE_CORRUPT:
+            raise
+        raise StoreError(
+            ErrorCode.INVALID_FILE,
+            f"{path} has a malformed page and cannot be upgraded; "
+            "restore a backup into an empty store",
+        ) from error
     connection.execute(
         "CREATE TABLE IF NOT EXISTS events (position INTEGER PRIMARY KEY, batch BLOB NOT NULL)"
     )
@@ -343,8 +354,7 @@ def _decode_row(key: str, value: bytes, stored_revision: str, expires_at: float 
 
 
 def _select_keys(connection: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Document]:
-    clause = "WHERE key IN (SELECT value FROM json_each(?)) ORDER BY key"
-    documents = _select_documents(connection, clause, [msgspec.json.encode(keys).decode()])
+    documents = _select_documents(connection, _KEYS_CLAUSE, [msgspec.json.encode(keys).decode()])
     return {document.key: document for document in documents}
 
 
@@ -352,13 +362,27 @@ def _select_documents(
     connection: sqlite3.Connection, clause: str, parameters: Sequence[str | int]
 ) -> list[Document]:
     """`connection` must be in a transaction, so that both indexes are read from one snapshot."""
+    _require_equal_indexes(connection, clause, parameters)
     rows = connection.execute(f"{_SELECT} {clause}", parameters).fetchall()
-    documents = [_require_intact_document(_decode_row(*row)) for row in rows]
-    key_rows = connection.execute(f"{_SELECT_REDUNDANT_KEYS} {clause}", parameters).fetchall()
-    for row, key_row in zip_longest(rows, key_rows, fillvalue=(None,)):
-        if row[0] != key_row[0]:
-            raise DamagedStoreError(f"its two indexes differ at {key_row[0] or row[0]!r}")
-    return documents
+    return [_require_intact_document(_decode_row(*row)) for row in rows]
+
+
+def _require_equal_indexes(
+    connection: sqlite3.Connection, clause: str, parameters: Sequence[str | int]
+) -> None:
+    """An entry with a changed rowid would direct a read, update or deletion to another row."""
+    query = "SELECT key, rowid FROM documents INDEXED BY"
+    entry_lists = [
+        connection.execute(f"{query} {name} {clause}", parameters).fetchall()
+        for name in _KEY_INDEX_NAMES
+    ]
+    for entry, redundant_entry in zip_longest(*entry_lists, fillvalue=(None,)):
+        if entry != redundant_entry:
+            raise DamagedStoreError(f"its two indexes differ at {redundant_entry[0] or entry[0]!r}")
+
+
+def _require_intact_entries(connection: sqlite3.Connection, keys: Sequence[str]) -> None:
+    _require_equal_indexes(connection, _KEYS_CLAUSE, [msgspec.json.encode(keys).decode()])
 
 
 def _require_intact_document(document: Document) -> Document:
@@ -380,10 +404,10 @@ def _discard_damaged_row(connection: sqlite3.Connection, key: str) -> None:
 
 
 def _write_batch(connection: sqlite3.Connection, batch: WriteBatch) -> bool:
+    keys = [*batch.expected_revisions, *(put.key for put in batch.puts), *batch.deletes]
+    _require_intact_entries(connection, keys)
     for key, expected_revision in batch.expected_revisions.items():
         row = connection.execute("SELECT revision FROM documents WHERE key = ?", (key,)).fetchone()
-        if row is None:
-            _select_keys(connection, [key])  # Raises if a damaged index hides the row.
         if (row[0].partition(_CHECKSUM_SEPARATOR)[0] if row else None) != expected_revision:
             return False
     connection.executemany(_UPSERT, [_encode_row(put, batch.revision) for put in batch.puts])
@@ -398,6 +422,8 @@ def _run_program(connection: sqlite3.Connection, program: TransactionProgram) ->
         documents = _select_keys(connection, missing_keys)
         rows.update({key: document.value for key, document in documents.items()})
     changes = program.compute_changes(rows)
+    changed_keys = (*changes.inserts, *changes.updates, *changes.deletes)
+    _require_intact_entries(connection, [key for key in changed_keys if key not in rows])
     for statement, values in ((_INSERT, changes.inserts), (_UPSERT, changes.updates)):
         connection.executemany(
             statement,
