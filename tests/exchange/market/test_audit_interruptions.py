@@ -342,3 +342,22 @@ async def test_audit_that_exceeds_a_lowered_ceiling_is_planned_again(
 
     assert (await market.wait_for_payment(payment)).void_reason == expected_void_reason
     assert len(await list_failures(market)) == (expected_void_reason is not None)
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_ceiling_that_is_restored_before_the_verdict_withholds_no_pilots(market, monkeypatch):
+    seller, quote_fields = await add_piloted_seller(market)
+    budget = harness.BUDGET
+
+    async def restore_budget(*_):
+        monkeypatch.setattr(harness, "BUDGET", budget)
+        await wait_for_heartbeat(market, seller)
+
+    monkeypatch.setattr(outcome_pilots.OutcomePilots, "_wait_for_pilot_copies", restore_budget)
+    monkeypatch.setattr(harness, "BUDGET", test_audit_verdicts.EMPTY_BUDGET)
+    await wait_for_heartbeat(market, seller)
+
+    await market.pay_quote([seller], **quote_fields)
+
+    await market.nodes[0].market_cache.refresh_snapshot()
+    assert await count_offered_pilots(market, seller) == 2

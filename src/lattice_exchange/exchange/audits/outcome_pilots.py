@@ -73,7 +73,9 @@ class OutcomePilots:
                     break
                 await self._wait_for_budget_change(line, candidate)
                 has_refused = True
-        return await self._record_refusal(line, solo) if is_refused else MissingPilot.UNANSWERED
+        if is_refused:
+            return await self._record_refusal(line, solo, candidate)
+        return MissingPilot.UNANSWERED
 
     async def record_state(
         self,
@@ -128,7 +130,7 @@ class OutcomePilots:
             if not is_repetition and self._is_excused(line, solo):
                 return MissingPilot.TOO_SMALL
             if not is_affordable:
-                return await self._record_refusal(line, solo)
+                return await self._record_refusal(line, solo, candidate)
         await self.record_state(line, solo, is_due=True)
         if not self._are_pilots_approved(line):
             return MissingPilot.NOT_APPROVED
@@ -205,11 +207,14 @@ class OutcomePilots:
             run.cancel()
             await asyncio.gather(run, return_exceptions=True)
 
-    async def _record_refusal(self, line: QuoteLine, solo: PilotResult) -> MissingPilot:
+    async def _record_refusal(
+        self, line: QuoteLine, solo: PilotResult, candidate: PilotCandidate
+    ) -> MissingPilot:
         if not self._are_pilots_approved(line):
             await self.record_state(line, solo, is_due=True)
             return MissingPilot.NOT_APPROVED
-        declined_rho = self._build_candidate(line).remaining_rho
+        # The seller has not declined a budget that it raised after `candidate` was built.
+        declined_rho = min(candidate.remaining_rho, self._build_candidate(line).remaining_rho)
         await self.record_state(line, solo, is_due=True, declined_rho=declined_rho)
         return MissingPilot.DECLINED
 
