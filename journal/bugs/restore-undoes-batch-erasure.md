@@ -18,3 +18,6 @@ to a lost batch's file that is added again, which erases only its new records. T
 **Tests.** The last three of `tests/seller/test_batch_identity.py`.
 
 **Cost.** One more option in that case.
+
+**Open.** Another independent model tester repeated the erasure on a new disk, before the first connection. The node knew of no spending, and an export
+added all 3,000 records again. No fix was tried; the guide now says to connect first.
