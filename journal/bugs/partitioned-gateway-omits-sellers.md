@@ -11,4 +11,5 @@ the sellers as `unresponsive` for 3 to 5 s, although the guide said that they st
 presence timeout. No rule at the exchange can keep both promises. Sellers would have to leave and reconnect within 4 s, so that
 a short stall of a gateway would move them all; that was not tried. The quote is `partial`, and its stated reason is true.
 
-**Test.** None, because it would contradict the test that a silent seller is omitted.
+**Test.** `test_seller_leaves_a_partitioned_gateway_without_being_omitted` is an expected failure. It passes if the seller
+leaves within one presence timeout.

@@ -387,6 +387,27 @@ async def test_upgrade_of_a_malformed_table_names_the_file_and_changes_nothing(t
     assert path.read_bytes() == expected_content
 
 
+@pytest.mark.xfail(raises=StoreError, strict=True, reason="CREATE INDEX reads the malformed page")
+async def test_upgrade_keeps_the_ledger_despite_a_malformed_page_of_unsold_quotes(tmp_path):
+    store = await SqliteStore.open(path := tmp_path / "store.sqlite3")
+    await store.run_transaction(RawChanges(RowChanges(inserts={"ledger/a": b"balance"})))
+    await store.put_many([Put(f"quote/{i}", b"unsold-%d;" % i * 100, 2e9) for i in range(20)])
+    await store.close()
+    execute_sql(path, "DROP INDEX redundant_keys")
+    content = bytearray(path.read_bytes())
+    page_size = int.from_bytes(content[16:18])
+    # The page type of a leaf that has only quotes becomes invalid.
+    content[content.index(b"unsold-10;") // page_size * page_size] ^= 1
+    path.write_bytes(content)
+
+    store = await SqliteStore.open(path)
+    await store.run_transaction(RawChanges(RowChanges(inserts={"ledger/b": b"deposit"})))
+    documents = await store.scan_documents("ledger/")
+    await store.close()
+
+    assert [document.value for document in documents] == [b"balance", b"deposit"]
+
+
 async def test_restore_of_a_buyer_store_treats_damaged_documents_as_lost(tmp_path):
     store, east = [await SqliteStore.open(tmp_path / name) for name in ("main", "east")]
     await east.put_document("quote/saved", b"intact")

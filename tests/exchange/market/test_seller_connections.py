@@ -14,7 +14,8 @@ import pytest
 from websockets.exceptions import InvalidStatus
 
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.exchange.gateway import gateway, router
+from lattice_exchange.exchange.gateway import gateway, outages, router
+from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
@@ -265,6 +266,31 @@ async def test_seller_leaves_an_isolated_gateway_without_being_omitted(market, s
 
         assert list(healthy.router.sessions) == [SELLER_ID]
         assert reasons == {None}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is reported as unresponsive")
+@run_with_market(node_count=2)
+async def test_seller_leaves_a_partitioned_gateway_without_being_omitted(market, monkeypatch):
+    # A slow write to the store would start a grace period, which keeps the seller offered.
+    monkeypatch.setattr(outages, "_OUTAGE_THRESHOLD_SECONDS", 10_000.0)
+    async with run_dialer(await join_clinic(market)) as record:
+        await market.wait_for_reason(SimpleNamespace(seller_id=SELLER_ID, commitment_id=None), None)
+        healthy, partitioned = sorted(market.nodes, key=lambda node: len(node.router.sessions))
+        reasons = set()
+
+        def has_reconnected():
+            reasons.update(x.presence.get_unavailable_reason(SELLER_ID, None) for x in market.nodes)
+            return SELLER_ID in healthy.router.sessions
+
+        # Neither endpoint receives data or a TCP reset, and both have their default timeouts.
+        (connection,) = partitioned.gateway._connections.values()
+        for socket in (connection, record.channels[0]._socket):
+            socket.transport.pause_reading()
+        market.configure_nodes(presence_timeout_seconds=MarketConfig().presence_timeout_seconds)
+        await wait_until(has_reconnected)
+        connection.transport.abort()
+
+    assert reasons == {None}
 
 
 @run_with_market(node_count=2)
