@@ -55,5 +55,22 @@ A smaller lag may be a slow commit. The bound is the earlier one by the wall and
 **Tests.** `test_sweep_resumes_the_hold_of_a_node_whose_clock_is_behind`, `test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration` and
 `test_slow_commit_of_a_hold_does_not_extend_it`.
 
-**Cost.** Such a settlement takes one more transaction. A node that has just taken over the sweep, or that only gets the buyer's retry, has no such bound, and can still
-void that hold. No money is lost. `test_first_sweep_keeps_the_hold_of_a_node_whose_clock_is_behind` is expected to fail.
+**Cost.** Such a settlement takes one more transaction.
+
+## A node without an earlier sweep still voided them
+
+**Found by** the model that wrote the previous fix, and reproduced on a cluster, with one node's clock replaced.
+
+**How it showed.** A node whose clock was three hours behind held a payment, and restarted with the right clock. Its first sweep voided the payment as `hold_expired`.
+
+**Cause.** Without an earlier sweep, that hold looks like one that expired during an outage.
+
+**Fix.** The holder stores its lag behind [the store's clock](slow-clock-purges-own-quotes.md) in the payment. Any node moves the deadline by that lag, less its own.
+The replicas' median replaces the primary's clock that was rejected above, and no hold is dated after the sweep that first found it.
+
+**Rejected.** A first sweep could wait for each hold's whole duration. Escrow that really expired during an outage would then return ten minutes late.
+
+**Tests.** `test_first_sweep_keeps_the_hold_of_a_node_whose_clock_is_behind`, `test_node_without_a_sweep_applies_the_clock_lag_of_a_hold` and
+`test_store_clock_that_was_ahead_does_not_extend_an_observed_hold`.
+
+**Cost.** A payment's row has one more field, `clock_lag_seconds`, which is 0 if absent. A lag of up to a minute still shortens a hold.

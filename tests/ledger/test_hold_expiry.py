@@ -17,7 +17,8 @@ pytestmark = pytest.mark.anyio
 
 
 @pytest.fixture
-def store_config(tmp_path):
+def store_config(tmp_path, clock):
+    """It depends on `clock`, because the store reads the time when it opens."""
     return SqliteConfig(str(tmp_path / "store.sqlite3"))
 
 
@@ -95,11 +96,37 @@ async def test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration(
     assert (payment.status, payment.void_reason) == expected
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no earlier sweep bounds its age")
 async def test_first_sweep_keeps_the_hold_of_a_node_whose_clock_is_behind(store, clock):
     await hold_for_ten_minutes(Ledger(store, lambda: 0.0))
 
     assert await Ledger(store, lambda: clock.time()).void_expired_payments() == []
+
+
+@pytest.mark.parametrize(("elapsed_seconds", "void_reason"), [(599, None), (600, "hold_expired")])
+@pytest.mark.parametrize("start_time", [1000.0, 0.0], ids=["correct_clock", "lagging_clock"])
+async def test_node_without_a_sweep_applies_the_clock_lag_of_a_hold(
+    store, clock, start_time, elapsed_seconds, void_reason
+):
+    held = await hold_for_ten_minutes(Ledger(store, lambda: 0.0))
+    clock.monotonic, clock.time = lambda: elapsed_seconds, lambda: start_time + elapsed_seconds
+
+    payment = await Ledger(store, clock.time).settle_payment(held.payment_id, ["c"])
+
+    assert payment.void_reason == void_reason
+
+
+async def test_store_clock_that_was_ahead_does_not_extend_an_observed_hold(
+    store, clock, monkeypatch
+):
+    ledger = Ledger(store, lambda: clock.time())
+    with monkeypatch.context() as patch:
+        patch.setattr(store, "estimate_time", lambda: 1e6)
+        await hold_for_ten_minutes(ledger)
+    assert await ledger.void_expired_payments() == []
+
+    clock.monotonic, clock.time = lambda: 600.0, lambda: 1600.0
+
+    assert len(await ledger.void_expired_payments()) == 1
 
 
 async def test_slow_commit_of_a_hold_does_not_extend_it(store, clock):

@@ -2,13 +2,14 @@
 
 import asyncio
 import time
+from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
 from pymongo import WriteConcern
 
 from lattice_exchange.exchange import wiring
-from lattice_exchange.store import base, logs, purge_clock
+from lattice_exchange.store import base, logs, mongodb_clock, purge_clock
 from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.mongodb_client import (
@@ -78,6 +79,27 @@ async def test_client_whose_clock_is_ahead_purges_no_current_document(
     await wiring._run_purges(store)
 
     assert (await store.get_many(["expired", "current"])).keys() == {"current"}
+
+
+async def test_client_whose_clock_is_behind_measures_its_lag(store, monkeypatch):
+    await store.put_document("key", b"")
+    clock = SimpleNamespace(time=lambda: time.time() - 7200, monotonic=time.monotonic)
+    for module in (mongodb_clock, purge_clock):
+        monkeypatch.setattr(module, "time", clock)
+
+    assert store.measure_clock_lag(clock.time()) == pytest.approx(7200, abs=60)
+    assert store.measure_clock_lag(time.time() + 7200) == 0
+
+
+@pytest.mark.parametrize("wrong_time", [0.0, 2e9])
+async def test_one_wrong_replica_clock_does_not_change_the_store_time(wrong_time):
+    clock = mongodb_clock.ReplicaClock()
+
+    for index, wall_time in enumerate([1e9, 1e9, wrong_time]):
+        reply = SimpleNamespace(document={"localTime": datetime.fromtimestamp(wall_time, UTC)})
+        clock.succeeded(SimpleNamespace(connection_id=index, reply=reply))
+
+    assert clock.estimate_time() == pytest.approx(1e9, abs=60)
 
 
 @pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)

@@ -47,6 +47,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
     lines: tuple[PaymentLine, ...]
     hold_seconds: float
     scope: PurchaseScope | None = None
+    clock_lag_seconds: float = 0.0
 
     def __post_init__(self) -> None:
         validate_text(
@@ -125,6 +126,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
             receipt=receipt,
             task_id=self.scope.task_id if self.scope else None,
             lineage_id=self.scope.lineage_id if self.scope else None,
+            clock_lag_seconds=self.clock_lag_seconds,
         )
         state.put_row(keys.HELD_PREFIX + payment_id, payment_id)
         for owner_id in (self.buyer_id, None):

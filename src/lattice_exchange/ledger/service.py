@@ -37,11 +37,9 @@ from lattice_exchange.ledger.types import (
     Transfer,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import CLOCK_TOLERANCE_SECONDS, Store
 from lattice_exchange.store.purge_clock import ClockReading
 
-# A smaller difference between two clocks may be the delay of reading them.
-_CLOCK_TOLERANCE_SECONDS = 2.0
 # A smaller difference between `created_at` and a hold's appearance may be the delay of its commit.
 _MAX_COMMIT_DELAY_SECONDS = 60.0
 
@@ -130,6 +128,7 @@ class Ledger(LedgerReader):
             tuple(lines),
             float(hold_seconds),
             scope,
+            self._store.measure_clock_lag(self._clock()),
         )
         return await self._committer.submit_command(command)
 
@@ -195,9 +194,19 @@ class Ledger(LedgerReader):
         """Return `expires_at`, or a later time if the holding node's clock was behind this one.
 
         A hold is younger than the last sweep that did not find it, by both clocks of this node.
+        Its `clock_lag_seconds` dates it without a sweep, but never after its first observation,
+        because the store's clock may have been ahead.
         """
+        now, monotonic_now = self._clock(), time.monotonic()
         wall_time, monotonic_time = self._get_earliest_hold_time(payment)
-        start_time = min(wall_time, self._clock() - (time.monotonic() - monotonic_time))
+        observation_time = self._observation_times.get(payment.payment_id, monotonic_now)
+        relative_lag_seconds = payment.clock_lag_seconds - self._store.measure_clock_lag(now)
+        start_time = max(
+            min(wall_time, now - (monotonic_now - monotonic_time)),
+            min(
+                payment.created_at + relative_lag_seconds, now - (monotonic_now - observation_time)
+            ),
+        )
         lag_seconds = start_time - payment.created_at
         return payment.expires_at + (lag_seconds if lag_seconds > _MAX_COMMIT_DELAY_SECONDS else 0)
 
@@ -228,7 +237,7 @@ class Ledger(LedgerReader):
         if not payments:
             return []
         lead_seconds = time.time() - await self._store.read_purge_time()
-        if lead_seconds <= _CLOCK_TOLERANCE_SECONDS:
+        if lead_seconds <= CLOCK_TOLERANCE_SECONDS:
             return list(payments)
         store_time, now = self._clock() - lead_seconds, time.monotonic()
         return [

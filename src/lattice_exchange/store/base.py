@@ -18,6 +18,8 @@ MAX_VALUE_BYTES = 15 * 1024 * 1024
 # Keys under this prefix change only through `Store.run_transaction`.
 TRANSACTION_PREFIX = "ledger/"
 FEED_PREFIX = "feed/"
+# A smaller difference between two clocks may be the delay of reading them.
+CLOCK_TOLERANCE_SECONDS = 2.0
 # It starts with the process, so that it also notices a step before the first purge.
 _PURGE_CLOCK = PurgeClock()
 
@@ -241,6 +243,15 @@ class Store(ABC):
     async def read_purge_time(self) -> float:
         """Return the `now` for `purge_expired`: the earlier of this clock and the store's."""
         return _PURGE_CLOCK.read_time()
+
+    @abstractmethod
+    def estimate_time(self) -> float:
+        """Return the store's Unix time without I/O. It ignores a step back of the local clock."""
+
+    def measure_clock_lag(self, now: float) -> float:
+        """Return the seconds by which the clock reading `now` is behind the store's time, or 0."""
+        lag_seconds = self.estimate_time() - now
+        return lag_seconds if lag_seconds > CLOCK_TOLERANCE_SECONDS else 0.0
 
     @abstractmethod
     async def run_transaction(self, program: TransactionProgram) -> None:

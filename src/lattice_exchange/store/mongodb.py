@@ -46,6 +46,7 @@ from lattice_exchange.store.mongodb_client import (
     insert_absent_rows,
     run_driver_call,
 )
+from lattice_exchange.store.mongodb_clock import ReplicaClock
 from lattice_exchange.store.mongodb_events import MongoEvents
 from lattice_exchange.store.mongodb_feeds import (
     FEED_COLLECTION_NAME,
@@ -107,7 +108,10 @@ class MongoStore(Store):
 
     def __init__(self, config: MongoConfig) -> None:
         self._timeout_seconds = config.timeout_seconds
-        self._client = create_set_client(config.addresses, config.tls, _MIN_CONNECTION_COUNT)
+        self._replica_clock = ReplicaClock()
+        self._client = create_set_client(
+            config.addresses, config.tls, _MIN_CONNECTION_COUNT, self._replica_clock
+        )
         self._exclusive_transactions = ExclusiveTransactions(config)
         self._database = self._client.get_database(
             DATABASE_NAME, write_concern=MAJORITY, read_concern=ReadConcern("majority")
@@ -208,6 +212,9 @@ class MongoStore(Store):
         reply = await self._run_read(partial(self._database.command, "hello"))
         primary_time: float = reply["localTime"].replace(tzinfo=UTC).timestamp()
         return min(await super().read_purge_time(), primary_time)
+
+    def estimate_time(self) -> float:
+        return self._replica_clock.estimate_time()
 
     async def run_transaction(self, program: TransactionProgram) -> None:
         transaction = self._exclusive_transactions.run_program(program)

@@ -204,6 +204,9 @@ class SqliteStore(Store):
         # There is no server to ask, so the store's clock continues from that of the latest purge.
         return min(await super().read_purge_time(), self._purge_clock.read_time())
 
+    def estimate_time(self) -> float:
+        return self._purge_clock.create_reading().wall_time
+
     async def run_transaction(self, program: TransactionProgram) -> None:
         await self._writer.run_exclusively(lambda connection: _run_program(connection, program))
 

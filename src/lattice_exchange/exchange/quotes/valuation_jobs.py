@@ -109,7 +109,8 @@ class ValuationJobService:
                 message = f"{error.message}, in each of {record.crash_count} attempts"
                 job = replace(record.job, status="failed", error=ErrorResponse(error.code, message))
             finished = msgspec.msgpack.encode(replace(record, job=job))
-            put = Put(_JOB_PREFIX + name, finished, time.time() + _RETENTION_SECONDS)
+            purge_at = max(time.time(), self._store.estimate_time()) + _RETENTION_SECONDS
+            put = Put(_JOB_PREFIX + name, finished, purge_at)
             await self._store.write_documents([put], [PENDING_PREFIX + name], fence=fence)
 
         self._running_jobs.start_task(
