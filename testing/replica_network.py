@@ -20,11 +20,12 @@ from testing.replica_set import ReplicaSet
 
 # The source of every connection that no replica opened.
 CLIENTS = -1
+BIND_HOST = "127.0.0.2"
 
-_BIND_HOST = "127.0.0.2"
 _POLL_SECONDS = 0.05
 _MAX_CHUNK_BYTES = 2**20
 _ESTABLISHED = "01"
+_ENCODED_LOOPBACK_HOST = "0100007F"  # As /proc/net/tcp prints it.
 
 
 class ReplicaNetwork:
@@ -82,7 +83,7 @@ class ReplicaNetwork:
         source_port = writer.get_extra_info("peername")[1]
         link = frozenset((await self._lookups.submit_request((source_port, port)), index))
         try:
-            server_reader, server_writer = await asyncio.open_connection(_BIND_HOST, port)
+            server_reader, server_writer = await asyncio.open_connection(BIND_HOST, port)
             with contextlib.closing(server_writer):
                 async with asyncio.TaskGroup() as tasks:
                     for source, target in ((reader, server_writer), (server_reader, writer)):
@@ -112,10 +113,11 @@ class ReplicaNetwork:
 
     def _find_sources(self, port_pairs: list[tuple[int, int]]) -> list[int]:
         """Return who opened each connection, given as its source and target port."""
+        # A connection of the proxy to `BIND_HOST` can have the same two ports.
         socket_names = {
             (int(fields[1][-4:], 16), int(fields[2][-4:], 16)): f"socket:[{fields[9]}]"
             for fields in map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-            if fields[3] == _ESTABLISHED
+            if fields[3] == _ESTABLISHED and fields[2].startswith(_ENCODED_LOOPBACK_HOST)
         }
         indexes = {}
         for process_id, index in self.replica_set.index_process_ids().items():
@@ -138,7 +140,7 @@ async def _receive_chunks(
 @contextlib.contextmanager
 def run_replica_network(directory: Path, **settings: object) -> Iterator[ReplicaNetwork]:
     """Yield the network of an initialized set, whose servers also accept fail points."""
-    replica_set = ReplicaSet(directory, bind_host=_BIND_HOST, **settings)
+    replica_set = ReplicaSet(directory, bind_host=BIND_HOST, **settings)
     replica_set.supervisor_arguments = ("-m", "testing.fail_point_supervisor")
     network = ReplicaNetwork(replica_set)
     with ThreadPoolExecutor(1) as executor:
