@@ -14,7 +14,7 @@ has no hashes, because a bootstrap sample would otherwise join its source.
 
 A wider limit for the means was rejected: independent tables with correlated columns were as close as 0.49.
 
-**Limit.** Hashes need exact values. If a buyer adds such rows and also rounds or standardizes the table again, only the means decide. `builds_on` covers that, and the test's rounded case is expected to fail.
+**Limit.** Hashes need exact values. A [later fix](rounded-rows-split-lineage.md) covers rounded tables.
 
 **Tests.** `test_added_rows_of_one_class_keep_the_lineage`, and the last three of `tests/exchange/test_lineage_ids.py`.
 

@@ -103,3 +103,31 @@ def test_tables_with_many_repeated_rows_are_not_nested():
     for tables in (rng.integers(2, size=(2, 1_000, 4)), (features, rng.choice(features, 1_000))):
         first, second = map(summarize_table, tables)
         assert not first.has_nested_rows(second.row_hashes)
+
+
+def are_nested_after_rounding(summary, other):
+    return summary.has_rounded_nested_rows(other.row_sample, other.row_count)
+
+
+@pytest.mark.parametrize(("row_count", "change"), [(10, 1), (127, 3), (2_400, 48), (5_000, 100)])
+def test_rounded_table_with_a_few_rows_of_one_class_more_or_fewer_is_nested(row_count, change):
+    rng = np.random.default_rng(0)
+    features = rng.standard_normal((row_count, 64))
+    extended = rng.permutation(np.vstack([features, rng.normal(2.0, size=(change, 64))]))
+    summary = summarize_table(features)
+
+    for variant in map(summarize_table, (extended.round(2), extended.astype(np.float16))):
+        assert are_nested_after_rounding(variant, summary)
+        assert are_nested_after_rounding(summary, variant)
+
+
+@pytest.mark.parametrize("width", [2, 64])
+@pytest.mark.parametrize("row_count", [30, 300, 2_000])
+def test_independent_shifted_and_overlapping_tables_are_not_nested_after_rounding(row_count, width):
+    features = np.random.default_rng(0).standard_normal((2 * row_count + 1, width))
+    summary = summarize_table(features[:row_count])
+    tables = (features[row_count:], features + 2 / row_count**0.5, features[row_count // 10 :])
+
+    for other in (summarize_table(table[: row_count + 1]) for table in tables):
+        assert not are_nested_after_rounding(other, summary)
+        assert not are_nested_after_rounding(summary, other)

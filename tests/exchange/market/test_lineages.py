@@ -144,19 +144,7 @@ async def test_sold_rows_that_were_uploaded_before_the_restore_regain_their_line
     assert joined_ids == (sold_task.lineage_id,)
 
 
-@pytest.mark.parametrize(
-    "dtype",
-    [
-        np.float32,
-        pytest.param(
-            np.float16,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="row hashes need exact values"
-            ),
-        ),
-    ],
-    ids=["exact", "rounded"],
-)
+@pytest.mark.parametrize("dtype", [np.float32, np.float16], ids=["exact", "rounded"])
 @run_with_market()
 async def test_added_rows_of_one_class_keep_the_lineage(market, dtype):
     features, labels = purchase_harness.generate_table(2_400, seed=3)

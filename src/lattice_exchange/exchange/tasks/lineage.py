@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from lattice_exchange.exchange.tasks.row_index import RowIndex
 from lattice_exchange.protocol.api import decode_features
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import FloatArray
@@ -37,6 +38,7 @@ class TrainingSummary(NamedTuple):
         max_distance: The distance of `means`, in standard errors, up to which two sets are equal.
         nearby_shape_ids: The `shape_id` of the table with a few rows more or fewer.
         row_hashes: The smallest hashes of the distinct rows, as little-endian uint32, or none.
+        row_index: The distinct rows, or None without `row_hashes`.
     """
 
     shape_id: str
@@ -45,6 +47,13 @@ class TrainingSummary(NamedTuple):
     max_distance: float
     nearby_shape_ids: tuple[str, ...]
     row_hashes: bytes
+    row_index: RowIndex | None
+    row_count: int
+
+    @property
+    def row_sample(self) -> bytes:
+        """The `encoded_sample` of `row_index`, or no bytes."""
+        return self.row_index.encoded_sample if self.row_index else b""
 
     @property
     def encoded_means(self) -> bytes:
@@ -69,6 +78,16 @@ class TrainingSummary(NamedTuple):
             return False
         union = np.unique(np.frombuffer(self.row_hashes + row_hashes, "<u4"))
         return union[:_ROW_HASH_COUNT].astype("<u4").tobytes() in (self.row_hashes, row_hashes)
+
+    def has_rounded_nested_rows(self, row_sample: bytes, row_count: int) -> bool:
+        """Like `has_nested_rows`, up to rounding, for the set with `row_sample` and `row_count`.
+
+        For equal row counts, `has_same_rows` decides.
+        """
+        if self.row_index is None or not row_sample or row_count == self.row_count:
+            return False
+        removed_row_count = max(row_count - self.row_count, 0)
+        return self.row_index.contains_sample(row_sample, removed_row_count, self.max_distance)
 
     def derive_new_lineage_id(self) -> str:
         """Return the ID of the lineage that this training set starts."""
@@ -114,15 +133,16 @@ def summarize_training_set(
         columns.std(axis=0, dtype=float) / math.sqrt(len(columns)),
         max(_MAX_MEAN_DISTANCE, min(row_distance, _MAX_SMALL_TABLE_DISTANCE)),
         tuple(derive_shape_id(count) for count in nearby_counts if count != row_count),
-        _sample_row_hashes(features),
+        *_index_distinct_rows(features),
+        row_count,
     )
 
 
-def _sample_row_hashes(features: FloatArray) -> bytes:
-    hashes = np.unique([zlib.crc32(row.data) for row in features])
+def _index_distinct_rows(features: FloatArray) -> tuple[bytes, RowIndex | None]:
+    hashes, indices = np.unique([zlib.crc32(row.data) for row in features], return_index=True)
     if len(hashes) < _MIN_DISTINCT_ROW_SHARE * len(features):
-        return b""
-    return hashes[:_ROW_HASH_COUNT].astype("<u4").tobytes()
+        return b"", None
+    return hashes[:_ROW_HASH_COUNT].astype("<u4").tobytes(), RowIndex(features[indices])
 
 
 def derive_lineage_id(request: TaskRequest, label_groups: dict[str, list[str]] | None) -> str:

@@ -28,6 +28,8 @@ class _TrainingSet(msgspec.Struct, frozen=True, array_like=True):
     encoded_means: bytes
     lineage_id: str
     row_hashes: bytes = b""
+    row_sample: bytes = b""
+    row_count: int = 0
 
 
 class _TrainingSets(msgspec.Struct, frozen=True):
@@ -42,13 +44,16 @@ class _TrainingSets(msgspec.Struct, frozen=True):
 
     def add_entry(self, summary: TrainingSummary, lineage_id: str) -> "_TrainingSets":
         """Return the record with `summary`, which has `lineage_id` unless it matches an entry."""
-        entry = _TrainingSet(summary.encoded_means, lineage_id, summary.row_hashes)
+        encoded_means = summary.encoded_means
         if matches := self._list_matches(summary):
             known_hashes = {b"", *(match.row_hashes for match in matches)}
             if summary.row_hashes in known_hashes or len(matches) >= _MAX_VARIANT_COUNT:
                 return self
             # Keeping the matched means prevents a chain of variants from reaching another table.
-            entry = msgspec.structs.replace(matches[0], row_hashes=summary.row_hashes)
+            encoded_means, lineage_id = matches[0].encoded_means, matches[0].lineage_id
+        entry = _TrainingSet(
+            encoded_means, lineage_id, summary.row_hashes, summary.row_sample, summary.row_count
+        )
         return _TrainingSets((*self.entries, entry))
 
     def _list_matches(self, summary: TrainingSummary) -> list[_TrainingSet]:
@@ -57,6 +62,7 @@ class _TrainingSets(msgspec.Struct, frozen=True):
             for entry in self.entries
             if summary.has_same_rows(entry.encoded_means)
             or summary.has_nested_rows(entry.row_hashes)
+            or summary.has_rounded_nested_rows(entry.row_sample, entry.row_count)
         ]
 
 
