@@ -131,3 +131,23 @@ def test_independent_shifted_and_overlapping_tables_are_not_nested_after_roundin
     for other in (summarize_table(table[: row_count + 1]) for table in tables):
         assert not are_nested_after_rounding(other, summary)
         assert not are_nested_after_rounding(summary, other)
+
+
+@pytest.mark.parametrize("row_count", [30, 300])
+def test_shared_outlier_row_joins_only_variants_of_one_table(row_count):
+    tables = np.random.default_rng(0).standard_normal((10, row_count, 64))
+    tables[:, 0] = -999
+    summaries = list(map(summarize_table, tables))
+
+    for index, features in enumerate(tables):
+        variant = summarize_table(features[::-1].round(2))
+        matches = [variant.has_same_rows(summary.encoded_means) for summary in summaries]
+        assert np.flatnonzero(matches).tolist() == [index]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="four means can match by chance")
+def test_summaries_of_independent_tables_with_two_features_differ():
+    summaries = list(map(summarize_table, np.random.default_rng(0).standard_normal((60, 30, 2))))
+
+    for summary in summaries:
+        assert sum(summary.has_same_rows(other.encoded_means) for other in summaries) == 1

@@ -11,7 +11,7 @@ import numpy as np
 from lattice_exchange.exchange.tasks.row_index import RowIndex
 from lattice_exchange.protocol.api import decode_features
 from lattice_exchange.protocol.api_quotes import TaskRequest
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 
 _MAX_SUMMARY_COLUMN_COUNT = 128
 _SCORE_FREQUENCY = 3
@@ -26,6 +26,8 @@ _MAX_ROW_COUNT_CHANGE = 100
 _ROW_HASH_COUNT = 128
 # With more repetitions, different tables can have nested rows: discrete ones, or bootstrap samples.
 _MIN_DISTINCT_ROW_SHARE = 0.9
+# A multiple of the 90th percentile of the rows' distances from their median.
+_MAX_INLIER_DISTANCE = 10
 
 
 class TrainingSummary(NamedTuple):
@@ -34,7 +36,7 @@ class TrainingSummary(NamedTuple):
     Attributes:
         shape_id: A hash of the model's kind, the partition of the classes, and the table's shape.
         means: Those of evenly spaced feature columns, and of a cosine of their standard scores.
-        standard_errors: Those of `means`.
+        standard_errors: Those of `means`, without outlier rows, which would hide any difference.
         max_distance: The distance of `means`, in standard errors, up to which two sets are equal.
         nearby_shape_ids: The `shape_id` of the table with a few rows more or fewer.
         row_hashes: The smallest hashes of the distinct rows, as little-endian uint32, or none.
@@ -122,6 +124,7 @@ def summarize_training_set(
     max_change = min(math.ceil(_MAX_ROW_COUNT_CHANGE_SHARE * row_count), _MAX_ROW_COUNT_CHANGE)
     nearby_counts = range(row_count - max_change, row_count + max_change + 1)
     columns = features[:, :: math.ceil(features.shape[1] / _MAX_SUMMARY_COLUMN_COUNT)]
+    is_inlier = _find_inlier_rows(columns)
     # All centered or standardized tables have equal means, but not those of this function.
     deviations = np.maximum(columns.std(axis=0, dtype=float), np.finfo(np.float32).tiny)
     scores = (columns - columns.mean(axis=0, dtype=float)) / deviations
@@ -130,12 +133,19 @@ def summarize_training_set(
     return TrainingSummary(
         derive_shape_id(row_count),
         columns.mean(axis=0, dtype=float),
-        columns.std(axis=0, dtype=float) / math.sqrt(len(columns)),
+        columns[is_inlier].std(axis=0, dtype=float) / math.sqrt(len(columns)),
         max(_MAX_MEAN_DISTANCE, min(row_distance, _MAX_SMALL_TABLE_DISTANCE)),
         tuple(derive_shape_id(count) for count in nearby_counts if count != row_count),
         *_index_distinct_rows(features),
         row_count,
     )
+
+
+def _find_inlier_rows(features: FloatArray) -> BoolArray:
+    rows = features.astype(float)
+    distances = np.linalg.norm(rows - np.median(rows, axis=0), axis=1)
+    max_distance = _MAX_INLIER_DISTANCE * np.quantile(distances, 0.9)
+    return np.asarray(distances <= (max_distance or math.inf))
 
 
 def _index_distinct_rows(features: FloatArray) -> tuple[bytes, RowIndex | None]:

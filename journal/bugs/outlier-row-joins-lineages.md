@@ -1,0 +1,19 @@
+# An outlier row joined unrelated training sets
+
+**Found by** a model developer, in a search for tables that share a lineage by mistake.
+
+**Symptom.** Two disjoint tables of 300 rows each had one row of -999. After a purchase for the first, the second was refused the
+seller as `already_purchased`, in 3 of 3 trials on a cluster. Without that row, none was.
+
+**Cause.** Means are compared in standard errors, which the outlier inflated in every column.
+
+**Fix.** The standard errors omit rows whose distance from the median is over ten times its 90th percentile. They are not stored, so
+lineage IDs are unchanged. Lineages that were joined stay joined.
+
+**Test.** `test_shared_outlier_row_joins_only_variants_of_one_table`.
+
+**Still open.** With two features, the means of independent tables match by chance: 11 of 870 ordered pairs at 30 rows, and 2 at 300.
+With four features none did. A tighter limit would resell a seller after a corrected row, and was not tried.
+`test_summaries_of_independent_tables_with_two_features_differ` is an expected failure.
+
+**Cost.** The medians of up to 128 columns for each upload.
