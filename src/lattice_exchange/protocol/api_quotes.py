@@ -147,6 +147,7 @@ class QuoteLine(msgspec.Struct, frozen=True):
     Attributes:
         weight: Its share of the training loss.
         reserve_cents: The part of `amount_cents` that a shortfall at delivery does not refund.
+            An outdated quote is priced again, which can lower it.
         pilot_ids: The pilots that are sold with the segments of `commitment_id`. Null in a quote
             of release 0.2.0 or earlier.
     """

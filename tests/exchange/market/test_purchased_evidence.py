@@ -246,6 +246,45 @@ async def test_outdated_quote_pays_each_seller_what_a_new_quote_would(market, mo
 
 
 @run_with_market()
+async def test_outdated_quote_at_its_reserve_costs_the_lower_of_both_prices(market, monkeypatch):
+    await add_sellers(market, 2)
+    buyer = market.buyer
+    task = await buyer.create_task()
+    with monkeypatch.context() as patch:
+        patch.setattr(offers, "compute_priced_gain", Mock(return_value=0.2))
+        quote = await buyer.request_quote(task, SECOND_ID)
+    await buyer.purchase_sellers(task, FIRST_ID)
+    (new_line,) = (await buyer.request_quote(task, SECOND_ID)).lines
+
+    _, credits = await buyer.purchase_quote(quote)
+
+    assert quote.price_cents == quote.lines[0].reserve_cents > new_line.reserve_cents
+    assert credits == {SECOND_ID: min(quote.price_cents, new_line.amount_cents)}
+
+
+@run_with_market()
+async def test_purchase_in_a_joined_lineage_lowers_the_reserve_of_an_outdated_quote(market):
+    await add_sellers(market, 2)
+    buyer, (features, labels) = market.buyer, purchase_harness.generate_table(60, seed=3)
+    task, joined_task = [
+        await buyer.create_task(
+            train=purchase_harness.encode_dataset(features[start:], labels[start:]),
+            validation_row_count=480,
+        )
+        for start in (0, 1)
+    ]
+    quote = await buyer.request_quote(task, SECOND_ID)
+    await buyer.purchase_sellers(joined_task, FIRST_ID)
+    new_quote = await buyer.request_quote(task, SECOND_ID)
+
+    delivery, credits = await buyer.purchase_quote(quote)
+
+    assert task.lineage_id != joined_task.lineage_id
+    assert delivery.realized_gain >= quote.deliverable_gain
+    assert credits[SECOND_ID] == new_quote.price_cents < quote.lines[0].reserve_cents
+
+
+@run_with_market()
 async def test_store_faults_do_not_change_the_refund_of_an_outdated_quote(market, monkeypatch):
     await add_sellers(market, 3)
     buyer, node, failed_steps = market.buyer, market.nodes[0], []

@@ -31,7 +31,7 @@ class RevisedPrice(NamedTuple):
 def reprice_quote(
     builder: OfferBuilder, quote: Quote, quoted_profiles: Sequence[SellerProfile]
 ) -> RevisedPrice:
-    """Price the lines of `quote` as a new quote for them would, at no higher gain or reserve.
+    """Price the lines of `quote` as a new quote for them would, at no higher price or reserve.
 
     A new quote may omit a line without which the buyer would miss the quoted model's gain. Such
     lines are sold too, for that missing gain.
@@ -56,7 +56,8 @@ def reprice_quote(
 
     if offer := builder.build_offer(shares):
         gain = max(gain, offer.deliverable.gain)
-        priced_gain = min(offer.priced_gain, quote.priced_gain)
+        # A signed reserve above the signed gain has paid for that many points.
+        priced_gain = min(offer.priced_gain, max(quote.priced_gain, max_reserve_gain))
         reserve_cents = sum(line.reserve_cents for line in offer.lines)
         reserve_gain = min(reserve_cents / tariff.cents_per_point, max_reserve_gain)
         add_amounts(priced_gain, reserve_gain, shares)
