@@ -31,5 +31,5 @@ these markets, so the table is optimistic. The tester's seller was 2 to 3 points
 **Test.** `test_small_noisy_table_is_not_quoted_the_nonlinear_gain_under_a_weak_penalty` is an expected failure: its quote is 15.5 points too high.
 
 **Open even with that fix.** The prediction for such a table is often too high before any shift, also with pilots. For 3,000 rows of two classes with half of the labels
-shuffled, the interval started 4 to 6 points above the true gain; in the test it now starts 6.4 above. Undoing the earlier fix would not help there, and its bug was worse: on the tester's markets, MLP quotes without
+shuffled, the interval started 4 to 6 points above the true gain; it has [since been extended](mlp-interval-misses-for-noisy-labels.md). Undoing the earlier fix would not help there, and its bug was worse: on the tester's markets, MLP quotes without
 pilots had an error of 4.5 points instead of 3.8, and 86% coverage instead of 94%.

@@ -1,6 +1,6 @@
 # A seller with a smaller feature scale has too low an MLP quote
 
-**Open.** No fix was tried, for lack of time.
+**The interval is fixed. The predicted gain is still too low.**
 
 **Found by** an independent model tester of purchases.
 
@@ -13,6 +13,18 @@
 
 Unscaled and without pilots, the first is quoted 22.1 (10.4 to 33.8).
 
-**Cause.** Not located. It is not [the reverted correction](clean-seller-loses-nonlinear-gain.md).
+**Cause.** `denoise_moments` shrinks a covariance's deviation from the prior, whose scale is the market's. At a factor of 0.6 the remaining noise is as large as the
+seller's variances: 8% of the eigenvalues fall to `MIN_VARIANCE`, against none when unscaled. A nearly noise-free sketch of the same rows is quoted 32.3.
 
-**Test.** `test_mlp_interval_holds_for_a_seller_with_a_smaller_feature_scale` is an expected failure.
+**What failed.** Rescaling the prior to the sketch's trace raised the first quote to 18.1 without pilots, but only to 19.4 (10.6 to 28.2) with them. It also rewards scaling.
+With half of the labels shuffled, the price was 10,000 cents unscaled and 16,000 at 0.6. Random labels at 0.3 were quoted -12.4 (-36.5 to 11.7) for a true -40.
+
+**Fix.** `estimate_interval_extensions` compares the sketch's within-class variance, plus two deviations of its noise, with that of the clipped validation rows.
+Below a ratio of 0.8, and fully at 0.5, it raises the upper end by 1.25 times the margin of the free model or a quadratic classifier over the prediction,
+times the seller's loss share and label purity. No predicted gain or price changes. On a real cluster the first seller's interval went from 8.3 to 26.0, to 7.6 to 43.2.
+On [held-out markets](mlp-interval-misses-for-noisy-labels.md), the accuracy and balanced accuracy intervals of correctly labelled, scaled sellers of bimodal classes held in 59 of 64 quotes, against 49.
+
+**Cost.** Intervals of correctly labelled, scaled sellers are a fifth wider. 2% of the quotes of unscaled sellers also get an upper extension.
+
+**Test.** `test_mlp_interval_holds_for_a_seller_with_a_smaller_feature_scale` and `tests/valuation/test_interval_extensions.py`.
+`test_mlp_gain_is_accurate_for_a_seller_with_a_smaller_feature_scale` is an expected failure.

@@ -92,7 +92,6 @@ def test_small_noisy_table_is_quoted_the_nonlinear_gain_under_a_strong_penalty()
     assert quote.predicted_gain - true_gain > -10
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no release shows the overfitting")
 def test_mlp_interval_holds_for_a_small_binary_table_with_noisy_labels():
     quote, true_gain = quote_small_noisy_table(2, 32, 3_000)
 
@@ -109,7 +108,6 @@ def test_mlp_interval_holds_for_a_correctly_labelled_seller_with_closer_class_me
     assert measure_interval_miss(quote.gain_interval, measure_task_gain(task, [records])) < 0.35
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no correction for a smaller scale")
 def test_mlp_interval_holds_for_a_seller_with_a_smaller_feature_scale():
     draw_records = BimodalClasses(12, 64).draw_records
     records = draw_records(5_000, SEED + 10)

@@ -21,6 +21,10 @@ from lattice_exchange.valuation.estimation.covariates import describe_mix
 from lattice_exchange.valuation.estimation.error_sources import TaskNoise
 from lattice_exchange.valuation.estimation.heavy_tails import correct_absent_recalls
 from lattice_exchange.valuation.estimation.ignored_features import estimate_ignored_signal
+from lattice_exchange.valuation.estimation.interval_extensions import (
+    IntervalExtensions,
+    estimate_interval_extensions,
+)
 from lattice_exchange.valuation.estimation.label_purity import estimate_weak_signal
 from lattice_exchange.valuation.estimation.many_classes import estimate_many_class_width
 from lattice_exchange.valuation.estimation.narrow_network import estimate_capacity_loss
@@ -71,7 +75,7 @@ class Estimate:
     """The gain over the baseline, in points.
 
     Attributes:
-        half_width: Of the 90% interval around `predicted_gain`.
+        half_width: Of the 90% interval around `predicted_gain`, before `extensions`.
         cap_half_width: The same without a shift by class, which an honest site can also show,
             and without the error on many classes, for which the gain is too low.
         row_values: Each validation row's expected value of the metric, in [0, 1].
@@ -82,6 +86,7 @@ class Estimate:
     predicted_gain: float
     half_width: float
     cap_half_width: float
+    extensions: IntervalExtensions
     row_values: FloatArray
     row_accuracies: FloatArray
     pilot_ids: tuple[str, ...]
@@ -176,10 +181,20 @@ def estimate_gain(
     many_class_width = estimate_many_class_width(
         scorer.metric, task.class_count, description.covariates, score
     )
+    total_half_width = math.hypot(half_width, class_shift.half_width, many_class_width)
     return Estimate(
         predicted_gain=gain,
-        half_width=100 * math.hypot(half_width, class_shift.half_width, many_class_width),
+        half_width=100 * total_half_width,
         cap_half_width=100 * half_width,
+        extensions=estimate_interval_extensions(
+            task,
+            mix,
+            classifiers,
+            description.covariates,
+            score=score,
+            half_width=total_half_width,
+            cache=cache,
+        ),
         row_values=row_values,
         row_accuracies=row_accuracies,
         pilot_ids=tuple(pilot.pilot_id for pilot in pilots),

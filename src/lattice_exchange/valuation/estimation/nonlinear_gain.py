@@ -42,15 +42,19 @@ def estimate_nonlinear_gain(
             sketch_gain = cache.get_or_compute(
                 ("sketch_advantage", profile.evidence_id), partial(_measure_sketch, task, profile)
             ).compute_shortfall(predicted_score)
-            validation_gain = cache.get_or_compute(
-                ("validation_advantage",), partial(_measure_validation_rows, task)
-            ).compute_shortfall(predicted_score)
+            advantage = get_validation_advantage(task, cache)
+            validation_gain = advantage.compute_shortfall(predicted_score)
             shift += share * sketch_gain
             hidden_gain += share * max(validation_gain - sketch_gain, 0)
     half_width = math.hypot(_SKETCH_WIDTH * shift, _HIDDEN_WIDTH * hidden_gain)
     predicted_gain = predicted_score - task.baseline_score / 100
     expected_share = float(np.interp(predicted_gain, _PREDICTED_GAINS, _EXPECTED_SHARES))
     return Correction(expected_share * shift, half_width)
+
+
+def get_validation_advantage(task: PreparedTask, cache: ResultCache) -> Advantage:
+    """Return that of a quadratic classifier which is cross-validated on the validation rows."""
+    return cache.get_or_compute(("validation_advantage",), partial(_measure_validation_rows, task))
 
 
 def _compute_unseen_share(profile: SellerProfile) -> float:

@@ -45,6 +45,7 @@ from lattice_exchange.valuation.statistics.moments import ClassMeans, ClassMomen
 from lattice_exchange.valuation.statistics.reference_span import is_within_spans
 from lattice_exchange.valuation.statistics.segments import TableSplit, build_table_splits
 from lattice_exchange.valuation.statistics.sketch import (
+    compute_variance_bound,
     decode_sketch,
     denoise_moments,
     measure_saturation,
@@ -74,6 +75,7 @@ class SellerProfile:
             class.
         erased_share: See `ReleasedSketch`.
         saturated_share: The share of the rows in segments that may have a far larger scale.
+        variance_bound: See `compute_variance_bound`.
         linear_untrained_share: See `compute_linear_untrained_share`.
         mlp_untrained_share: See `compute_mlp_untrained_share`.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
@@ -99,6 +101,7 @@ class SellerProfile:
     sketch_noise: float
     erased_share: float
     saturated_share: float
+    variance_bound: float
     linear_untrained_share: float
     mlp_untrained_share: float
     sketch_error_rate: float
@@ -181,6 +184,7 @@ def build_seller_profile(
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         erased_share=sketch.erased_share,
         saturated_share=_compute_saturated_share(context, [x for _, x in segments] or [sketch]),
+        variance_bound=compute_variance_bound(noisy),
         linear_untrained_share=compute_linear_untrained_share(
             seller_pilots, sketch, pilot_sketches or {}
         ),

@@ -77,6 +77,15 @@ def measure_saturation(sketch: ReleasedSketch) -> float:
     return float(np.interp(headroom - 2 * deviation, limits, (1, 0))) if row_count else 0.0
 
 
+def compute_variance_bound(noisy: NoisyMoments) -> float:
+    """Return the trace of the within-class covariance, plus 2 deviations of its privacy noise."""
+    shares, dimension = noisy.counts / noisy.counts.sum(), noisy.means.shape[1]
+    # Subtracting the square of a noisy mean lowers each diagonal entry by `mean_variances`.
+    traces = np.einsum("cii->c", noisy.covariances) + dimension * noisy.mean_variances
+    noise_variance = 2 * dimension * shares**2 @ noisy.covariance_variances
+    return float(shares @ traces + 2 * np.sqrt(noise_variance))
+
+
 def clip_inputs(inputs: FloatArray) -> FloatArray:
     """Scale each of the model `inputs` into the ball that holds a committed table's rows."""
     return inputs * compute_clipping_scales(inputs)[:, None]
