@@ -19,5 +19,4 @@ to a lost batch's file that is added again, which erases only its new records. T
 
 **Cost.** One more option in that case.
 
-**Open.** Another independent model tester repeated the erasure on a new disk, before the first connection. The node knew of no spending, and an export
-added all 3,000 records again. No fix was tried; the guide now says to connect first.
+The same erasure [before the first connection](batch-erasure-before-first-connection.md) needed another fix.

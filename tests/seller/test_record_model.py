@@ -21,6 +21,7 @@ from lattice_exchange.seller.records.recovery import recover_store
 from lattice_exchange.seller.state.accountant import EMPTY_CHECKPOINT, Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.undone_batches import list_ambiguous_undos
 from tests.seller.crash_images import CrashRecorder, restore_image
 from tests.seller.harness import (
     FEATURES,
@@ -200,6 +201,9 @@ class History:
         """Connect, and train on every patient of a committed batch."""
         accountant = Accountant(self.state)
         accountant.merge_remote_checkpoint(self.checkpoint)
+        for batch in list_ambiguous_undos(self.state):
+            assert any(entry.batch_id == batch.batch_id for entry in self.checkpoint.spending)
+            erase_selection(self.state, was_committed=False)
         batch_ids = [batch.batch_id for batch in self.state.get_all(Batch) if batch.is_committed]
         accountant.charge_batches(dict.fromkeys(batch_ids, compute_gaussian_curve(0.01)), "pilot")
         self.checkpoint = accountant.report_checkpoint()

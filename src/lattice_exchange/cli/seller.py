@@ -273,7 +273,8 @@ def erase_selected_records(
         typer.Option(
             "--committed/--uncommitted",
             help="Whether the records of --batch were committed before a restore. Only then does "
-            "the erasure keep them from being added again.",
+            "the erasure keep them from being added again. Without --batch, it applies to the "
+            "undone batch that `add` or `commit` asks about.",
         ),
     ] = None,
     normalizes_ids: Annotated[
@@ -293,13 +294,13 @@ def erase_selected_records(
 ) -> None:
     """Destroy records, and keep them from being added again. The others stay listed."""
     _require_exclusive_options(context, "is_dry_run", "timeout_seconds")
-    if not (patient_ids or record_ids or files or batch_ids):
+    if not (patient_ids or record_ids or files or batch_ids) and was_committed is None:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, "give --patient, --record-id, --records or --batch"
         )
     if withdraws_evidence and not batch_ids:
         raise LatticeError(ErrorCode.INVALID_REQUEST, "--withdraw needs --batch")
-    if was_committed is not None and not batch_ids:
+    if was_committed is not None and not batch_ids and (patient_ids or record_ids or files):
         raise LatticeError(ErrorCode.INVALID_REQUEST, "--committed and --uncommitted need --batch")
     if (label_column or record_column or excluded_columns) and not files:
         raise LatticeError(

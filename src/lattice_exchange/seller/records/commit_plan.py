@@ -22,6 +22,7 @@ from lattice_exchange.seller.records.segment_store import find_masked_rows, find
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
 from lattice_exchange.seller.state.segments import request_listing
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
+from lattice_exchange.seller.state.undone_batches import require_no_ambiguous_undo
 
 _SAFE_PROBABILITY = 0.99
 # With the default options, a class of this many records is listed in a segment of any size.
@@ -80,6 +81,7 @@ def list_class_statuses(store: RecordStore) -> list[ClassStatus]:
 def plan_commit(store: RecordStore) -> CommitPlan:
     """Return what `request_commit` would do. Nothing is charged or released."""
     with store.state.open_transaction():
+        require_no_ambiguous_undo(store.state)
         return _describe_plan(store, plan_enrollment(store, includes_uncommitted=True))
 
 
@@ -87,6 +89,7 @@ def request_commit(store: RecordStore) -> None:
     """Pay for the new batches' sizes, and have the node list them or keep them buffered."""
     state = store.state
     with state.open_transaction():
+        require_no_ambiguous_undo(state)
         plan = plan_enrollment(store, includes_uncommitted=True)
         SketchAccountant(state).commit_batches(plan.measured_ids)
         request_listing(state, starts_enrollment=plan.is_due)

@@ -1,6 +1,7 @@
 """Removes records from a node. `recovery` has the order of the steps."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -30,11 +31,23 @@ from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
+from lattice_exchange.seller.records.tombstones import (
+    Tombstones,
+    build_tombstones,
+    restore_tombstones,
+    select_file_identities,
+    write_tombstones,
+)
 from lattice_exchange.seller.records.unit_counts import count_returned_units, recount_units
 from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.connection import read_connection_status
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
+from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, UndoneBatch
 from lattice_exchange.seller.state.segments import withdraw_batches
+from lattice_exchange.seller.state.undone_batches import (
+    list_ambiguous_undos,
+    require_no_ambiguous_undo,
+)
 
 
 @dataclass(frozen=True)
@@ -45,7 +58,8 @@ class ErasureRequest:
         withdraws_evidence: End every segment that covers one of `batch_ids`, although other
             batches have paid for its sketch and pilots.
         normalizes_ids: An ID also names those that differ in case, spacing or number format.
-        was_committed: Whether the records of `batch_ids` were committed before a restore.
+        was_committed: Whether the records of `batch_ids` were committed before a restore. In a
+            request that names nothing, it applies to the oldest ambiguous `UndoneBatch`.
     """
 
     patient_ids: Sequence[str] = ()
@@ -55,6 +69,11 @@ class ErasureRequest:
     withdraws_evidence: bool = False
     normalizes_ids: bool = False
     was_committed: bool | None = None
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether the request names no patient, record or batch."""
+        return not (self.patient_ids or self.record_ids or self.sources or self.batch_ids)
 
 
 class ErasureReport(msgspec.Struct, frozen=True):
@@ -90,15 +109,17 @@ def erase_records(
     """
     with open_store_for_writing(state) as store:
         batches, index = state.get_all(Batch), store.map_index()
-        unknown_ids = set(request.batch_ids) - {batch.batch_id for batch in batches}
-        request = replace(request, batch_ids=sorted(set(request.batch_ids) - unknown_ids))
-        if unknown_ids and not (
-            request.patient_ids or request.record_ids or request.sources or request.batch_ids
-        ):
+        decided = _select_decided_undos(state, request)
+        named_ids = set(request.batch_ids) - {batch.batch_id for batch in decided}
+        unknown_ids = named_ids - {batch.batch_id for batch in batches}
+        request = replace(request, batch_ids=sorted(named_ids - unknown_ids))
+        if unknown_ids and request.is_empty and not decided:
             raise LatticeError(ErrorCode.NOT_FOUND, f"batch {min(unknown_ids)} does not exist")
         record_count = _count_records(index)
         patients, unmatched_count = _erase_named_records(store, index, request)
         charged_ids = _list_committed_ids(state, request)
+        for undone in decided if request.was_committed else ():
+            _erase_identities(index, restore_tombstones(store, index, undone, charged_ids))
         forgotten = []
         for batch in batches:
             is_named = batch.batch_id in request.batch_ids
@@ -106,6 +127,7 @@ def erase_records(
                 _erase_identities(index, undo.select_batch_identities(index, batch))
             elif batch.batch_id not in charged_ids and (is_named or batch.is_erased):
                 forgotten.append(batch)
+        unconfirmed = _prepare_undos(state, index, forgotten, request.was_committed)
         old_units = index.metadata["patient"].copy()
         reverted = undo.forget_batches(index, forgotten if request.batch_ids else [])
         warnings = _merge_trained_units(store, index, old_units, reverted)
@@ -113,7 +135,10 @@ def erase_records(
         withdrawn_ids = _select_withdrawn_ids(state, request, charged_ids)
         reporter = DelistingReporter(store, index.metadata["label"], withdrawn_ids)
         if not is_dry_run:
-            _commit_erasure(store, index, request, charged_ids, withdrawn_ids, reverted)
+            for undone, tombstones in unconfirmed:
+                write_tombstones(store, undone, tombstones)
+            with _commit_erasure(store, index, request, charged_ids, withdrawn_ids, reverted):
+                _store_undos(state, [undone for undone, _ in unconfirmed], decided)
     remaining_count, delisting = _count_records(index), reporter.build_report()
     return ErasureReport(
         erased_count=record_count - remaining_count,
@@ -130,6 +155,49 @@ def erase_records(
     )
 
 
+def _select_decided_undos(state: SellerState, request: ErasureRequest) -> list[UndoneBatch]:
+    """Return the ambiguous undone batches to which `request.was_committed` applies."""
+    ambiguous = list_ambiguous_undos(state)
+    if request.is_empty and request.was_committed is not None:
+        if not ambiguous:
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                "no undone batch awaits a decision, so --committed and --uncommitted need --batch",
+            )
+        return ambiguous[:1]
+    named = {x.batch_id: x for x in reversed(ambiguous) if x.batch_id in request.batch_ids}
+    stored_ids = {batch.batch_id for batch in state.get_all(Batch) if not batch.is_erased}
+    is_id_reused = len(named.keys() - stored_ids) < sum(x.batch_id in named for x in ambiguous)
+    if named and (request.was_committed is None or is_id_reused):
+        require_no_ambiguous_undo(state)
+    return list(named.values())
+
+
+def _prepare_undos(
+    state: SellerState, index: RecordIndex, batches: list[Batch], was_committed: bool | None
+) -> list[tuple[UndoneBatch, Tombstones]]:
+    """Erase the records of `batches` if `was_committed`; if it is None, return their tombstones."""
+    generation, unconfirmed = state.get_store_version().generation, []
+    for batch in (batch for batch in batches if not batch.is_erased):
+        if was_committed:
+            _erase_identities(index, select_file_identities(index, batch))
+        elif was_committed is None:
+            undone = UndoneBatch(generation, batch.batch_id, batch.source)
+            unconfirmed.append((undone, build_tombstones(index, batch)))
+    return unconfirmed
+
+
+def _store_undos(
+    state: SellerState, unconfirmed: list[UndoneBatch], decided: list[UndoneBatch]
+) -> None:
+    for batch in unconfirmed:
+        if batch.batch_id in Accountant(state).list_ambiguous_batch_ids():
+            raise LatticeError(ErrorCode.UNAVAILABLE, "a restore was detected meanwhile; retry")
+        state.put_document(batch, batch.key)
+    for batch in decided:
+        state.delete_document(UndoneBatch, batch.key)
+
+
 def _list_committed_ids(state: SellerState, request: ErasureRequest) -> set[int]:
     """Return the batches whose erasure keeps their records out, instead of undoing their `add`."""
     accountant = Accountant(state)
@@ -143,9 +211,12 @@ def _list_committed_ids(state: SellerState, request: ErasureRequest) -> set[int]
             "undo its `add`"
         )
     elif request.was_committed:
-        invalid_ids = set(request.batch_ids) - accountant.list_charged_batch_ids()
+        charged_ids = accountant.list_charged_batch_ids()
+        # Only a connected node knows all of its spending.
+        is_connected = read_connection_status(state.directory).gateway_url is not None
+        invalid_ids = set(request.batch_ids) - charged_ids - (set() if is_connected else named_ids)
         problem = "has no spending, so --committed does not apply. After a restore, start the node"
-        released_ids |= named_ids
+        released_ids |= named_ids & charged_ids
     else:
         invalid_ids = released_ids.intersection(request.batch_ids)
         problem = "was committed, so --uncommitted does not apply"
@@ -280,6 +351,7 @@ def _list_link_warnings(index: RecordIndex, patients: Keys, forgotten_ids: set[i
     return warnings
 
 
+@contextmanager
 def _commit_erasure(
     store: RecordStore,
     index: RecordIndex,
@@ -287,7 +359,8 @@ def _commit_erasure(
     charged_ids: set[int],
     withdrawn_ids: list[int],
     reverted: Entries,
-) -> None:
+) -> Iterator[None]:
+    """Commit `index` and the batches, in one transaction with the block's changes."""
     state, batches = store.state, store.state.get_all(Batch)
     forgotten_ids = set(request.batch_ids) - charged_ids
     reassign_budgets(index.metadata, batches, forgotten_ids)
@@ -322,6 +395,7 @@ def _commit_erasure(
             count_returned_units(state, index.metadata, erased)
         for batch_id in removed_ids:
             state.delete_document(Batch, batch_id)
+        yield
 
 
 def _count_records(index: RecordIndex) -> int:

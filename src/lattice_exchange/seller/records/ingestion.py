@@ -52,6 +52,7 @@ from lattice_exchange.seller.records.unit_counts import recount_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, LostSpending
+from lattice_exchange.seller.state.undone_batches import require_no_ambiguous_undo
 
 DEFAULT_MAX_RECORDS_PER_PATIENT = 2
 MAX_RECORDS_PER_PATIENT = 8
@@ -153,6 +154,7 @@ class _Ingestion:
     """Applies a file to a copy of the index in memory, on construction."""
 
     def __init__(self, store: RecordStore, source: SourceFile, options: IngestionOptions) -> None:
+        require_no_ambiguous_undo(store.state)
         self._store, self._source, self._options = store, source, options
         self._index, self._batches = store.map_index(), store.state.get_all(Batch)
         accountant = Accountant(store.state)

@@ -7,7 +7,7 @@ a whole: a writer stores its next generation, and commits it together with its d
 import dataclasses
 import os
 import shutil
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, Literal
 
@@ -26,8 +26,9 @@ from lattice_exchange.seller.records.record_index import (
     build_empty_index,
 )
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.documents import Batch, UndoneBatch
 from lattice_exchange.seller.state.segment_files import destroy_tail
+from lattice_exchange.seller.state.undone_batches import get_undone_directory
 
 ROWS_FILE = "rows.bin"
 FULL_WIDTH_FILE = "full_width_rows.bin"
@@ -122,14 +123,19 @@ class RecordStore:
     def write_index(self, index: RecordIndex) -> int:
         """Durably store `index`, and return the generation for a `StoreVersion` to commit."""
         generation = self.state.get_store_version().generation + 1
-        for name, path in self._list_index_paths(generation).items():
+        paths = self._list_index_paths(generation)
+        self.write_arrays({path: getattr(index, name) for name, path in paths.items()})
+        return generation
+
+    def write_arrays(self, arrays: Mapping[Path, NDArray[Any]]) -> None:
+        """Durably store `arrays`, whose paths are in one subdirectory of `directory`."""
+        for path, array in arrays.items():
             path.parent.mkdir(exist_ok=True, mode=0o700)
             path.touch(mode=0o600)
-            _write_array(path, getattr(index, name))
+            _write_array(path, array)
             sync_path(path)
         for directory in (path.parent, self.directory, self.state.directory):
             sync_path(directory)
-        return generation
 
     def write_rows(
         self, name: str, row_count: int, blocks: Iterable[tuple[IntArray, NDArray[Any]]]
@@ -156,7 +162,7 @@ class RecordStore:
             sync_path(self.directory / name)
 
     def discard_uncommitted_data(self) -> None:
-        """Destroy rows after the last batch, and every generation but the current one."""
+        """Destroy rows after the last batch, other generations and unused tombstones."""
         row_count = self.count_rows()
         for name in self._layouts:
             path, size_bytes = self.directory / name, self._measure_file(name, row_count)
@@ -169,6 +175,9 @@ class RecordStore:
         for directory in set(self.directory.glob("index-*")) - {current}:
             shutil.rmtree(directory)
             sync_path(self.directory)
+        used = {get_undone_directory(self.state, x) for x in self.state.get_all(UndoneBatch)}
+        for directory in set(self.directory.glob("undone-*")) - used:
+            shutil.rmtree(directory, ignore_errors=True)  # The node may be removing it too.
 
     def _get_index_directory(self, generation: int) -> Path:
         return self.directory / f"index-{generation}"

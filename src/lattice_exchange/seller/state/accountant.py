@@ -34,6 +34,7 @@ from lattice_exchange.seller.state.documents import (
 )
 from lattice_exchange.seller.state.segments import abandon_enrollment, cancel_commit
 from lattice_exchange.seller.state.sessions import close_sessions
+from lattice_exchange.seller.state.undone_batches import confirm_undos, mark_ambiguous_undos
 
 EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
 RESTORE_PAUSE_REASON = (
@@ -84,6 +85,7 @@ class Accountant:
 
     def report_checkpoint(self) -> Checkpoint:
         """Return the checkpoint to send. Call this only after merging the exchange's."""
+        confirm_undos(self._state)
         with self._state.open_transaction():
             if self._get_unreported_ids():
                 self._state.put_document(UnreportedBatches())
@@ -171,12 +173,13 @@ class Accountant:
                 ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {max_value}"
             )
         with self._state.open_transaction():
-            self.merge_checkpoint(other, self._get_unreported_ids())
+            lost_ids = self.merge_checkpoint(other, self._get_unreported_ids())
+            mark_ambiguous_undos(self._state, lost_ids)
 
     def merge_checkpoint(
         self, other: Checkpoint, unreported_ids: frozenset[int] = frozenset()
-    ) -> None:
-        """Adopt whatever `other` holds and this disk has lost.
+    ) -> set[int]:
+        """Adopt whatever `other` holds and this disk has lost, and return the lost batches' IDs.
 
         Args:
             unreported_ids: The charged batches that this disk never showed to `other`'s holder.
@@ -196,7 +199,7 @@ class Accountant:
             lost_entries = [entry for entry in other.spending if entry.batch_id not in shared_ids]
             is_current = other == local or (merged == local and other.counter < local.counter)
             if is_current and not lost_entries:
-                return
+                return set()
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
             self._state.put_document(replace(merged, counter=max(local.counter, other.counter) + 1))
             self._adopt_later_lost_spending(set(merged.spending) - set(local.spending), shared_ids)
@@ -207,6 +210,7 @@ class Accountant:
             self._discard_enrollment(local.spending, merged.spending)
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)
+        return {entry.batch_id for entry in lost_entries}
 
     def pause_for_lost_decisions(self, decision_count: int) -> None:
         """Pause the node, whose disk lacks some of the clinic's `decision_count` decisions."""

@@ -277,6 +277,25 @@ class UnreportedBatches(msgspec.Struct):
     batch_ids: frozenset[int] = frozenset()
 
 
+class UndoneBatch(msgspec.Struct):
+    """A batch that `erase` took for uncommitted, which a restored disk cannot know.
+
+    Attributes:
+        generation: That of the `StoreVersion` before the undo, which frees `batch_id`.
+        is_ambiguous: The exchange's checkpoint has shown a lost `commit` under `batch_id`.
+    """
+
+    generation: int
+    batch_id: int
+    source: str
+    is_ambiguous: bool = False
+
+    @property
+    def key(self) -> str:
+        """The document's key, which sorts in the order of the undos."""
+        return f"{self.generation:010d}-{self.batch_id:05d}"
+
+
 class StoredStatement(msgspec.Struct):
     """The latest statement and the Unix time of its arrival."""
 
