@@ -1,6 +1,7 @@
 """A training job that a seller left early is repeated once all of its sellers can train."""
 
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.exchange.training import runner
 from lattice_exchange.protocol.seller_messages import Refusal, RefusalCode
@@ -12,7 +13,11 @@ from tests.exchange.market.test_delivery import (
     NEEDS_A_JOB,
     TRAINING_ONLY,
     create_task,
+    list_charged_pilot_ids,
+    pay_concurrently,
     wait_for_delivery,
+    wait_for_heartbeat,
+    wait_for_release,
 )
 
 
@@ -29,7 +34,6 @@ def refuse_rounds(seller, first_round_index, code=RefusalCode.NOT_APPROVED):
     seller.overrides[TrainingRound] = refuse_round
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the truncated job is final")
 @pytest.mark.parametrize(
     ("seller_count", "first_round_index", "code", "expected_round_counts"),
     [
@@ -53,3 +57,45 @@ async def test_job_that_a_seller_left_early_is_repeated(
         sellers[0].overrides = {}
 
     assert round_counts == expected_round_counts
+
+
+@pytest.mark.parametrize("later_round_index", [1, 5])
+@run_with_market()
+async def test_repeats_are_bounded_and_change_no_earlier_delivery(market, later_round_index):
+    seller = await market.add_listed_seller(policy=TRAINING_ONLY)
+    task_id, reader = await create_task(market, JOB_LABELS), market.nodes[0].delivery_reader
+    results = []
+
+    for round_index in (5, later_round_index, later_round_index, 16):
+        refuse_rounds(seller, round_index)
+        payment = await market.pay_quote([seller], task_id=task_id, **NEEDS_A_JOB)
+        payment = await wait_for_release(market, payment)
+        results.append(
+            (payment, await reader.get_delivery(payment), await reader.export_model(payment))
+        )
+
+    round_counts = [delivery.completed_round_count for _, delivery, _ in results]
+    assert round_counts == [5, later_round_index, later_round_index, 0]
+    for payment, delivery, model_file in results:
+        assert await reader.get_delivery(payment) == delivery
+        assert await reader.export_model(payment) == model_file
+
+
+@pytest.mark.parametrize(
+    "changes", [{"paused": True}, {"approved_buyer_ids": ()}, {"approved_purposes": ()}]
+)
+@run_with_market()
+async def test_job_is_not_repeated_without_the_consent_of_every_seller(market, changes):
+    leaving, remaining = [await market.add_listed_seller(policy=TRAINING_ONLY) for _ in range(2)]
+    payments, round_events = await pay_concurrently(market, [leaving, remaining], [0, 0])
+    leaving.policy = replace(leaving.policy, **changes)
+    await wait_for_heartbeat(market, leaving)
+    refuse_rounds(leaving, 5)
+
+    for event in round_events:
+        event.set()
+    for payment in payments:
+        await wait_for_release(market, payment)
+
+    (job_id,) = list_charged_pilot_ids(remaining)
+    assert market.nodes[0].evidence.get_pilot_entry(job_id).is_interrupted

@@ -308,6 +308,15 @@ class EvidenceStore:
             and not self.is_job_outdated(job, commitment_ids)
         ]
 
+    def count_job_attempts(self, job: PilotEntry) -> int:
+        """Count a training job and the later ones for its tables and width, usable or not."""
+        table_ids = set(map(self.get_table_id, job.job_commitment_ids))
+        return sum(
+            set(map(self.get_table_id, entry.job_commitment_ids)) == table_ids
+            for entry in dropwhile(lambda x: x.pilot_id != job.pilot_id, self._pilots.values())
+            if (entry.kind, entry.hidden_units) == (job.kind, job.hidden_units)
+        )
+
     def has_outcome_pilot(self, commitment_id: str) -> bool:
         """Return whether segments of `commitment_id` have completed an outcome audit's pilot."""
         return bool(self._list_pilot_ids("outcome", commitment_id))

@@ -1,7 +1,7 @@
 """The training job of a purchase. It uses no buyer's data, so a mix is trained only once.
 
 Each payment plans and reserves its own job, which costs no privacy before its first round, so a
-void affects no other payment. Jobs of one mix start under one lease, and only while none has ended.
+void affects no other payment. Jobs of one mix start under one lease, and only while none is final.
 """
 
 import asyncio
@@ -26,6 +26,8 @@ from lattice_exchange.valuation.pilots.planning import (
 
 # A job spends privacy that the sellers never get back, so it must have this many points to gain.
 _MIN_JOB_HEADROOM = 0.5
+# Each attempt costs every seller a quarter of its training budget, whichever of them leaves it.
+_MAX_JOB_ATTEMPT_COUNT = 3
 _LEASE_SECONDS = 4.0
 
 
@@ -48,7 +50,8 @@ class TrainingJobService:
         schema = self.schemas.get_schema()
         hidden_units = await self.get_job_width(quote)
         commitment_ids = tuple(line.commitment_id for line in quote.lines)
-        finished = await self._list_final_jobs(commitment_ids, hidden_units)
+        can_repeat = all(self._can_train(line.seller_id, quote.buyer_id) for line in quote.lines)
+        finished = await self._list_final_jobs(commitment_ids, hidden_units, can_repeat=can_repeat)
         if any(len(job.commitment_ids) == len(quote.lines) for job in finished):
             return None  # A mix trains once. After an append, its new pilots cover the new rows.
         for line in quote.lines:
@@ -103,7 +106,9 @@ class TrainingJobService:
         plan, presences = job.plan, self.presence.sellers
         commitment_ids = job.job_commitment_ids or [x.commitment_id for x in plan.participants]
         is_started = await self.is_job_started(job)
-        finished = await self._list_final_jobs(commitment_ids, plan.architecture.hidden_units)
+        can_repeat = all(self._can_train(x.seller_id, job.buyer_id) for x in plan.participants)
+        hidden_units = plan.architecture.hidden_units
+        finished = await self._list_final_jobs(commitment_ids, hidden_units, can_repeat=can_repeat)
         if self.evidence.get_pilot_entry(plan.pilot_id) is not None:
             return False
         reachable_ids = {
@@ -119,11 +124,27 @@ class TrainingJobService:
         return await self.leases.run_exclusively(_build_lease_name(job), work, _LEASE_SECONDS)
 
     async def _list_final_jobs(
-        self, commitment_ids: Sequence[str], hidden_units: int
+        self, commitment_ids: Sequence[str], hidden_units: int, *, can_repeat: bool
     ) -> list[PilotEntry]:
-        """Omit the jobs that a lost session truncated, as a restore does. A new one trains more."""
+        """If `can_repeat`, omit the interrupted jobs of a mix that has attempts left."""
         jobs = await self.list_finished_jobs(commitment_ids, hidden_units)
-        return [job for job in jobs if not job.is_interrupted]
+        return [
+            job
+            for job in jobs
+            if not (job.is_interrupted and can_repeat)
+            or self.evidence.count_job_attempts(job) >= _MAX_JOB_ATTEMPT_COUNT
+        ]
+
+    def _can_train(self, seller_id: str, buyer_id: str | None) -> bool:
+        """Return whether the seller is responsive, and permits a training job for `buyer_id`."""
+        presence, policy = self.presence.sellers.get(seller_id), self.presence.get_policy(seller_id)
+        return (
+            presence is not None
+            and presence.is_responsive
+            and not policy.paused
+            and "training" in policy.approved_purposes
+            and not (buyer_id and self.presence.has_declined_buyer(seller_id, buyer_id))
+        )
 
     def _has_declined_training(self, line: QuoteLine) -> bool:
         heartbeat = self.presence.find_heartbeat(line.seller_id)

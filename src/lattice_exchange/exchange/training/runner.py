@@ -245,8 +245,13 @@ class PilotRunner:
                 result = await asyncio.to_thread(
                     credit_pilot, result, round_count, sketch, job.remainder
                 )
-            elif job.kind == "solo" or (job.kind == "training_job" and not result.is_complete):
+            elif job.kind == "solo":
                 result = msgspec.structs.replace(result, is_interrupted=federation.has_used_id())
+            elif job.kind == "training_job":
+                is_final = result.is_complete and set(result.seller_ids).isdisjoint(
+                    federation.refusals
+                )
+                result = msgspec.structs.replace(result, is_interrupted=not is_final)
             elif job.kind == "outcome" and not result.is_complete:
                 if not federation.refusals or federation.has_withdrawn_approval():
                     await store.put_object(_build_state_key(plan.pilot_id), state, fence=fence)

@@ -141,7 +141,8 @@ class PilotResult(msgspec.Struct, frozen=True):
             pilots, and in results of release 0.2.0 and earlier.
         auditable_generation_count: By the exchange's own record, the seller can afford an outcome
             audit of it after up to this many generations of solo pilots, counted from its own.
-        is_interrupted: It ended early because a seller no longer had its session.
+        is_interrupted: It ended early because a seller no longer had its session. A training job
+            is also interrupted if it lacks rounds for another reason, or a seller left it midway.
         completed_round_count: Its rounds of training. None in release 0.2.0 and earlier.
     """
 
