@@ -45,6 +45,7 @@ RAW_DECODER_COUNTS = {
     "ledger.backup": 1,
     "seller.records.migration": 1,
     "seller.records.record_store": 2,
+    "seller.records.tombstones": 1,
     "seller.records.segment_store": 1,
     "seller.state.migration": 1,
     "seller.state.database": 4,
