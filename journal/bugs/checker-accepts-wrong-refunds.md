@@ -20,6 +20,15 @@ the margin and the cap. `checker/repricing.py` now requires that least value, le
 The statements give each seller's refund, so only a line that was kept in full excuses a lower total. Six histories
 had 69 outdated quotes that sold a line. For 32 the bound rose above 0.3 points, and none of those used over 0.1 of the tolerance.
 
+**Third fix.** Another independent model tester showed that only a payment's total refund was checked. Now:
+
+- Each seller of a quote that is not outdated must refund its own share.
+- A line must be refunded in full if an earlier payment bought its commitment and pilots for the same task.
+- The model of an earlier outdated quote counts as having all owned evidence, and an unchanged mix keeps its quoted cap.
+
+Twenty histories had 135 outdated quotes that sold a line, and no violation. The bound is above 0.3 points for 95, instead of 75.
+The check of 0.2.0 rejects 19 of them, in 12 histories. In six, a sold line already costs its quoted amount, which cannot rise.
+
 **Limit.** Otherwise the bound stays 0.2 points. The check of 0.2.0 took every margin as exact and ignored the cap, which
 repricing does not promise. That check would reject right prices: on 300 validation rows, a new quote prices a delivered
 margin of 6.7 points at 6.2. The purchase tests compare exact totals with a sequential buyer's, and

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.protocol.api_quotes import FreeAlternative, QuoteLine
+from lattice_exchange.protocol.api_quotes import FreeAlternative, PurchasedSeller, QuoteLine
 from lattice_exchange.protocol.specs import ModelSpec
 from testing.faults.checker.deliveries import check_deliveries
 from testing.faults.checker.escrow_model import Timeline
@@ -19,10 +19,15 @@ from tests.faults.example_history import (
 
 SHORTFALL = {"free_gain": 0.0, "realized_gain": 5.0, "refunded_cents": 300}
 FULL_REFUND = {"free_gain": 0.0, "realized_gain": 0.0, "refunded_cents": 600}
+TWO_LINES = {"lines": [QuoteLine(seller_id, "c1", 0.5, 1.0, 300) for seller_id in ("s0", "s1")]}
+LOGISTIC_TASK = SimpleNamespace(task_id="task", model=ModelSpec(), weighting="pooled")
 
 
-def count_violations(*delivery_fields, known_payment_ids, tasks=()):
-    """Check two purchases of 10 points for 600 cents, both quoted before the first delivery."""
+def count_violations(*delivery_fields, known_payment_ids, tasks=(), quote_fields=(), refunds=()):
+    """Check purchases of 10 points for 600 cents, all quoted before the first delivery.
+
+    `quote_fields` and `refunds` replace the defaults of the purchases at their indices.
+    """
     history, quotes = replace(build_history(), calls=[], payments=[], tasks=list(tasks)), {}
     timeline = Timeline()
     for index, fields in enumerate(delivery_fields):
@@ -34,6 +39,7 @@ def count_violations(*delivery_fields, known_payment_ids, tasks=()):
             free_alternative=FreeAlternative(0.0),
             known_payment_ids=known_payment_ids[:index],
         )
+        quotes[quote_id] = replace(quotes[quote_id], **dict(quote_fields).get(index, {}))
         call = build_delivery_call(10 + index)
         call.subject = payment_id
         call.delivery = replace(call.delivery, payment_id=payment_id, **fields)
@@ -43,7 +49,8 @@ def count_violations(*delivery_fields, known_payment_ids, tasks=()):
             replace(payment, amount_cents=600, refunded_cents=fields["refunded_cents"])
         )
         timeline.steps[payment_id] = {"settlement": index}
-        timeline.refunds[payment_id] = {f"s{index}": fields["refunded_cents"]}
+        default_refunds = {f"s{index}": fields["refunded_cents"]}
+        timeline.refunds[payment_id] = dict(refunds).get(index, default_refunds)
     return len(list(check_deliveries(history, timeline, quotes)))
 
 
@@ -87,6 +94,57 @@ def test_refund_beyond_an_observed_margin_is_reported(
 
     violation_count = count_violations(
         SHORTFALL, fields | {"model_source": model_source}, known_payment_ids=[], tasks=[task]
+    )
+
+    assert violation_count == expected_count
+
+
+@pytest.mark.parametrize(("first_cents", "expected_count"), [(150, 0), (100, 1), (300, 1)])
+def test_correct_total_from_the_wrong_sellers_is_reported(first_cents, expected_count):
+    refunds = {"s0": first_cents, "s1": 300 - first_cents}
+
+    violation_count = count_violations(
+        SHORTFALL, known_payment_ids=[], quote_fields={0: TWO_LINES}, refunds={0: refunds}
+    )
+
+    assert violation_count == expected_count
+
+
+@pytest.mark.parametrize(("first_cents", "expected_count"), [(300, 0), (299, 1), (150, 1)])
+def test_second_payment_for_owned_evidence_is_reported(first_cents, expected_count):
+    fields = {"free_gain": 5.0, "realized_gain": 10.0, "refunded_cents": 300}
+    refunds = {"s0": first_cents, "s1": 300 - first_cents}
+
+    violation_count = count_violations(
+        SHORTFALL, fields, known_payment_ids=[], quote_fields={1: TWO_LINES}, refunds={1: refunds}
+    )
+
+    assert violation_count == expected_count
+
+
+@pytest.mark.parametrize(("refunded_cents", "expected_count"), [(180, 0), (260, 1)])
+def test_excess_refund_after_another_outdated_quote_is_reported(refunded_cents, expected_count):
+    second = {"free_gain": 5.0, "realized_gain": 12.0, "refunded_cents": 180}
+    third = {"free_gain": 12.0, "realized_gain": 19.0, "refunded_cents": refunded_cents}
+    third["model_source"] = "surrogate"
+
+    violation_count = count_violations(
+        SHORTFALL, second, third, known_payment_ids=[], tasks=[LOGISTIC_TASK]
+    )
+
+    assert violation_count == expected_count
+
+
+@pytest.mark.parametrize(("refunded_cents", "expected_count"), [(180, 0), (260, 1)])
+def test_excess_refund_of_an_unchanged_mix_is_reported(refunded_cents, expected_count):
+    fields = {"free_gain": 5.0, "realized_gain": 12.0, "refunded_cents": refunded_cents}
+
+    violation_count = count_violations(
+        SHORTFALL,
+        fields | {"model_source": "surrogate"},
+        known_payment_ids=["p0"],
+        tasks=[LOGISTIC_TASK],
+        quote_fields={1: {"purchased_sellers": [PurchasedSeller("s0", "c1", "p0")]}},
     )
 
     assert violation_count == expected_count

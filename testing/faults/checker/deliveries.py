@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_quotes import Quote
@@ -57,12 +57,17 @@ def check_deliveries(
                 for key in lineages[quote.buyer_id, quote.lineage_id]
                 if timeline.steps[key].get("settlement", math.inf) < position
             }
-            owned_ids = other_ids - refunded_ids
+            owned_ids = sorted(
+                other_ids - refunded_ids, key=lambda key: timeline.steps[key]["settlement"]
+            )
             is_outdated = not {*owned_ids, *quote.known_payment_ids}.issubset(
                 quote.delivered_payment_ids
             )
             min_cents = bounds.compute_min_cents(*results, owned_ids) if is_outdated else None
-            yield from _check_delivery(*results, payment, quote, calls, min_cents)
+            refunds = timeline.refunds[payment.payment_id]
+            yield from _check_delivery(*results, payment, quote, calls, min_cents, refunds)
+            if seller_ids := bounds.list_repeated_seller_ids(payment.payment_id, owned_ids):
+                yield Violation("refund", f"{payment.payment_id} pays {seller_ids=} again")
             gains = [
                 unpurchased_gains.get(quote.task_id),
                 *map(model_gains[quote.task_id].get, owned_ids),
@@ -104,12 +109,13 @@ def _check_delivery(
     quote: Quote,
     downloads: list[Call],
     min_revised_cents: int | None,
+    refunds: Mapping[str, int],
 ) -> Iterator[Violation]:
     if delivery.realized_gain is None:
         yield Violation("delivery", f"{delivery} is final without a model")
         return
-    if not _is_refund_correct(delivery, payment, quote, min_revised_cents):
-        yield Violation("refund", f"{delivery} refunds {payment.refunded_cents} cents for {quote}")
+    if not _is_refund_correct(delivery, payment, quote, min_revised_cents, refunds):
+        yield Violation("refund", f"{delivery} has {refunds=} for {quote}")
     for call in downloads:
         gain = call.score - quote.baseline_score
         if abs(gain - delivery.realized_gain) > ROUNDING_TOLERANCE_POINTS:
@@ -139,29 +145,34 @@ def _is_revised_free_gain_correct(delivery: Delivery, gains: Sequence[float | No
 
 
 def _is_refund_correct(
-    delivery: Delivery, payment: Payment, quote: Quote, min_revised_cents: int | None
+    delivery: Delivery,
+    payment: Payment,
+    quote: Quote,
+    min_revised_cents: int | None,
+    refunds: Mapping[str, int],
 ) -> bool:
-    """`min_revised_cents` is None unless `quote` is outdated."""
+    """`min_revised_cents` is None unless `quote` is outdated. `refunds` are cents by seller ID."""
+    if payment.refunded_cents != delivery.refunded_cents:
+        return False
+    paid_cents = payment.amount_cents - payment.refunded_cents
     if delivery.model_source == "free_alternative":
-        return payment.refunded_cents == delivery.refunded_cents == payment.amount_cents
+        return paid_cents == 0
     free_gain = quote.free_gain if delivery.free_gain is None else delivery.free_gain
-
-    def compute_refund_cents(shortfall: float, round_cents: Callable[[float], int]) -> int:
-        if shortfall <= REFUND_THRESHOLD_POINTS:
-            return 0
-        share = shortfall / max(quote.priced_gain, shortfall)
-        return sum(
-            min(
-                round_cents(share * line.amount_cents),
-                line.amount_cents - line.reserve_cents,
-            )
-            for line in quote.lines
-        )
-
     shortfall = quote.priced_gain - (delivery.realized_gain - free_gain)
-    least_cents = compute_refund_cents(shortfall - ROUNDING_TOLERANCE_POINTS, math.floor)
-    most_cents = compute_refund_cents(shortfall + ROUNDING_TOLERANCE_POINTS, math.ceil)
+    min_refunds = [*map(math.floor, _compute_refunds(quote, shortfall - ROUNDING_TOLERANCE_POINTS))]
     if min_revised_cents is not None:
-        least_cents -= len(quote.lines)
-        most_cents = payment.amount_cents - min_revised_cents
-    return least_cents <= payment.refunded_cents == delivery.refunded_cents <= most_cents
+        # Repricing changes the sellers' shares, so only the total is bounded.
+        min_refunded_cents = sum(min_refunds) - len(quote.lines)
+        return payment.refunded_cents >= min_refunded_cents and paid_cents >= min_revised_cents
+    max_refunds = map(math.ceil, _compute_refunds(quote, shortfall + ROUNDING_TOLERANCE_POINTS))
+    return all(
+        min_cents <= refunds.get(line.seller_id, 0) <= max_cents
+        for line, min_cents, max_cents in zip(quote.lines, min_refunds, max_refunds, strict=True)
+    )
+
+
+def _compute_refunds(quote: Quote, shortfall: float) -> list[float]:
+    """Return the unrounded cents that each line refunds for `shortfall` points."""
+    is_refunded = shortfall > REFUND_THRESHOLD_POINTS
+    share = shortfall / max(quote.priced_gain, shortfall) if is_refunded else 0.0
+    return [min(share * x.amount_cents, x.amount_cents - x.reserve_cents) for x in quote.lines]
