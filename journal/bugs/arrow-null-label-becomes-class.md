@@ -10,8 +10,10 @@ own error, and a decimal label 0 was refused as `0E-10`.
 converted the excluded columns too.
 
 **Fix.** Dictionaries are decoded first, in labels, groups and features. Excluded columns are dropped before the conversion, and a
-decimal zero is spelled without an exponent.
+decimal zero is spelled without an exponent. The first version raised Arrow's own error for a Polars categorical, whose
+dictionary holds string views, as a second tester found. Those are now converted to text first.
 
-**Tests.** `test_null_in_a_separate_arrow_dictionary_is_refused` and `test_separate_arrow_columns_are_read_like_their_table`.
+**Tests.** `test_null_in_a_separate_arrow_dictionary_is_refused`, `test_separate_dictionary_of_string_views_is_decoded`
+and `test_separate_arrow_columns_are_read_like_their_table`.
 
 **Cost.** None measured.

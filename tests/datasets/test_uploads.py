@@ -191,3 +191,17 @@ def test_separate_arrow_columns_are_read_like_their_table():
     assert table.features.tolist() == expected.features.tolist() == [[0.5], [1.5]]
     assert table.labels.tolist() == expected.labels.tolist()
     assert not table.has_text_labels
+
+
+def test_separate_dictionary_of_string_views_is_decoded():
+    """A Polars categorical has this type in Arrow."""
+    names = pa.array(["benign", "malignant"], pa.string_view())
+    first, second, null = (
+        pa.DictionaryArray.from_arrays([0, 1, None], names)[i : i + 1] for i in range(3)
+    )
+
+    table = read_table((FEATURES, pa.chunked_array([second, first])))
+
+    assert table.labels.tolist() == read_table((FEATURES, ["malignant", "benign"])).labels.tolist()
+    with pytest.raises(LatticeError, match="data row 2 has no label"):
+        read_table((FEATURES, pa.chunked_array([first, null])))

@@ -208,8 +208,10 @@ def decode_dictionaries(values: Any) -> Any:
     """Decode an Arrow table or column for NumPy, which would replace a null index with a value."""
     if isinstance(values, pa.Table | pa.RecordBatch):
         return pa.table(list(map(decode_dictionaries, values.columns)), values.column_names)
-    if isinstance(values, pa.Array | pa.ChunkedArray) and pa.types.is_dictionary(values.type):
-        return values.cast(values.type.value_type)
+    if isinstance(values, pa.ChunkedArray) and values.num_chunks:
+        return pa.chunked_array(list(map(decode_dictionaries, values.chunks)))
+    if isinstance(values, pa.DictionaryArray):
+        return _convert_to_plain_type(values).dictionary_decode()
     return values
 
 
