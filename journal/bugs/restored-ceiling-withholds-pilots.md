@@ -10,4 +10,4 @@
 
 **Test.** `test_ceiling_that_is_restored_before_the_verdict_withholds_no_pilots`.
 
-**Cost.** None was measured. On a cluster, quotes still had the sketch's price for about 5 s after a restored ceiling, probably until the market cache's next refresh.
+**Cost.** None was measured. On a cluster, quotes still had the sketch's price for about 5 s after a restored ceiling, which [had another cause](restored-pilots-wait-for-refresh.md).

@@ -397,6 +397,11 @@ class ExchangeNode:
             snapshot = await self.market_cache.refresh_snapshot()
             self.metrics.cached_profiles.set(len(snapshot.profiles))
 
+    async def refresh_restored_pilots(self) -> None:
+        """Refresh the market cache if a heartbeat, which causes no event, has restored pilots."""
+        if self.market_cache.has_restored_pilots():
+            await self.refresh_market_cache()
+
     def is_assigned(self, key: str) -> bool:
         """Return whether this node is among those that take over the pending work `key`."""
         return self.config.gateway_url in self.presence.rank_nodes(key)[:_STANDBY_NODE_COUNT]
@@ -517,6 +522,7 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(node.events.send_events, events.SEND_INTERVAL_SECONDS),
             run_periodically(node.events.receive_events, events.RECONNECT_INTERVAL_SECONDS),
             run_periodically(node.presence_feed.monitor_peers, liveness.HEARTBEAT_INTERVAL_SECONDS),
+            run_periodically(node.refresh_restored_pilots, _REFRESH_DELAY_SECONDS),
             run_periodically(router.connect_to_next_peer, DIAL_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),

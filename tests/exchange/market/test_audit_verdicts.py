@@ -136,6 +136,20 @@ async def test_pilots_are_not_sold_without_approval(market):
 
 
 @run_with_market()
+async def test_restored_pilots_are_sold_before_the_fallback_refresh(market):
+    """The harness runs no fallback refresh, so only the heartbeat can update the snapshot."""
+    (seller, _), cache = await add_piloted_seller(market), market.nodes[0].market_cache
+    seller.policy = harness.NO_PILOTS
+    assert await count_offered_pilots(market, seller) == 0
+
+    seller.policy = messages.Policy()
+
+    async with asyncio.timeout(30):
+        await wait_until(lambda: cache.snapshot.profiles[seller.seller_id].inputs.solo_pilot_ids)
+    assert await count_offered_pilots(market, seller) == 2
+
+
+@run_with_market()
 async def test_finished_job_is_not_delivered_without_approval(market):
     seller, sources = await market.add_listed_seller(policy=TRAINING_ONLY), []
     seller.logistic_step = build_step(market, JOB_LABELS)

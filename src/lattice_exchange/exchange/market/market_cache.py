@@ -124,6 +124,13 @@ class MarketCache:
         has_pilots = bool(profile.inputs.solo_pilot_ids)
         return has_pilots and self._pilot_offers.are_pilots_withheld(listing)
 
+    def has_restored_pilots(self) -> bool:
+        """Return whether the snapshot was built without pilots that are on sale again."""
+        if self.snapshot is None or self._source_versions is None:
+            return False
+        listings, (_, _, withheld_ids) = self.snapshot.listings, self._source_versions
+        return not all(self._pilot_offers.are_pilots_withheld(listings[x]) for x in withheld_ids)
+
     def get_stalled_seller_ids(self) -> Set[str]:
         """Return a superset of the sellers for which `find_stall_reason` has a reason."""
         return self._evidence.stalled_seller_ids
