@@ -110,6 +110,26 @@ def test_commit_undoes_a_retirement_before_the_initial_file(node, gateway):
     assert len(gateway.list_segment_ids()) == 1
 
 
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_commit_can_be_repeated_until_the_initial_file_is_added(node, gateway, is_retired):
+    renamed_file = node.data_file.rename(node.directory / "renamed.npz")
+    if is_retired:
+        with node.open_clinic() as clinic:
+            clinic.retire_listing()
+    node.start()
+    gateway.wait_for_heartbeat(lambda heartbeat: not heartbeat.is_enrolling)
+    arguments = ("seller", "commit", "--no-wait", "--config", node.config_file)
+    run_lattice_json(*arguments)
+    with node.open_clinic() as clinic:
+        assert "invalid_file" in clinic.wait_for_listing(300).enrollment_problem
+    renamed_file.rename(node.data_file)
+
+    assert run_lattice_json(*arguments)["is_enrolling"]
+
+    gateway.enroll_node()
+    assert len(gateway.list_segment_ids()) == 1
+
+
 def test_linking_patients_lowers_the_reported_unit_count(node, gateway, commitment_id):
     indices = np.arange(len(LABELS))
 

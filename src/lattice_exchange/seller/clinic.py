@@ -191,13 +191,10 @@ class Clinic:
         commit_plan.request_commit(self._open_store())
 
     def request_initial_listing(self) -> bool:
-        """Undo a retirement that preceded `initial_data_file`, and return whether there was one."""
+        """Request a listing if `initial_data_file` is yet to be added, and return whether it is."""
         with self.state.open_transaction():
-            is_due = (
-                self.config.initial_data_file is not None
-                and self.state.get_listing().is_retired
-                and not segments.has_held_records(self.state)
-            )
+            has_initial_file = self.config.initial_data_file is not None
+            is_due = has_initial_file and not segments.has_held_records(self.state)
             if is_due:
                 segments.request_listing(self.state, starts_enrollment=True)
         return is_due
