@@ -1,6 +1,6 @@
 # A repeated `commit` did not request the initial file
 
-**Found by** an independent tester of the clinics' commands.
+**Found by** an independent model tester of the clinics' commands.
 
 **Symptom.** With `initial_data_file` and an early `retire`, a first `commit` failed because the file was absent or the node was
 stopped. Every later `commit` failed with `empty_dataset`, until the node was restarted.

@@ -177,12 +177,16 @@ class Accountant:
             mark_ambiguous_undos(self._state, lost_ids)
 
     def merge_checkpoint(
-        self, other: Checkpoint, unreported_ids: frozenset[int] = frozenset()
+        self,
+        other: Checkpoint,
+        unreported_ids: frozenset[int] = frozenset(),
+        paid_segment_ids: Collection[str] = (),
     ) -> set[int]:
         """Adopt whatever `other` holds and this disk has lost, and return the lost batches' IDs.
 
         Args:
             unreported_ids: The charged batches that this disk never showed to `other`'s holder.
+            paid_segment_ids: The segments whose answers `other.spending` is known to include.
         """
         with self._state.open_transaction():
             local = self.get_checkpoint()
@@ -207,7 +211,7 @@ class Accountant:
                 self._record_lost_spending(lost_entries, shared_ids)
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
-            self._discard_enrollment(local.spending, merged.spending)
+            self._discard_enrollment(local.spending, merged.spending, paid_segment_ids)
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)
         return {entry.batch_id for entry in lost_entries}
@@ -241,7 +245,10 @@ class Accountant:
                 )
 
     def _discard_enrollment(
-        self, local: tuple[Spending, ...], merged: tuple[Spending, ...]
+        self,
+        local: tuple[Spending, ...],
+        merged: tuple[Spending, ...],
+        paid_segment_ids: Collection[str],
     ) -> None:
         """Abandon the pending enrollment, which the lost history may have answered."""
         pending_ids: set[int] = set()
@@ -249,12 +256,16 @@ class Accountant:
             for segment in self._state.list_segments(*PENDING_STATES):
                 pending_ids.update(segment.scope.source_batch_ids)
         abandon_enrollment(self._state)
-        self._raise_buffered_costs(entry for entry in local if entry.batch_id not in pending_ids)
+        known_spending = [entry for entry in local if entry.batch_id not in pending_ids]
+        self._raise_buffered_costs(known_spending, paid_segment_ids)
 
-    def _raise_buffered_costs(self, known_spending: Iterable[Spending]) -> None:
+    def _raise_buffered_costs(
+        self, known_spending: Iterable[Spending], paid_segment_ids: Collection[str] = ()
+    ) -> None:
         """Assume that any sketch beyond `known_spending` has read the buffered records."""
         budget = self.get_budget()
         known_budget = PrivacyBudget(budget.ceiling_epsilon, tuple(known_spending))
+        raised_ids = set()
         for batch in self._state.get_all(Batch):
             spent = budget.get_spending(batch.batch_id, "sketch")
             known = known_budget.get_spending(batch.batch_id, "sketch")
@@ -263,6 +274,14 @@ class Accountant:
                 batch.buffered_cost = tuple(map(max, batch.buffered_cost, spent.divergences))
                 batch.buffered_delta += lost_count * (COUNT_DELTA + ANSWER_DELTA)
                 self._state.put_document(batch, batch.batch_id)
+                raised_ids.add(batch.batch_id)
+        for segment in self._state.list_segments(*LIVE_STATES):
+            batch_ids = raised_ids.intersection(segment.scope.budget_batch_ids)
+            if segment.paid_segment_id in paid_segment_ids:
+                segment.answer_buffered_batch_ids |= batch_ids
+            else:  # The adopted spending may be that of a history without this answer.
+                segment.answer_buffered_batch_ids -= batch_ids
+            self._state.put_document(segment, segment.sequence_number)
 
     def _record_lost_spending(self, lost_entries: list[Spending], shared_ids: set[int]) -> None:
         """Keep the largest spending of the lost batches, whose records may return in any batch."""

@@ -15,13 +15,20 @@ from lattice_exchange.protocol.seller_messages import Checkpoint
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Segment
 
 
 class _SellerCheckpoint(msgspec.Struct, frozen=True):
-    """`decision_count` is that of `Settings`, and ahead of the checkpoint's while offline."""
+    """The content of the file.
+
+    Attributes:
+        decision_count: That of `Settings`, which is ahead of the checkpoint's while offline.
+        paid_segment_ids: The segments whose answers `checkpoint.spending` includes.
+    """
 
     checkpoint: Checkpoint
     decision_count: int
+    paid_segment_ids: tuple[str, ...] = ()
     format_version: int = 1
 
 
@@ -59,9 +66,13 @@ class CheckpointFile:
 
     def _build_content(self) -> _SellerCheckpoint:
         decision_count = self._state.get_settings().decision_count
-        return _SellerCheckpoint(self._accountant.get_checkpoint(), decision_count)
+        segment_ids = (segment.paid_segment_id for segment in self._state.get_all(Segment))
+        paid_ids = tuple(segment_id for segment_id in segment_ids if segment_id is not None)
+        return _SellerCheckpoint(self._accountant.get_checkpoint(), decision_count, paid_ids)
 
     def _adopt_content(self, stored: _SellerCheckpoint) -> None:
-        self._accountant.merge_checkpoint(stored.checkpoint)
+        self._accountant.merge_checkpoint(
+            stored.checkpoint, paid_segment_ids=stored.paid_segment_ids
+        )
         if stored.decision_count > self._state.get_settings().decision_count:
             self._accountant.pause_for_lost_decisions(stored.decision_count)

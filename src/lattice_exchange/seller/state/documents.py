@@ -144,6 +144,8 @@ class Segment(msgspec.Struct):
         answer_state: How far the stored answer has got. Only a `sent` one outlives an erasure.
         receipt: That of the `EnrollmentVerdict`. Release 0.2.0 stored none.
         update_checksums: The CRC-32 of each unsent update, by version number. Likewise.
+        answer_buffered_batch_ids: The batches whose `buffered_cost` includes the answer's cost,
+            because a restore raised it to the spending of a checkpoint that paid for this answer.
     """
 
     sequence_number: int
@@ -165,6 +167,12 @@ class Segment(msgspec.Struct):
     answer_state: Literal["stored", "paid", "sent"] = "sent"
     receipt: bytes = b""
     update_checksums: dict[int, int] = {}
+    answer_buffered_batch_ids: frozenset[int] = frozenset()
+
+    @property
+    def paid_segment_id(self) -> str | None:
+        """`segment_id` once the answer has been charged, and None before that."""
+        return None if self.answer_state == "stored" else self.segment_id
 
     @property
     def reference(self) -> SegmentReference | None:

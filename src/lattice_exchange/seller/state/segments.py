@@ -242,8 +242,8 @@ def _return_records_to_buffer(state: SellerState, segment: Segment) -> None:
     unit_limits = compute_unit_limits(state.get_all(Batch))
     for batch in map(state.get_batch, segment.scope.source_batch_ids):
         costs = compute_sketch_costs(segment.scope.rho, unit_limits[batch.batch_id])
-        is_paid = segment.segment_id is not None and segment.answer_state != "stored"
-        cost = costs.answer if is_paid else costs.verdict
-        batch.buffered_cost = add_curves(batch.buffered_cost, cost)
+        cost = costs.verdict if segment.paid_segment_id is None else costs.answer
+        if batch.batch_id not in segment.answer_buffered_batch_ids:
+            batch.buffered_cost = add_curves(batch.buffered_cost, cost)
         batch.buffered_delta += ANSWER_DELTA
         state.put_document(batch, batch.batch_id)
