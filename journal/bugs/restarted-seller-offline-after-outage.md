@@ -4,6 +4,7 @@
 
 **Symptom.** Two of three replicas were paused for 25 s, and a seller restarted meanwhile. For up to 5.3 s afterwards, quotes were `partial` or failed with
 `seller_unavailable`, instead of the `unavailable` that the SDK retries.
+With one gateway still paused, an independent model tester of request histories once measured 11 s.
 
 **Cause.** Gateways refuse connections until they can write again, but quotes need only a majority. The seller really has no connection until its next attempt.
 

@@ -69,6 +69,21 @@ def test_closed_connection_of_a_copy_does_not_discard_the_original():
     assert view.sellers["seller"].instance_id == "original"
 
 
+def test_copy_cannot_override_the_original_while_its_gateway_restarts():
+    view = PresenceView("restarted", "")
+    original = build_report(
+        build_heartbeat(EXCLUDING_POLICY, 1), node_id="restarted", instance_id="original"
+    )
+    copy = build_report(
+        build_heartbeat(NO_PILOTS, 2), node_id="restarted", instance_id="copy", connected_at=1.0
+    )
+
+    view.set_report("previous run", "seller", original)
+    view.set_local("seller", copy)
+
+    assert view.get_unavailable_reason("seller", None, BUYER_ID) == "buyer_not_approved"
+
+
 def test_unknown_policy_approves_nobody():
     assert PresenceView("node", "").has_declined_buyer("seller", BUYER_ID)
 

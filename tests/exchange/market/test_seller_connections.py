@@ -23,7 +23,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_handshake import VERSION_HEADER
 from lattice_exchange.protocol.training_messages import CloseTraining
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.node import diagnosis, membership
+from lattice_exchange.seller.node import diagnosis, membership, outbox
 from lattice_exchange.seller.node.dialer import Dialer
 from lattice_exchange.seller.node.joining import join_market
 from lattice_exchange.seller.state.connection import read_connection_status
@@ -347,6 +347,31 @@ async def test_restriction_holds_while_a_copy_of_the_node_is_connected(market, n
     await copy.connection.wait_closed()
     await copy.connect_to_gateway(node_index)
     await market.wait_for_reason(copy, None)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the old report is a second node")
+@run_with_market(presence_timeout_seconds=60.0)
+async def test_approval_applies_after_a_seller_restarts_with_its_gateway(market, monkeypatch):
+    config, presence = await join_clinic(market), market.nodes[0].presence
+    sessions = market.nodes[0].router.sessions
+
+    async def apply_policy(record, policy):
+        await wait_until(lambda: record.channels)
+        request = messages.ApplyPolicy(messages.Heartbeat(None, policy, BUDGET))
+        await wait_until(lambda: getattr(sessions.get(SELLER_ID), "presence", None))
+        await record.channels[0].send_request(request, messages.Acknowledgement, timeout_seconds=30)
+
+    async with run_dialer(config) as record:
+        await apply_policy(record, msgspec.structs.replace(NO_PILOTS, approved_buyer_ids=()))
+        stale_report = presence.sellers[SELLER_ID]
+    await wait_until(lambda: SELLER_ID not in sessions)
+    presence.set_report("killed gateway", SELLER_ID, stale_report)
+    monkeypatch.setattr(outbox, "_INSTANCE_ID", "restarted")
+
+    async with run_dialer(config) as record:
+        await apply_policy(record, NO_PILOTS)
+
+        assert presence.get_policy(SELLER_ID) == NO_PILOTS
 
 
 @run_with_market(node_count=2)

@@ -1,0 +1,26 @@
+# A seller that restarted with its gateway kept its old restrictions
+
+**Found by** an independent model tester of request histories. Open.
+
+**Symptom.** A seller and its gateway were killed and restarted. `approve --all-buyers` then exited with 0, but quotes said
+`buyer_not_approved` for 15.0 and 16.3 s in two trials, and then `offline` for under half a second.
+
+**Cause.** The killed gateway's report stays valid for 5 presence timeouts. Its `instance_id` differs from the restarted seller's,
+so `_merge_reports` and `_track_second_node` intersect both policies, which can only restrict the seller. When the report expires,
+the gateway closes the connection to force a new `Hello`.
+
+**Attempts.** Three variants ignored the other process's report in both functions. Each passed the first test below and failed
+the second by approving an excluded buyer, so none was kept.
+
+| The report is ignored if | Why that is unsafe |
+| --- | --- |
+| Its consent is older | A restored copy continues above the stored `sequence_number`, so a newer heartbeat does not show that the original has stopped |
+| Its gateway has not reported the new process | A killed gateway never does, although the original may be running and failing over |
+| It is from an earlier run of the same gateway | That shows that the connection has closed, but not that the seller's process has ended |
+
+A fix needs evidence from the seller that its previous process has ended. A stored `instance_id` is none, because a copy of the
+data directory contains it too. Binding it to the host and the directory's lock would change the handshake and must also handle
+cloned machines; that was not tried.
+
+**Tests.** `test_approval_applies_after_a_seller_restarts_with_its_gateway` is an expected failure.
+`test_copy_cannot_override_the_original_while_its_gateway_restarts` passes, and any fix must keep it passing.
