@@ -31,9 +31,23 @@ from tests.formats.fixture import SELLER_ID, assert_fields_preserved
 from tests.formats.record_types import BLOB_TYPES, DOCUMENT_TYPES, get_record_type
 
 
+def append_new_defaults(stored, decoded):
+    """Return `stored`, with the default of each field that an array-like struct has gained."""
+    if isinstance(decoded, list | tuple):
+        return [append_new_defaults(*pair) for pair in zip(stored, decoded, strict=True)]
+    if not isinstance(decoded, msgspec.Struct):
+        return stored
+    fields = msgspec.structs.fields(decoded)
+    if isinstance(stored, list):
+        return [*stored, *(field.default for field in fields[len(stored) :])]
+    values = {field.encode_name: getattr(decoded, field.name) for field in fields}
+    return {name: append_new_defaults(value, values.get(name)) for name, value in stored.items()}
+
+
 def assert_record_preserved(encoded, record_type, location):
-    reencoded = msgspec.msgpack.encode(decode_record(encoded, record_type))
-    assert_fields_preserved(*map(msgspec.msgpack.decode, (encoded, reencoded)), location)
+    record = decode_record(encoded, record_type)
+    stored, current = map(msgspec.msgpack.decode, (encoded, msgspec.msgpack.encode(record)))
+    assert_fields_preserved(append_new_defaults(stored, record), current, location)
 
 
 def read_sqlite_store(paths):
