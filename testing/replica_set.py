@@ -343,7 +343,8 @@ class ReplicaSet:
     def _connect_directly(self, index: int) -> MongoClient:
         config = load_replica_config(self.files.replica_config_files[index])
         address = config.endpoint.database_address
-        options = build_client_options(config.tls)
+        # The product retries a handshake that exceeds its short timeout. An inspection does not.
+        options = build_client_options(config.tls) | {"connectTimeoutMS": 20_000}
         return MongoClient(address, directConnection=True, retryWrites=False, **options)
 
     def _get_saved_disk_path(self, index: int) -> Path:
