@@ -21,3 +21,4 @@ undone file was never committed.
 
 **Limits.** The undo still reverts the file's corrections of earlier records. A copy that was added before the connection is found by
 its fingerprint, its record ID, or a token under the same patient ID, which tolerates less rounding than `add` does.
+Of 1,000 copies that rounding changed by 0.7%, about 130 survived. `test_decision_erases_coarsely_rounded_copies_without_record_ids` is an expected failure.

@@ -31,3 +31,4 @@ The script is not in the repository.
 
 **Still open.** Noisy sellers without pilots reach only 84.8%, from 66.4%. Ordinary sellers of bimodal classes stay at 78%, and at 40 of 64 for accuracy and
 balanced accuracy. A ranking's `gain_interval` is a screening estimate, and is not extended.
+`tests/valuation/test_interval_extensions.py` has two expected failures for it.

@@ -74,3 +74,4 @@ The replicas' median replaces the primary's clock that was rejected above, and n
 `test_store_clock_that_was_ahead_does_not_extend_an_observed_hold`.
 
 **Cost.** A payment's row has one more field, `clock_lag_seconds`, which is 0 if absent. A lag of up to a minute still shortens a hold.
+`test_clock_lag_under_a_minute_does_not_shorten_a_hold` is an expected failure.

@@ -16,3 +16,4 @@ On SQLite it is the purge's clock, which ignores a step back for six hours.
 **Cost.** On SQLite, the quotes of the six hours after a real correction backwards are kept longer by that correction.
 The signed `expires_at` is unchanged, so other nodes read such a quote but refuse to sell it.
 Other purge times still follow the writer's clock: 30 days for a task, 7 for an unconfirmed purchase, and one for a reservation.
+`tests/exchange/market/test_lagging_clock_expiry.py` has expected failures for the refused quote and the task.

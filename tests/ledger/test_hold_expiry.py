@@ -72,6 +72,16 @@ async def test_node_whose_clock_steps_ahead_voids_no_current_hold(store, clock):
     assert (await ledger.settle_payment(held.payment_id, ["c"])).status == "settled"
 
 
+async def test_process_ignores_a_clock_step_before_the_store_opens(store_config, clock):
+    clock.time = lambda: 12_000.0
+
+    store = await open_store(store_config)
+    try:
+        assert await store.read_purge_time() == 1000.0
+    finally:
+        await store.close()
+
+
 @pytest.mark.parametrize("is_swept", [False, True])
 @pytest.mark.parametrize(
     ("wall_time", "monotonic_time", "is_expired"),
@@ -94,6 +104,27 @@ async def test_hold_of_a_node_whose_clock_is_behind_lasts_its_duration(
     payment = await ledger.settle_payment(held.payment_id, ["c"])
     expected = ("voided", "hold_expired") if is_expired else ("settled", None)
     assert (payment.status, payment.void_reason) == expected
+
+
+@pytest.mark.parametrize(
+    ("wall_time", "monotonic_time", "void_reason"),
+    [(1599.0, 599.0, None), (1600.0, 600.0, "hold_expired"), (1000.0, 600.0, "hold_expired")],
+    ids=["current", "expired", "stepped_back"],
+)
+async def test_earlier_sweep_corrects_the_deadline_of_a_hold_without_a_recorded_lag(
+    store, clock, monkeypatch, wall_time, monotonic_time, void_reason
+):
+    ledger = Ledger(store, lambda: clock.time())
+    assert await ledger.void_expired_payments() == []
+    with monkeypatch.context() as patch:
+        patch.setattr(store, "estimate_time", lambda: 0.0)
+        held = await hold_for_ten_minutes(Ledger(store, lambda: 0.0))
+    assert held.clock_lag_seconds == 0
+    assert await ledger.void_expired_payments() == []
+
+    clock.monotonic, clock.time = lambda: monotonic_time, lambda: wall_time
+
+    assert (await ledger.settle_payment(held.payment_id, ["c"])).void_reason == void_reason
 
 
 async def test_first_sweep_keeps_the_hold_of_a_node_whose_clock_is_behind(store, clock):
@@ -137,6 +168,16 @@ async def test_slow_commit_of_a_hold_does_not_extend_it(store, clock):
     clock.monotonic, clock.time = lambda: 570.0, lambda: 1570.0
 
     assert (await ledger.settle_payment(held.payment_id, ["c"])).void_reason == "hold_expired"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a lag of up to 60 s is ignored")
+async def test_clock_lag_under_a_minute_does_not_shorten_a_hold(store, clock):
+    held = await hold_for_ten_minutes(Ledger(store, lambda: 950.0))
+    clock.monotonic, clock.time = lambda: 560.0, lambda: 1560.0
+
+    payment = await Ledger(store, clock.time).settle_payment(held.payment_id, ["c"])
+
+    assert (payment.status, payment.void_reason) == ("settled", None)
 
 
 async def test_hold_expires_after_its_duration_while_the_clocks_disagree(store, clock):

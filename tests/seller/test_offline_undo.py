@@ -102,6 +102,18 @@ def test_decision_erases_the_copies_that_were_added_before_the_connection(state,
     assert (report.erased_count, report.remaining_count) == (100, 200)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only equal tokens match")
+def test_decision_erases_coarsely_rounded_copies_without_record_ids(state):
+    add_export(state, 1_100)
+    erase_selection(state, batch_ids=[2])
+    add_export(state, 1_100, features=(FEATURES[:1_100] * 40).round() / 40)  # They differ by 0.7%.
+    merge_lost_commits(state)
+
+    report = erase_selection(state, was_committed=True)
+
+    assert (report.erased_count, report.remaining_count) == (1_000, 100)
+
+
 @pytest.mark.parametrize("was_committed", [None, True])
 def test_erasure_covers_the_surplus_records_of_the_batch(state, was_committed):
     patient_ids = np.append(np.arange(100), 100 + np.arange(180) // 3)

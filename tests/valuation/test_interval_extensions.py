@@ -9,7 +9,7 @@ import pytest
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.estimation import estimator
 from lattice_exchange.valuation.estimation.interval_extensions import IntervalExtensions
-from lattice_exchange.valuation.types import TaskData
+from lattice_exchange.valuation.types import Tariff, TaskData
 from testing.in_process_market import (
     BimodalClasses,
     InProcessMarket,
@@ -51,6 +51,29 @@ def test_mlp_gain_is_accurate_for_a_seller_with_a_smaller_feature_scale():
     quote = market.quote_task(TASK)
 
     assert quote.predicted_gain == pytest.approx(measure_task_gain(TASK, [records]), abs=7)
+
+
+def measure_ranking_interval_miss(market, task, records):
+    (entry,) = market.create_valuator(task).rank_sellers(market.snapshot, ["clinic"], Tariff())
+    return measure_interval_miss(entry.gain_interval, measure_task_gain(task, [records]))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="screening omits the extensions")
+def test_ranking_interval_holds_for_a_smaller_feature_scale():
+    market, records = build_market(feature_scale=0.6, shuffled_row_count=0)
+
+    assert measure_ranking_interval_miss(market, TASK, records) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="screening omits the extensions")
+def test_ranking_interval_holds_for_a_small_binary_table_with_noisy_labels():
+    draw_binary_records = BimodalClasses(2, 32).draw_records
+    task = TaskData(*draw_binary_records(240, 2), *draw_binary_records(4_000, 3), TASK.model)
+    records = draw_binary_records(3_000, 10)
+    np.random.default_rng(0).shuffle(records.labels[:1_500])
+    market = InProcessMarket(draw_binary_records(400, 1)).add_sellers(clinic=records)
+
+    assert measure_ranking_interval_miss(market, task, records) == 0
 
 
 def test_interval_is_not_extended_for_correct_labels_at_the_scale_of_the_buyer():
