@@ -7,10 +7,12 @@ seller as `already_purchased`, in 3 of 3 trials on a cluster. Without that row, 
 
 **Cause.** Means are compared in standard errors, which the outlier inflated in every column.
 
-**Fix.** The standard errors omit rows whose distance from the median is over ten times its 90th percentile. They are not stored, so
-lineage IDs are unchanged. Lineages that were joined stay joined.
+**Fix.** The summary omits rows whose distance from the median is over ten times its 90th percentile. No earlier release stored a summary.
 
-**Test.** `test_shared_outlier_row_joins_only_variants_of_one_table`.
+**What failed.** The first version omitted them only from the standard errors. An independent model tester rounded 15 rows of 999 to
+1000, which moved the means, and bought the same seller twice.
+
+**Tests.** `test_shared_outlier_row_joins_only_variants_of_one_table` and `test_rounding_many_outlier_rows_keeps_the_summary`.
 
 **Still open.** With two features, the means of independent tables match by chance: 11 of 870 ordered pairs at 30 rows, and 2 at 300.
 With four features none did. A tighter limit would resell a seller after a corrected row, and was not tried.

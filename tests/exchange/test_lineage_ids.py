@@ -145,6 +145,17 @@ def test_shared_outlier_row_joins_only_variants_of_one_table(row_count):
         assert np.flatnonzero(matches).tolist() == [index]
 
 
+def test_rounding_many_outlier_rows_keeps_the_summary():
+    features, other_features = np.random.default_rng(0).standard_normal((2, 300, 64))
+    features[:15] = 999
+    summary = summarize_table(features)
+
+    features[:15] = other_features[:15] = 1000  # The nearest bfloat16.
+
+    assert summarize_table(features.round(2)).has_same_rows(summary.encoded_means)
+    assert not summarize_table(other_features).has_same_rows(summary.encoded_means)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="four means can match by chance")
 def test_summaries_of_independent_tables_with_two_features_differ():
     summaries = list(map(summarize_table, np.random.default_rng(0).standard_normal((60, 30, 2))))

@@ -36,7 +36,8 @@ class TrainingSummary(NamedTuple):
     Attributes:
         shape_id: A hash of the model's kind, the partition of the classes, and the table's shape.
         means: Those of evenly spaced feature columns, and of a cosine of their standard scores.
-        standard_errors: Those of `means`, without outlier rows, which would hide any difference.
+            They omit outlier rows, which would hide any difference between the other rows.
+        standard_errors: Those of `means`.
         max_distance: The distance of `means`, in standard errors, up to which two sets are equal.
         nearby_shape_ids: The `shape_id` of the table with a few rows more or fewer.
         row_hashes: The smallest hashes of the distinct rows, as little-endian uint32, or none.
@@ -124,7 +125,7 @@ def summarize_training_set(
     max_change = min(math.ceil(_MAX_ROW_COUNT_CHANGE_SHARE * row_count), _MAX_ROW_COUNT_CHANGE)
     nearby_counts = range(row_count - max_change, row_count + max_change + 1)
     columns = features[:, :: math.ceil(features.shape[1] / _MAX_SUMMARY_COLUMN_COUNT)]
-    is_inlier = _find_inlier_rows(columns)
+    columns = columns[_find_inlier_rows(columns)]
     # All centered or standardized tables have equal means, but not those of this function.
     deviations = np.maximum(columns.std(axis=0, dtype=float), np.finfo(np.float32).tiny)
     scores = (columns - columns.mean(axis=0, dtype=float)) / deviations
@@ -133,7 +134,7 @@ def summarize_training_set(
     return TrainingSummary(
         derive_shape_id(row_count),
         columns.mean(axis=0, dtype=float),
-        columns[is_inlier].std(axis=0, dtype=float) / math.sqrt(len(columns)),
+        columns.std(axis=0, dtype=float) / math.sqrt(len(columns)),
         max(_MAX_MEAN_DISTANCE, min(row_distance, _MAX_SMALL_TABLE_DISTANCE)),
         tuple(derive_shape_id(count) for count in nearby_counts if count != row_count),
         *_index_distinct_rows(features),
