@@ -91,6 +91,15 @@ def test_smaller_feature_scale_is_not_counted_as_label_errors():
     assert estimate_extensions(market).lower < 0.1
 
 
+def test_smaller_feature_scale_does_not_amplify_label_errors():
+    scaled, unscaled = (
+        estimate_extensions(build_market(feature_scale=scale, shuffled_row_count=1_500)[0])
+        for scale in (0.6, 1)
+    )
+
+    assert 0 < scaled.lower < 1.3 * unscaled.lower
+
+
 def test_scaling_random_labels_barely_extends_the_upper_end():
     market, _ = build_market(feature_scale=0.6, shuffled_row_count=5_000)
 
