@@ -9,12 +9,11 @@ it started the node. The next export added all 3,000 records again, and `--commi
 
 **Fix.** An undo keeps the batch's keyed hashes outside the index until the node has merged the exchange's checkpoint. If that shows a lost
 `commit` under the ID, `add` and `commit` fail until `erase --committed` or `--uncommitted` decides, because a corrected file may have
-had that ID. A disconnected node also accepts `erase --batch N --committed`. On a cluster, all 3,000 records then stayed erased.
+had that ID. On a cluster, all 3,000 records then stayed erased.
 
 Treating a missing checkpoint file as the sign of a restore was rejected: a snapshot of the whole machine has one.
 
-**Tests.** `tests/seller/test_offline_undo.py`. The refusal of `--committed` without spending is now tested on a connected node, and the
-model of `test_record_model.py` answers the new question.
+**Tests.** `tests/seller/test_offline_undo.py`. The model of `test_record_model.py` answers the new question.
 
 **Cost.** 76 bytes for each record and 28 for each ID until the next connection. One more command after such a restore, even if the
 undone file was never committed.

@@ -10,9 +10,7 @@ from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Checkpoint, Spending
 from lattice_exchange.seller.state.accountant import Accountant
-from lattice_exchange.seller.state.connection import ConnectionStatus, write_connection_status
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.locks import lock_data_directory
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 from tests.seller.harness import add_new_records, add_selection, erase_selection
 
@@ -166,9 +164,6 @@ def test_erasure_refuses_a_history_that_the_spending_contradicts(state, batch_id
     add_selection(state, [0])
     SketchAccountant(state).commit_batches([1])
     add_selection(state, [1])
-    node_lock = lock_data_directory(state.directory)
-    write_connection_status(state.directory, ConnectionStatus("wss://gateway"))
 
     with pytest.raises(LatticeError, match="committed does not apply"):
         erase_selection(state, batch_ids=[batch_id], was_committed=was_committed)
-    node_lock.release()

@@ -61,6 +61,37 @@ def test_batch_erased_before_the_first_connection_is_not_added_again(node, gatew
             add_new_records(clinic.state, 7_000, seed=2)
 
 
+def test_merging_the_checkpoint_file_marks_an_undo_as_ambiguous(state):
+    add_export(state, 200)
+    erase_selection(state, batch_ids=[2])
+    lost_spending = Spending(2, "pilot", compute_gaussian_curve(0.5), 1)
+
+    Accountant(state).merge_checkpoint(Checkpoint(7, 1, (lost_spending,)))  # As `CheckpointFile`.
+    merge_lost_commits(state)
+
+    with pytest.raises(LatticeError, match=AMBIGUITY_PATTERN):
+        add_export(state, 300)
+    erase_selection(state, was_committed=True)
+    assert add_export(state, 300).erased_count == 100
+
+
+def test_ambiguity_error_describes_the_effect_of_each_option(state):
+    add_export(state, 200)
+    erase_selection(state, batch_ids=[2])
+    add_export(state, 200)
+    merge_lost_commits(state)
+    expected_pattern = (
+        r"--uncommitted`, which erases nothing.* --committed`, which permanently .* destroys the "
+        r"matching records of files that were added later.* --dry-run"
+    )
+
+    with pytest.raises(LatticeError, match=expected_pattern):
+        request_commit(RecordStore(state, SCHEMA))
+
+    assert erase_selection(state, was_committed=True, is_dry_run=True).erased_count == 100
+    assert erase_selection(state, was_committed=False).remaining_count == 200
+
+
 @pytest.mark.parametrize("batch_ids", [[], [2]])
 @pytest.mark.parametrize("has_later_batch", [False, True])
 @pytest.mark.parametrize(("was_committed", "expected_erased_count"), [(True, 100), (False, 0)])
@@ -114,15 +145,15 @@ def test_decision_erases_coarsely_rounded_copies_without_record_ids(state):
     assert (report.erased_count, report.remaining_count) == (1_000, 100)
 
 
-@pytest.mark.parametrize("was_committed", [None, True])
-def test_erasure_covers_the_surplus_records_of_the_batch(state, was_committed):
+def test_erasure_covers_the_surplus_records_of_the_batch(state):
     patient_ids = np.append(np.arange(100), 100 + np.arange(180) // 3)
     assert add_export(state, 190, patient_ids=patient_ids[:190]).surplus_count == 30
 
-    erase_selection(state, batch_ids=[2], was_committed=was_committed)
+    with pytest.raises(LatticeError, match="--committed does not apply"):
+        erase_selection(state, batch_ids=[2], was_committed=True)
+    erase_selection(state, batch_ids=[2])
     merge_lost_commits(state)
-    if was_committed is None:
-        erase_selection(state, was_committed=True)
+    erase_selection(state, was_committed=True)
 
     report = add_export(state, 280, patient_ids=patient_ids)
     assert (report.erased_count, report.record_count) == (90, 60)

@@ -35,12 +35,10 @@ from lattice_exchange.seller.records.tombstones import (
     Tombstones,
     build_tombstones,
     restore_tombstones,
-    select_file_identities,
     write_tombstones,
 )
 from lattice_exchange.seller.records.unit_counts import count_returned_units, recount_units
 from lattice_exchange.seller.state.accountant import Accountant
-from lattice_exchange.seller.state.connection import read_connection_status
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, UndoneBatch
 from lattice_exchange.seller.state.segments import withdraw_batches
@@ -176,12 +174,10 @@ def _select_decided_undos(state: SellerState, request: ErasureRequest) -> list[U
 def _prepare_undos(
     state: SellerState, index: RecordIndex, batches: list[Batch], was_committed: bool | None
 ) -> list[tuple[UndoneBatch, Tombstones]]:
-    """Erase the records of `batches` if `was_committed`; if it is None, return their tombstones."""
+    """Return the tombstones of the unerased `batches` if `was_committed` is None."""
     generation, unconfirmed = state.get_store_version().generation, []
     for batch in (batch for batch in batches if not batch.is_erased):
-        if was_committed:
-            _erase_identities(index, select_file_identities(index, batch))
-        elif was_committed is None:
+        if was_committed is None:
             undone = UndoneBatch(generation, batch.batch_id, batch.source)
             unconfirmed.append((undone, build_tombstones(index, batch)))
     return unconfirmed
@@ -211,12 +207,9 @@ def _list_committed_ids(state: SellerState, request: ErasureRequest) -> set[int]
             "undo its `add`"
         )
     elif request.was_committed:
-        charged_ids = accountant.list_charged_batch_ids()
-        # Only a connected node knows all of its spending.
-        is_connected = read_connection_status(state.directory).gateway_url is not None
-        invalid_ids = set(request.batch_ids) - charged_ids - (set() if is_connected else named_ids)
+        invalid_ids = set(request.batch_ids) - accountant.list_charged_batch_ids()
         problem = "has no spending, so --committed does not apply. After a restore, start the node"
-        released_ids |= named_ids & charged_ids
+        released_ids |= named_ids
     else:
         invalid_ids = released_ids.intersection(request.batch_ids)
         problem = "was committed, so --uncommitted does not apply"

@@ -173,16 +173,15 @@ class Accountant:
                 ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {max_value}"
             )
         with self._state.open_transaction():
-            lost_ids = self.merge_checkpoint(other, self._get_unreported_ids())
-            mark_ambiguous_undos(self._state, lost_ids)
+            self.merge_checkpoint(other, self._get_unreported_ids())
 
     def merge_checkpoint(
         self,
         other: Checkpoint,
         unreported_ids: frozenset[int] = frozenset(),
         paid_segment_ids: Collection[str] = (),
-    ) -> set[int]:
-        """Adopt whatever `other` holds and this disk has lost, and return the lost batches' IDs.
+    ) -> None:
+        """Adopt whatever `other` holds and this disk has lost.
 
         Args:
             unreported_ids: The charged batches that this disk never showed to `other`'s holder.
@@ -203,7 +202,7 @@ class Accountant:
             lost_entries = [entry for entry in other.spending if entry.batch_id not in shared_ids]
             is_current = other == local or (merged == local and other.counter < local.counter)
             if is_current and not lost_entries:
-                return set()
+                return
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
             self._state.put_document(replace(merged, counter=max(local.counter, other.counter) + 1))
             self._adopt_later_lost_spending(set(merged.spending) - set(local.spending), shared_ids)
@@ -214,7 +213,6 @@ class Accountant:
             self._discard_enrollment(local.spending, merged.spending, paid_segment_ids)
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)
-        return {entry.batch_id for entry in lost_entries}
 
     def pause_for_lost_decisions(self, decision_count: int) -> None:
         """Pause the node, whose disk lacks some of the clinic's `decision_count` decisions."""
@@ -288,6 +286,7 @@ class Accountant:
         lost, batches = self._get_lost_spending(), self._state.get_all(Batch)
         lost.spending = merge_spending(lost.spending, _assign_batch(lost_entries, batch_id=1))
         lost_ids = {entry.batch_id for entry in lost_entries}
+        mark_ambiguous_undos(self._state, lost_ids)
         stored_ids = {batch.batch_id for batch in batches}
         alias_id = max(stored_ids | self.list_charged_batch_ids()) + 1
         if alias_id <= MAX_BATCH_COUNT:

@@ -290,7 +290,7 @@ class UndoneBatch(msgspec.Struct):
 
     Attributes:
         generation: That of the `StoreVersion` before the undo, which frees `batch_id`.
-        is_ambiguous: The exchange's checkpoint has shown a lost `commit` under `batch_id`.
+        is_ambiguous: A merged checkpoint has shown a lost `commit` under `batch_id`.
     """
 
     generation: int

@@ -44,7 +44,10 @@ def require_no_ambiguous_undo(state: SellerState) -> None:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"nothing was changed: `erase` has undone batch {batch.batch_id} ({batch.source}), but "
-            "it or another batch with its ID was committed, and a restore has lost that. Run "
-            "`lattice seller erase --committed` to erase its records permanently, or `erase "
-            "--uncommitted` to allow them again",
+            "it or another batch with its ID was committed, and a restore has lost that. If that "
+            "file was undone before any `commit` of it, run `lattice seller erase --uncommitted`, "
+            "which erases nothing and allows its records again. If that file itself was committed, "
+            "run `lattice seller erase --committed`, which permanently blocks its records and also "
+            "destroys the matching records of files that were added later, including a corrected "
+            "file. Add --dry-run first to see how many records it would destroy",
         )
