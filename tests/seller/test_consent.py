@@ -7,6 +7,7 @@ from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import decode_frame
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.protocol.training_messages import TrainingUpdate
+from lattice_exchange.seller.state.documents import Batch
 from testing.cli import run_lattice_json
 from testing.waiting import wait_until
 from tests.seller.harness import (
@@ -126,6 +127,26 @@ def test_commit_can_be_repeated_until_the_initial_file_is_added(node, gateway, i
 
     assert run_lattice_json(*arguments)["is_enrolling"]
 
+    gateway.enroll_node()
+    assert len(gateway.list_segment_ids()) == 1
+
+
+def test_request_for_the_initial_file_commits_no_other_file(node, gateway):
+    other_file = node.data_file.rename(node.directory / "other.npz")
+    node.start()
+    gateway.wait_for_heartbeat(lambda heartbeat: not heartbeat.is_enrolling)
+    node.kill()
+    run_lattice_json("seller", "commit", "--no-wait", "--config", node.config_file)
+    run_lattice_json("seller", "add", other_file, "--config", node.config_file)
+
+    node.start()
+
+    with node.open_clinic() as clinic:
+        wait_until(
+            lambda: not clinic.state.get_settings().is_enrollment_requested, "the request ends"
+        )
+        assert [batch.is_committed for batch in clinic.state.get_all(Batch)] == [False]
+    run_lattice_json("seller", "commit", "--no-wait", "--config", node.config_file)
     gateway.enroll_node()
     assert len(gateway.list_segment_ids()) == 1
 

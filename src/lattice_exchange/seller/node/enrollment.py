@@ -132,6 +132,10 @@ class Enroller:
             async with lock_records(state, self._worker):
                 batches = state.get_all(Batch)
                 if config.initial_data_file and len(batches) == 1 and not batches[0].is_committed:
+                    if batches[0].source != Path(config.initial_data_file).name:
+                        problem = "no batch is committed; run `lattice seller commit`"
+                        self._cancel_request([], problem)
+                        return None
                     await self._worker.run_job("commit_batches")
                 inputs = self._read_plan_inputs()
                 sequence_number = self._accountant.get_checkpoint().manifest_sequence + 1
