@@ -39,7 +39,9 @@ def append_new_defaults(stored, decoded):
         return stored
     fields = msgspec.structs.fields(decoded)
     if isinstance(stored, list):
-        return [*stored, *(field.default for field in fields[len(stored) :])]
+        new_fields = fields[len(stored) :]
+        assert [field.name for field in new_fields] in ([], ["row_sample", "row_count"])
+        return [*stored, *(field.default for field in new_fields)]
     values = {field.encode_name: getattr(decoded, field.name) for field in fields}
     return {name: append_new_defaults(value, values.get(name)) for name, value in stored.items()}
 
