@@ -156,6 +156,25 @@ def test_rounding_many_outlier_rows_keeps_the_summary():
     assert not summarize_table(other_features).has_same_rows(summary.encoded_means)
 
 
+def test_rounding_a_row_keeps_the_summary_at_any_distance():
+    features = np.random.default_rng(0).standard_normal((100, 64))
+    summary = summarize_table(features)
+
+    for _ in range(800):  # To 24 times its initial norm.
+        features[0] *= 1.004
+        previous, summary = summary, summarize_table(features)
+        assert summary.has_same_rows(previous.encoded_means)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="so many rows are no outliers")
+def test_summaries_of_independent_tables_with_many_sentinel_rows_differ():
+    tables = np.random.default_rng(0).standard_normal((2, 300, 64))
+    tables[:, :40] = -999
+    summary, other = map(summarize_table, tables)
+
+    assert not summary.has_same_rows(other.encoded_means)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="four means can match by chance")
 def test_summaries_of_independent_tables_with_two_features_differ():
     summaries = list(map(summarize_table, np.random.default_rng(0).standard_normal((60, 30, 2))))

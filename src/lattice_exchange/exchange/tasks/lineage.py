@@ -11,7 +11,7 @@ import numpy as np
 from lattice_exchange.exchange.tasks.row_index import RowIndex
 from lattice_exchange.protocol.api import decode_features
 from lattice_exchange.protocol.api_quotes import TaskRequest
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.arrays import FloatArray
 
 _MAX_SUMMARY_COLUMN_COUNT = 128
 _SCORE_FREQUENCY = 3
@@ -26,8 +26,8 @@ _MAX_ROW_COUNT_CHANGE = 100
 _ROW_HASH_COUNT = 128
 # With more repetitions, different tables can have nested rows: discrete ones, or bootstrap samples.
 _MIN_DISTINCT_ROW_SHARE = 0.9
-# A multiple of the 90th percentile of the rows' distances from their median.
-_MAX_INLIER_DISTANCE = 10
+# Multiples of the 90th percentile of the rows' distances from their median.
+_OUTLIER_DISTANCE_RANGE = (5, 10)
 
 
 class TrainingSummary(NamedTuple):
@@ -125,16 +125,18 @@ def summarize_training_set(
     max_change = min(math.ceil(_MAX_ROW_COUNT_CHANGE_SHARE * row_count), _MAX_ROW_COUNT_CHANGE)
     nearby_counts = range(row_count - max_change, row_count + max_change + 1)
     columns = features[:, :: math.ceil(features.shape[1] / _MAX_SUMMARY_COLUMN_COUNT)]
-    columns = columns[_find_inlier_rows(columns)]
+    weights = _compute_inlier_weights(columns)
+    columns, weights = columns[weights > 0], weights[weights > 0]
     # All centered or standardized tables have equal means, but not those of this function.
-    deviations = np.maximum(columns.std(axis=0, dtype=float), np.finfo(np.float32).tiny)
-    scores = (columns - columns.mean(axis=0, dtype=float)) / deviations
+    means, deviations = _compute_moments(columns, weights)
+    scores = (columns - means) / np.maximum(deviations, np.finfo(np.float32).tiny)
     columns = np.hstack([columns, np.cos(_SCORE_FREQUENCY * scores, dtype=np.float32)])
+    means, deviations = _compute_moments(columns, weights)
     row_distance = _MAX_ROW_DISTANCE / math.sqrt(row_count)
     return TrainingSummary(
         derive_shape_id(row_count),
-        columns.mean(axis=0, dtype=float),
-        columns.std(axis=0, dtype=float) / math.sqrt(len(columns)),
+        means,
+        deviations / math.sqrt(weights.sum()),
         max(_MAX_MEAN_DISTANCE, min(row_distance, _MAX_SMALL_TABLE_DISTANCE)),
         tuple(derive_shape_id(count) for count in nearby_counts if count != row_count),
         *_index_distinct_rows(features),
@@ -142,11 +144,18 @@ def summarize_training_set(
     )
 
 
-def _find_inlier_rows(features: FloatArray) -> BoolArray:
+def _compute_inlier_weights(features: FloatArray) -> FloatArray:
+    """Return 1 for an ordinary row and 0 for an outlier, with no step for rounding to cross."""
     rows = features.astype(float)
     distances = np.linalg.norm(rows - np.median(rows, axis=0), axis=1)
-    max_distance = _MAX_INLIER_DISTANCE * np.quantile(distances, 0.9)
-    return np.asarray(distances <= (max_distance or math.inf))
+    scale = np.quantile(distances, 0.9) or math.inf
+    return np.asarray(np.interp(distances / scale, _OUTLIER_DISTANCE_RANGE, (1, 0)))
+
+
+def _compute_moments(columns: FloatArray, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the weighted mean and standard deviation of each column."""
+    means = np.average(columns, axis=0, weights=weights)
+    return means, np.sqrt(np.average((columns - means) ** 2, axis=0, weights=weights))
 
 
 def _index_distinct_rows(features: FloatArray) -> tuple[bytes, RowIndex | None]:
