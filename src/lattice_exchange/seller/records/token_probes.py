@@ -103,7 +103,7 @@ def require_sufficient_precision(
     count = int(is_uncertain.sum())
     if count >= max(_MIN_UNCERTAIN_ROW_COUNT, _MIN_UNCERTAIN_SHARE * (~is_known).sum()):
         raise build_file_error(
-            "the features have so few decimals that rounding changes a row by "
+            "the features have so few digits or bits that rounding changes a row by "
             f"{rounding_error:.1%}, and {count} rows, first data row {is_uncertain.argmax() + 1}, "
             "may be stored or erased records: export more decimals, or only the new records"
         )

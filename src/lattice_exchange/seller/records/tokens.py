@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.seller.records.record_index import TOKEN_COUNT, Keys
+from lattice_exchange.seller.records.rounding import estimate_rounding_steps
 
 _PROJECTIONS_PER_TOKEN = 24
 _CELLS_PER_DEVIATION = 8
@@ -28,7 +29,6 @@ _MAX_ROUNDED_OFFSET = 4
 _OUTLIER_LIMIT = 8.0
 _BLOCK_ROW_COUNT = 1024
 _PROBED_BOUNDARY_COUNT = 6
-_MAX_ROUNDED_DECIMAL_COUNT = 6
 
 
 def fit_token_scaling(features: FloatArray) -> NDArray[np.float64]:
@@ -159,15 +159,13 @@ class TokenHasher:
         return self._encrypt_digests(digests)
 
     def estimate_rounding_error(self, features: FloatArray) -> float:
-        """Return the relative error of a typical row if all values have few decimals, or 0."""
-        for decimal_count in range(_MAX_ROUNDED_DECIMAL_COUNT + 1):
-            rounded = features.astype(np.float64).round(decimal_count).astype(features.dtype)
-            if np.array_equal(rounded, features):
-                norms = np.linalg.norm((features - self._offsets) / self._scales, axis=1)
-                error = 10.0**-decimal_count / np.sqrt(12) * np.linalg.norm(1 / self._scales)
-                # Integers are taken for counts, which are exact.
-                return float(error / max(np.median(norms), error)) if decimal_count else 0.0
-        return 0.0
+        """Return the relative error of a typical row if the values look rounded, or 0."""
+        steps = estimate_rounding_steps(features)
+        if not steps.any():
+            return 0.0
+        norms = np.linalg.norm((features - self._offsets) / self._scales, axis=1)
+        error = np.median(np.linalg.norm(steps / self._scales, axis=1)) / np.sqrt(12)
+        return float(error / max(np.median(norms), error)) if error else 0.0
 
     def find_uncompressed_outliers(self, features: FloatArray) -> BoolArray:
         """Return which rows have a value that dominates their tokens, as only in format 2."""
