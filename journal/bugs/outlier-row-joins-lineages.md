@@ -12,6 +12,7 @@ seller as `already_purchased`, in 3 of 3 trials on a cluster. Without that row, 
 **What failed.** The first version omitted them only from the standard errors. An independent model tester rounded 15 rows of 999 to
 1000, which moved the means, and bought the same seller twice. The second had a threshold, which rounding moved a row across in 8 of 32,000
 heavy-tailed variants, as another tester found. A row's weight now falls linearly between five and ten times that percentile.
+A third tester found that the weighted mean of a constant column was inexact, which split rounded tables. Means are now clipped to their column's range.
 
 **Tests.** `test_rounding_a_row_keeps_the_summary_at_any_distance`,
 `test_shared_outlier_row_joins_only_variants_of_one_table` and `test_rounding_many_outlier_rows_keeps_the_summary`.
@@ -22,4 +23,5 @@ With four features none did. A tighter limit would resell a seller after a corre
 So is `test_summaries_of_independent_tables_with_many_sentinel_rows_differ`: a tenth of the rows sets the percentile itself. A lower
 percentile could omit a whole minority class, and was not tried.
 
-**Cost.** The medians of up to 128 columns for each upload.
+**Cost.** The medians of up to 128 columns for each upload. Of 16,000 corrections of one heavy-tailed row, 104 split the lineage, against 76 before.
+`test_correcting_a_distant_row_of_a_small_table_keeps_the_summary` is an expected failure.

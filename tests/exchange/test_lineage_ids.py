@@ -175,9 +175,27 @@ def test_summaries_of_independent_tables_with_many_sentinel_rows_differ():
     assert not summary.has_same_rows(other.encoded_means)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the row moves the means too far")
+def test_correcting_a_distant_row_of_a_small_table_keeps_the_summary():
+    features = np.random.default_rng(0).standard_normal((30, 64))
+    corrected = summarize_table(features)
+    features[0] *= 5
+
+    assert corrected.has_same_rows(summarize_table(features).encoded_means)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="four means can match by chance")
 def test_summaries_of_independent_tables_with_two_features_differ():
     summaries = list(map(summarize_table, np.random.default_rng(0).standard_normal((60, 30, 2))))
 
     for summary in summaries:
         assert sum(summary.has_same_rows(other.encoded_means) for other in summaries) == 1
+
+
+def test_rounding_keeps_the_summary_with_constant_columns_and_a_weighted_row():
+    for features in np.random.default_rng(0).standard_normal((40, 300, 32)):
+        features[0] *= 9
+        features[:, :12] = 0.1
+        summary, rounded = map(summarize_table, (features, features.round(4)))
+
+        assert rounded.has_same_rows(summary.encoded_means)

@@ -155,6 +155,8 @@ def _compute_inlier_weights(features: FloatArray) -> FloatArray:
 def _compute_moments(columns: FloatArray, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return the weighted mean and standard deviation of each column."""
     means = np.average(columns, axis=0, weights=weights)
+    # A rounding error in the mean would give a constant column a nonzero standard deviation.
+    means = np.clip(means, columns.min(axis=0), columns.max(axis=0))
     return means, np.sqrt(np.average((columns - means) ** 2, axis=0, weights=weights))
 
 
