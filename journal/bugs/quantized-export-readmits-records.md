@@ -11,9 +11,14 @@ be refused, but only rounding to fixed decimals was detected.
 **Fix.** `estimate_rounding_steps` also detects two or three significant digits, and evenly spaced levels in rows or columns. The
 tester's export is now refused. Tokens are unchanged: without the centering, distinct records with a common mean would match.
 
+**What failed.** A second tester found that the first version made `erase --records` match fewer rows, and refused an exact table of
+standardized integers. The new estimate now only decides the refusal, and a grid must reach 64 steps from zero.
+
 **Test.** `test_coarse_export_is_refused_only_if_it_has_erased_records`.
 
 **Still open.** Values that were transformed after their rounding are on no grid, and look like similar new records.
-`test_export_that_was_transformed_after_its_quantization_is_refused` is an expected failure.
+`test_export_that_was_transformed_after_its_quantization_is_refused` is an expected failure. So is
+`test_export_with_a_very_coarse_quantization_is_refused`. Of 5,000 real embeddings, 77 are still stored again after a quantization by column,
+and 4,995 after one with a single scale.
 
 **Cost.** Two sorts of 256 rows for each block, not measured. A coarse file is refused if 1% of its new rows are near known records.

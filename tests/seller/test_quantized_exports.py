@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from lattice_exchange.protocol.errors import LatticeError
-from tests.seller.harness import FEATURES, add_selection, erase_selection
+from lattice_exchange.seller.records.rounding import estimate_rounding_steps
+from tests.seller.harness import FEATURES, add_selection, erase_selection, write_selection
 from tests.seller.test_identity import fix_fingerprint_key
 
 SHIFTED_FEATURES = FEATURES + 6
@@ -52,3 +53,33 @@ def test_export_that_was_transformed_after_its_quantization_is_refused(state):
 
     with pytest.raises(LatticeError):
         add_selection(state, np.arange(1_000), features=features)
+
+
+def test_detected_quantization_does_not_reduce_erasure_matches(state):
+    indices = np.arange(1_000, 3_000)
+    features = SHIFTED_FEATURES[indices]
+    add_selection(state, indices, features=features)
+    export = np.rint(features * 21) / 21
+    noise = np.random.default_rng(0).normal(scale=1e-6, size=export.shape)  # Hides the grid.
+    erased_counts = []
+    for values in (export, export + noise):
+        source = write_selection(state, indices, features=values)
+        erased_counts.append(erase_selection(state, sources=[source], is_dry_run=True).erased_count)
+
+    assert erased_counts[0] == erased_counts[1] > 1_900
+
+
+def test_standardized_integers_have_no_rounding_steps():
+    integers = np.rint(FEATURES[:, :4] * [15, 10, 3, 2])
+    features = np.c_[integers, FEATURES[:, 4:12] > 1.3]
+    standardized = (features - features.mean(axis=0)) / features.std(axis=0)
+
+    assert not estimate_rounding_steps(standardized.astype(np.float32)).any()
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="no row is near its record")
+def test_export_with_a_very_coarse_quantization_is_refused(state):
+    features = SHIFTED_FEATURES[:1_000]
+
+    with pytest.raises(LatticeError):
+        add_selection(state, np.arange(1_000), features=np.rint(features / 0.73) * 0.73)

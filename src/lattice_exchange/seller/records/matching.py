@@ -306,7 +306,7 @@ def _match_rounded_copies(
         return np.zeros_like(is_certain)
     found_indices = np.full(len(is_certain), -1)
     if records.nearby_tokens.any():
-        tokens = select_agreeing_tokens(records.nearby_tokens, known, records.rounding_error)
+        tokens = select_agreeing_tokens(records.nearby_tokens, known, records.decimal_error)
         tokens = tokens * ~is_certain[:, None]
         _match_tokens(found_indices, tokens, records, known, stored_rows, are_probes=True)
     for fingerprints in records.rounded_fingerprints.T:

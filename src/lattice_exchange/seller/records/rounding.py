@@ -9,6 +9,8 @@ _SIGNIFICANT_DIGIT_COUNTS = (2, 3)
 _SAMPLE_ROW_COUNT = 256
 # Of an 8-bit quantization. Fewer levels are taken for categories or normalized counts.
 _MIN_LEVEL_COUNT, _MAX_STEP_COUNT = 8, 255
+# The largest 8-bit value is about 127 steps from 0. Standardized integers are usually nearer.
+_MIN_PEAK_STEP_COUNT = 64
 _GRID_TOLERANCE = 0.02
 # The smallest difference in a short row can be several steps, which hides its grid.
 _MIN_QUANTIZED_SHARE = 0.25
@@ -23,6 +25,12 @@ def estimate_rounding_steps(features: FloatArray) -> FloatArray:
     grid_steps = np.maximum(_find_grid_steps(sample), _find_grid_steps(sample.T).T)
     digit_steps = np.maximum(_find_significant_digit_steps(sample), decimal_step)
     return np.asarray(np.maximum(grid_steps, digit_steps))
+
+
+def estimate_decimal_steps(features: FloatArray) -> FloatArray:
+    """Return one row with the step of `features` if they have 1 to 6 decimals, or with 0."""
+    step = _find_decimal_step(features)
+    return np.full((1, features.shape[1]), step if step < 1 else 0.0)
 
 
 def _find_decimal_step(features: FloatArray) -> float:
@@ -51,6 +59,7 @@ def _find_grid_steps(rows: FloatArray) -> FloatArray:
         (np.abs(multiples - np.rint(multiples)) <= _GRID_TOLERANCE).all(axis=1)
         & (np.count_nonzero(gaps, axis=1) + 1 >= _MIN_LEVEL_COUNT)
         & (np.rint(multiples).sum(axis=1) <= _MAX_STEP_COUNT)
+        & (np.abs(rows / steps).max(axis=1) >= _MIN_PEAK_STEP_COUNT)
         & (rows != np.rint(rows)).any(axis=1)
     )
     if is_quantized.mean() < _MIN_QUANTIZED_SHARE:

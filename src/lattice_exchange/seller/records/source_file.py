@@ -33,6 +33,7 @@ from lattice_exchange.seller.records.record_index import (
     RecordIndex,
 )
 from lattice_exchange.seller.records.record_store import RecordStore, Rows
+from lattice_exchange.seller.records.rounding import estimate_decimal_steps, estimate_rounding_steps
 from lattice_exchange.seller.records.spellings import IdHasher, SpelledIds, find_keys
 from lattice_exchange.seller.records.token_probes import TokenProber
 from lattice_exchange.seller.records.tokens import (
@@ -87,6 +88,7 @@ class FileRecords:
         has_coarse_probes: See `TokenProber.find_coarse_rows`. Empty if `nearby_tokens` is.
         rounded_fingerprints: See `fingerprint_rounded_records`. Empty if `nearby_tokens` is.
         rounding_error: See `TokenHasher.estimate_rounding_error`. It is the largest of all blocks.
+        decimal_error: The same for fixed decimals only. Unlike an inferred grid, it limits matches.
         summary: Empty if the labels were not read.
     """
 
@@ -99,6 +101,7 @@ class FileRecords:
     has_coarse_probes: BoolArray
     rounded_fingerprints: Keys
     rounding_error: float
+    decimal_error: float
     summary: FeatureSummary
 
 
@@ -113,7 +116,7 @@ def read_records(
     id_hashers: dict[IdRole, IdHasher] = {}
     summary = FeatureSummary()
     nearby_bytes, coarse_bytes, rounded_bytes = (bytearray() for _ in range(3))
-    rounding_error, prober = 0.0, None
+    rounding_error, decimal_error, prober = 0.0, 0.0, None
     for block in source.read_blocks(schema):
         if not hashers:
             scalings = index.token_scalings if len(index.identities) else index.token_scalings[:0]
@@ -134,8 +137,12 @@ def read_records(
             nearby_bytes += prober.find_nearby_tokens(block.features, entries["tokens"]).tobytes()
             coarse_bytes += prober.find_coarse_rows(block.features).tobytes()
             rounded_bytes += fingerprint_rounded_records(block.features, key).tobytes()
-            error = hashers[0].estimate_rounding_error(block.features)
-            rounding_error = max(rounding_error, error)
+            errors = [
+                hashers[0].estimate_rounding_error(block.features, estimate_steps(block.features))
+                for estimate_steps in (estimate_rounding_steps, estimate_decimal_steps)
+            ]
+            rounding_error = max(rounding_error, errors[0])
+            decimal_error = max(decimal_error, errors[1])
         if tokens := [
             hasher.compute_tokens(block.features, covers_bfloat16=True) for hasher in hashers[1:]
         ]:
@@ -162,6 +169,7 @@ def read_records(
         np.frombuffer(coarse_bytes, bool),
         np.frombuffer(rounded_bytes, np.uint64).reshape(-1, len(COARSE_DECIMAL_COUNTS)),
         rounding_error,
+        decimal_error,
         summary,
     )
 

@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.seller.records.record_index import TOKEN_COUNT, Keys
-from lattice_exchange.seller.records.rounding import estimate_rounding_steps
 
 _PROJECTIONS_PER_TOKEN = 24
 _CELLS_PER_DEVIATION = 8
@@ -158,9 +157,8 @@ class TokenHasher:
             digests[..., word] = sums.T
         return self._encrypt_digests(digests)
 
-    def estimate_rounding_error(self, features: FloatArray) -> float:
-        """Return the relative error of a typical row if the values look rounded, or 0."""
-        steps = estimate_rounding_steps(features)
+    def estimate_rounding_error(self, features: FloatArray, steps: FloatArray) -> float:
+        """Return the relative error of a typical row of `features` that is rounded to `steps`."""
         if not steps.any():
             return 0.0
         norms = np.linalg.norm((features - self._offsets) / self._scales, axis=1)
