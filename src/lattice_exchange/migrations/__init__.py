@@ -1,0 +1,1 @@
+"""Conversions of stored data. No other package knows the formats of an earlier release."""
