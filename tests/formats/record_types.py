@@ -18,6 +18,7 @@ from lattice_exchange.exchange.tasks import lineage_registry, task_quota
 from lattice_exchange.exchange.training import reservations
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
+from lattice_exchange.migrations.store.runner import MigrationProgress
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest
@@ -60,6 +61,7 @@ DOCUMENT_TYPES = {
     "lost/*": None,
     "market/prior-sample": market_cache._PriorSample,
     "migration/lineages": lineage_migration._MigrationCheckpoint,
+    "migration/progress": MigrationProgress,
     "node/*": NodeStatus,
     "pilot/reservation/*": reservations._Reservation,
     "presence/heartbeat/*": liveness._NodeHeartbeat,

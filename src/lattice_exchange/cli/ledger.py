@@ -36,6 +36,7 @@ from lattice_exchange.ledger.verification import (
     VerificationReport,
     verify_store,
 )
+from lattice_exchange.migrations.store.runner import migrate_restored_buyer_store, migrate_stores
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import DamagedStoreError, Store
 from lattice_exchange.store.config import (
@@ -117,6 +118,7 @@ def restore_store(
     async def restore_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
         if (name := buyer_store_name) is None:
             report = await restore_backup(store, backup_file, buyer_stores)
+            await migrate_stores(store, buyer_stores.values())
             return await _add_missing_saved_documents(report, backup_file)
         if name not in buyer_stores:
             raise LatticeError(
@@ -129,6 +131,7 @@ def restore_store(
 
 
 async def _repair_and_report_losses(store: Store, name: str, buyer_store: Store) -> None:
+    await migrate_restored_buyer_store(buyer_store)
     for lost in await repair_buyer_store(store, name, buyer_store):
         print(
             f"warning: {_describe_missing(lost)}; its buyer must upload it again", file=sys.stderr

@@ -15,6 +15,7 @@ from lattice_exchange.exchange.console.router import build_console_router, handl
 from lattice_exchange.exchange.http.app import create_app
 from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.exchange.wiring import open_node, run_market_services
+from lattice_exchange.migrations.store.runner import wait_until_migrated
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.tls import TlsFiles
 
@@ -35,7 +36,7 @@ def run_node(config: ExchangeConfig) -> None:
 
 
 async def _serve_node(config: ExchangeConfig) -> None:
-    async with open_node(config) as node, run_market_services(node):
+    async with open_node(config, wait_until_migrated) as node, run_market_services(node):
         server = ApiServer(
             create_app(
                 node.build_api_services(),

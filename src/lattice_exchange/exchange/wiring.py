@@ -1,7 +1,7 @@
 """The components of one exchange node, and how they are wired together."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
@@ -438,14 +438,17 @@ class ExchangeNode:
 
 
 @asynccontextmanager
-async def open_node(config: ExchangeConfig) -> AsyncIterator[ExchangeNode]:
-    """Connect to the store, and run the workers and the periodic work while the context is open."""
+async def open_node(
+    config: ExchangeConfig, migrate_stores: Callable[[Store, Collection[Store]], Awaitable[None]]
+) -> AsyncIterator[ExchangeNode]:
+    """Migrate the stores, and run the workers and the periodic work while the context is open."""
     async with AsyncExitStack() as stack:
         store = await stack.enter_async_context(_connect_store(config.store))
         buyer_stores = {
             name: await stack.enter_async_context(_connect_store(store_config))
             for name, store_config in config.buyer_stores.items()
         }
+        await migrate_stores(store, buyer_stores.values())
         node = ExchangeNode(config, store, buyer_stores)
         stack.push_async_callback(node.ledger.close)
         cache_bytes = config.worker_count * config.result_cache_bytes_per_worker

@@ -12,6 +12,7 @@ from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.market.worker_state import load_task
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
 from lattice_exchange.exchange.wiring import open_node
+from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
 from lattice_exchange.protocol.api_quotes import TaskRequest
@@ -34,7 +35,7 @@ async def open_node_with_buyer(directory, **settings):
         SqliteConfig(str(directory / "store.db")),
         {"worker_count": 1, **settings},
     )
-    async with open_node(load_config(config_file)) as node:
+    async with open_node(load_config(config_file), migrate_stores) as node:
         await node.directory.admit_party(AdmissionRequest("buyer", "buyer"))
         await node.schemas.publish_schema(SchemaRequest(ROWS, ["0", "1"]))
         yield node
