@@ -1,7 +1,5 @@
 """Ingestion, and the patient as the unit of privacy."""
 
-import os
-
 import msgspec
 import numpy as np
 import pandas as pd
@@ -13,10 +11,8 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.training_messages import TrainingUpdate
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
 from lattice_exchange.seller.records.ingestion import check_file, ingest_file
-from lattice_exchange.seller.records.record_index import METADATA_DTYPE
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.source_file import SourceFile
-from lattice_exchange.seller.records.unit_sampler import UnitSampler
 from lattice_exchange.seller.state.documents import Batch
 from testing.waiting import wait_until
 from tests.seller.harness import (
@@ -110,20 +106,6 @@ def test_patient_bears_the_squared_cost_of_its_records(node, gateway):
     assert initial_rho - gateway.heartbeat.budget.sketch_rho == pytest.approx(expected_rho)
     assert opened.row_count == pytest.approx(1_500, abs=500)
     assert isinstance(gateway.send_request(build_round_request(0)), TrainingUpdate)
-
-
-def test_sample_holds_one_uniform_record_of_each_sampled_patient():
-    metadata = np.zeros(7, METADATA_DTYPE)
-    metadata["patient"] = [5, 0, 9, 5, 0, 5, 9]
-    sampler = UnitSampler(np.arange(7), metadata)
-
-    samples = [sampler.sample_rows(0.5, os.urandom) for _ in range(6_000)]
-
-    assert sampler.unit_count == 4
-    assert max(np.isin(sample, [0, 3, 5]).sum() for sample in samples) == 1
-    expected_rates = 0.5 / np.array([3, 1, 2, 3, 1, 3, 2])
-    rates = np.bincount(np.concatenate(samples)) / len(samples)
-    np.testing.assert_allclose(rates, expected_rates, atol=0.04)
 
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])

@@ -50,8 +50,8 @@ PatientOption = Annotated[
 PatientLimitOption = Annotated[
     int | None,
     typer.Option(
-        help="Keep this many records of a patient, over all files. Sketch noise grows in "
-        "proportion. Default: the previous batch's, or 2."
+        help="Sketches read this many records of a patient, and their noise grows in proportion. "
+        "All records are stored and used in training. Default: the previous batch's, or 2."
     ),
 ]
 RecordOption = Annotated[

@@ -1,4 +1,4 @@
-"""Sums of per-row gradients whose sensitivity is bounded for any parameters."""
+"""Sums of gradients whose sensitivity to one privacy unit is bounded for any parameters."""
 
 from typing import NamedTuple
 
@@ -19,11 +19,28 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 
 class TrainingRows(NamedTuple):
-    """A network's inputs, their class indices, and each row's weight in [0, 1]."""
+    """A network's inputs, their class indices, and each row's weight in [0, 1].
+
+    Attributes:
+        record_counts: Shape (unit_count, rows_per_unit). Groups consecutive rows into privacy
+            units, and gives the records that each row represents. None if each row is a unit.
+    """
 
     inputs: InputRows
     labels: IntArray
     weights: FloatArray
+    record_counts: FloatArray | None = None
+
+    def compute_scales(self, norms: FloatArray, clip_norm: float) -> FloatArray:
+        """Return factors for terms with finite `norms`, which bound a unit's sum by `clip_norm`.
+
+        The sum of a unit's norms bounds the norm of its sum, so no unit's sum is ever formed.
+        """
+        if (counts := self.record_counts) is None:
+            return np.asarray(self.weights * clip_norm / np.maximum(norms, clip_norm))
+        unit_norms = (counts * norms.reshape(counts.shape)).sum(axis=1, keepdims=True)
+        scales = counts * (clip_norm / np.maximum(unit_norms, clip_norm))
+        return np.asarray(self.weights * scales.ravel())
 
 
 def multiply_each_row(rows: FloatArray, weights: FloatArray) -> FloatArray:
@@ -56,7 +73,7 @@ def sum_clipped_gradients(
     clip_norm: float,
     multiply: MatrixProduct = multiply_each_row,
 ) -> FloatArray:
-    """Sum the rows' cross-entropy gradients, each clipped to `clip_norm` and then weighted.
+    """Sum the units' cross-entropy gradients, each clipped to `clip_norm` and then weighted.
 
     A row whose gradient is not finite contributes zero, so the bound holds for any `parameters`.
     """
@@ -67,10 +84,11 @@ def sum_clipped_gradients(
     deltas = propagate_errors(split_layers(parameters, architecture), activations, errors, multiply)
     residual = rows.inputs.residual[:, : architecture.residual_width]
     norms = _compute_gradient_norms(activations, residual, deltas)
-    scales = (rows.weights * clip_norm / np.maximum(norms, clip_norm))[:, None]
+    is_finite = np.isfinite(norms)[:, None]
+    scales = rows.compute_scales(np.where(is_finite[:, 0], norms, 0), clip_norm)[:, None]
     for delta in deltas:
         delta *= scales
-    if not (is_finite := np.isfinite(norms)[:, None]).all():
+    if not is_finite.all():
         deltas = [np.where(is_finite, delta, 0) for delta in deltas]
         residual, *activations = (np.where(is_finite, x, 0) for x in (residual, *activations))
     gradient = sum_layer_gradients(architecture, activations, deltas)

@@ -24,19 +24,20 @@ _MAX_CHUNK_RESIDUAL_SIZE = 2**17
 _MOMENTUM_WINDOW_SHARE = 1 / 6
 
 
-def list_chunks(row_count: int, architecture: Architecture) -> list[slice]:
-    """Return the ranges in which to process a batch of `row_count` rows."""
+def list_chunks(unit_count: int, architecture: Architecture, rows_per_unit: int = 1) -> list[slice]:
+    """Return the ranges of units in which to process a batch."""
     size = _MAX_CHUNK_RESIDUAL_SIZE // max(architecture.residual_width, 1)
     # Each chunk also writes a whole gradient, which has a column for each class.
     size = min(max(size, 4 * architecture.class_count), _MAX_CHUNK_ROW_COUNT)
-    return [slice(start, start + size) for start in range(0, row_count, size)]
+    size = max(1, size // rows_per_unit)
+    return [slice(start, start + size) for start in range(0, unit_count, size)]
 
 
 @dataclass(frozen=True, kw_only=True)
 class PrivateTrainer:
     """Runs steps of equal privacy cost.
 
-    Each step is one Gaussian mechanism on a sum over a Poisson sample, to which a row contributes
+    Each step is one Gaussian mechanism on a sum over a Poisson sample, to which a unit contributes
     at most its weight times the sensitivity. The noisy sum is rounded to a public grid, and
     everything after that is post-processing.
 
@@ -93,7 +94,8 @@ class PrivateTrainer:
     def _count_labels(self, parameters: FloatArray) -> FloatArray:
         def count_chunk(rows: TrainingRows) -> FloatArray:
             _, logits = run_forward_pass(parameters, self.architecture, rows.inputs, self.multiply)
-            return count_label_outcomes(logits, rows.labels, rows.weights)
+            weights = rows.compute_scales(np.ones_like(rows.weights), clip_norm=1.0)
+            return count_label_outcomes(logits, rows.labels, weights)
 
         counts = np.zeros(LABEL_COUNT_SHAPE, np.float32)
         for _ in range(self.label_step_count):

@@ -15,6 +15,9 @@ ANSWER_DELTA = 2.8e-8
 # The noise and the cost of the row count of an ingestion batch: a standard deviation of 71 units.
 ROW_COUNT_VARIANCE = 5_000
 ROW_COUNT_RHO = 1 / (2 * ROW_COUNT_VARIANCE)
+# The same for the histogram of its patients' record counts: a deviation of 25 patients.
+UNIT_SIZE_VARIANCE = 625
+UNIT_SIZE_RHO = 1 / (2 * UNIT_SIZE_VARIANCE)
 
 _RHO_BY_ROW_LIMIT = ((50_000, 0.25), (200_000, 0.125), (800_000, 0.06))
 _LARGE_SELLER_RHO = 0.03

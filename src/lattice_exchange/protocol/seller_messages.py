@@ -210,6 +210,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
         segments: Those of `commitment_id`.
         delisted_id: If nothing is listed, the last commitment that was, or "" if there is none.
         sequence_number: That of the newest `Heartbeat` from the seller's key.
+        reference_class_counts: The public reference set's rows of each class.
     """
 
     schema_hash: Identifier
@@ -220,6 +221,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     segments: Segments = ()
     delisted_id: Annotated[str, Meta(max_length=255)] | None = None
     sequence_number: Count = 0
+    reference_class_counts: Annotated[tuple[Count, ...], Meta(max_length=4_096)] = ()
 
 
 class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):

@@ -17,6 +17,8 @@ MAX_HIDDEN_UNITS = 1_024
 MAX_ROUND_COUNT = 2_000
 MAX_STEP_COUNT = 20_000
 MAX_EXPECTED_BATCH_SIZE = 65_536
+# Rows times parameters. It keeps a round of the largest model far below its default timeout.
+MAX_ROUND_WORK = 2 * 10**10
 MAX_INPUT_MAP_BYTES = 2 * 257 * 256
 MAX_PILOT_COPY_COUNT = 256
 MAX_RESIDUAL_SCALE = 1e3

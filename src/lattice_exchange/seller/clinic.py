@@ -49,6 +49,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     listed_count: int
     buffered_count: int
     left_out_count: int
+    training_only_count: int
     listed_classes: list[str]
     unlisted_classes: list[str]
     paused: bool
@@ -108,6 +109,7 @@ class Clinic:
                 listed_count=sum(entry.listed_count for entry in classes),
                 buffered_count=sum(entry.buffered_count for entry in classes),
                 left_out_count=sum(entry.left_out_count for entry in classes),
+                training_only_count=sum(entry.training_only_count for entry in classes),
                 listed_classes=[entry.class_name for entry in classes if entry.listed_count],
                 unlisted_classes=[entry.class_name for entry in classes if not entry.listed_count],
                 paused=settings.policy.paused,

@@ -100,6 +100,7 @@ class SellerRequestHandler:
             checkpoint=await get_checkpoint(self.store, seller_id),
             heartbeat_interval_seconds=self.config.heartbeat_interval_seconds,
             sequence_number=await self.consents.get_sequence_number(seller_id, session.key_hash),
+            reference_class_counts=await self.schemas.count_reference_classes(),
         )
 
     async def _get_delisted_id(self, seller_id: str) -> str:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.schema import Schema, build_schema
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
@@ -26,6 +27,8 @@ class SchemaRegistry:
         self._store = store
         self._workers = workers
         self._schema: Schema | None = None
+        self._class_counts: tuple[int, ...] = ()
+        self._class_count_lock = asyncio.Lock()
 
     def get_schema(self) -> Schema:
         """Return the schema that this node has loaded, or raise `unavailable`."""
@@ -79,6 +82,15 @@ class SchemaRegistry:
         if encoded is None:
             raise LatticeError(ErrorCode.INTERNAL_ERROR, "the store has lost the reference set")
         return msgspec.msgpack.decode(encoded, type=Dataset)
+
+    async def count_reference_classes(self) -> tuple[int, ...]:
+        """Return the reference set's number of rows in each class."""
+        async with self._class_count_lock:
+            if not self._class_counts:
+                reference, names = await self.get_reference_set(), self.get_schema().class_names
+                labels = encode_labels(np.array(reference.labels), names)
+                self._class_counts = tuple(np.bincount(labels, minlength=len(names)).tolist())
+        return self._class_counts
 
 
 def fit_schema(request: SchemaRequest) -> Schema:

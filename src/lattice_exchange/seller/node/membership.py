@@ -47,6 +47,9 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
                 )
             write_private_file(state.schema_file, welcome.schema)
             settings.schema_hash = welcome.schema_hash
+    if welcome.reference_class_counts and not state.get_settings().reference_class_counts:
+        with state.edit_settings() as settings:
+            settings.reference_class_counts = welcome.reference_class_counts
     return welcome
 
 

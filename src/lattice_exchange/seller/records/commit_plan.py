@@ -19,6 +19,7 @@ from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import find_masked_rows, find_segment_rows
+from lattice_exchange.seller.records.sketch_selection import find_sketch_rows
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
 from lattice_exchange.seller.state.segments import request_listing
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
@@ -37,12 +38,14 @@ class ClassStatus(msgspec.Struct, frozen=True):
     Attributes:
         buffered_count: Records that a later `commit` can list.
         left_out_count: Records that have no budget for another sketch, such as relabelled ones.
+        training_only_count: Records beyond their patient's limit, which no sketch reads.
     """
 
     class_name: str
     listed_count: int
     buffered_count: int
     left_out_count: int
+    training_only_count: int
 
 
 class CommitPlan(msgspec.Struct, frozen=True):
@@ -63,6 +66,7 @@ class CommitPlan(msgspec.Struct, frozen=True):
     listed_count: int
     buffered_count: int
     left_out_count: int
+    training_only_count: int
     missing_count: int
     classes: list[ClassStatus]
     warnings: list[str]
@@ -154,6 +158,7 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
         listed_count=sum(entry.listed_count for entry in classes),
         buffered_count=sum(entry.buffered_count for entry in classes),
         left_out_count=left_out_count,
+        training_only_count=sum(entry.training_only_count for entry in classes),
         missing_count=max(0, plan.required_count - plan.noisy_count),
         classes=classes,
         warnings=warnings,
@@ -184,7 +189,7 @@ def find_payable_rows(store: RecordStore, plan: EnrollmentPlan) -> BoolArray:
     is_payable: BoolArray = (
         store.select_labels(scope.source_batch_ids, scope.budget_batch_ids) != NO_LABEL
     )
-    return is_payable
+    return is_payable & find_sketch_rows(store)
 
 
 def _count_classes(
@@ -193,9 +198,12 @@ def _count_classes(
     labels, schema = store.map_metadata()["label"], store.schema
     is_masked = find_masked_rows(store)
     is_listed, is_listable = is_listed & ~is_masked, is_listable & ~is_masked
+    is_selected = find_sketch_rows(store)
+    is_unlisted = is_selected & ~is_listed
+    masks = is_listed, is_unlisted & is_listable, is_unlisted & ~is_listable, ~is_selected
     counts = [
-        np.bincount(labels[is_selected & (labels != NO_LABEL)], minlength=schema.class_count)
-        for is_selected in (is_listed, ~is_listed & is_listable, ~is_listed & ~is_listable)
+        np.bincount(labels[mask & (labels != NO_LABEL)], minlength=schema.class_count)
+        for mask in masks
     ]
     rows = zip(schema.class_names, np.transpose(counts).tolist(), strict=True)
     return [ClassStatus(name, *class_counts) for name, class_counts in rows if any(class_counts)]

@@ -28,6 +28,7 @@ from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.recovery import recover_store
 from lattice_exchange.seller.records.segment_store import SegmentStore, find_segment_rows
+from lattice_exchange.seller.records.sketch_selection import find_sketch_rows
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.database import SellerState
@@ -73,7 +74,9 @@ class Engine:
         self.random_bytes.bind_request(sequence_number, scope)
         unit_counts = plan.unit_counts
         labels = self.store.select_labels(scope.source_batch_ids, scope.budget_batch_ids)
-        labels[find_segment_rows(self.store, *LIVE_STATES)] = NO_LABEL
+        labels[find_segment_rows(self.store, *LIVE_STATES) | ~find_sketch_rows(self.store)] = (
+            NO_LABEL
+        )
         try:
             table = self.arrange_records(labels, scope.rho)
         except LatticeError as error:

@@ -17,14 +17,16 @@ from lattice_exchange.privacy.sketch_budget import (
     SKETCH_RHO_VALUES,
     get_published_rho,
 )
-from lattice_exchange.seller.records.record_index import NO_LABEL, NO_PATIENT
+from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
+from lattice_exchange.seller.records.sketch_selection import find_sketch_rows, update_selections
 from lattice_exchange.seller.records.unit_counts import (
     count_batch_rows,
     find_returned_rows,
     list_erased_budget_ids,
 )
+from lattice_exchange.seller.records.unit_sampler import count_units, draw_size_histogram
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, NoisySize, SketchScope
 from lattice_exchange.seller.state.segments import combine_segments, list_segments_of_batch
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
@@ -77,6 +79,7 @@ def plan_enrollment(store: RecordStore, *, includes_uncommitted: bool) -> Enroll
     """Plan for the committed batches and, if `includes_uncommitted`, for all others too."""
     state = store.state
     with state.open_transaction():
+        update_selections(store)
         _draw_missing_sizes(store)
         segments, accountant = state.list_segments(*LIVE_STATES), SketchAccountant(state)
         headers = [SegmentStore(store, s.sequence_number).read_manifest().header for s in segments]
@@ -146,19 +149,18 @@ def _draw_missing_sizes(store: RecordStore) -> None:
         if not batch.is_withdrawn and accountant.is_within_ceiling(batch.batch_id)
     ]
     unmeasured = [batch for batch in batches if batch.noisy_size is None and not batch.is_erased]
+    if not unmeasured:
+        return
     erased_ids = set(list_erased_budget_ids(batches)).intersection(paying_ids)
-    returned_rows = find_returned_rows(metadata if unmeasured else metadata[:0], erased_ids)
+    returned_rows = find_returned_rows(metadata, erased_ids)
+    is_payable = (metadata["label"] != NO_LABEL) & np.isin(metadata["budget_batch_id"], paying_ids)
+    is_counted = is_payable & find_sketch_rows(store)
     for batch in unmeasured:
         record_noise, unit_noise = sample_discrete_gaussian(ROW_COUNT_VARIANCE, 2).tolist()
-        entries = metadata[batch.row_range]
-        entries = entries[
-            (entries["label"] != NO_LABEL) & np.isin(entries["budget_batch_id"], paying_ids)
-        ]
-        record_count = unit_count = len(entries) + record_noise
+        record_count = unit_count = int(is_counted[batch.row_range].sum()) + record_noise
+        patients = metadata["patient"][is_payable & (metadata["budget_batch_id"] == batch.batch_id)]
         if unit_limits[batch.batch_id] > 1:
-            patients = entries["patient"][entries["budget_batch_id"] == batch.batch_id]
-            patient_count = len(np.unique(patients[patients != NO_PATIENT]))
-            unit_count = patient_count + int((patients == NO_PATIENT).sum()) + unit_noise
-            unit_count += count_batch_rows(returned_rows, batch)
-        batch.noisy_size = NoisySize(record_count, unit_count)
+            unit_count = count_units(patients) + count_batch_rows(returned_rows, batch) + unit_noise
+        histogram = draw_size_histogram(patients) if batch.max_records_per_patient else ()
+        batch.noisy_size = NoisySize(record_count, unit_count, histogram)
         store.state.put_document(batch, batch.batch_id)

@@ -29,7 +29,6 @@ from lattice_exchange.seller.records.record_index import (
 )
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
-from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.records.tombstones import (
     Tombstones,
@@ -40,7 +39,7 @@ from lattice_exchange.seller.records.tombstones import (
 from lattice_exchange.seller.records.unit_counts import count_returned_units, recount_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, UndoneBatch
+from lattice_exchange.seller.state.documents import Batch, UndoneBatch
 from lattice_exchange.seller.state.segments import withdraw_batches
 from lattice_exchange.seller.state.undone_batches import (
     list_ambiguous_undos,
@@ -323,8 +322,7 @@ def _merge_trained_units(
     if (reverted["key"][reverted["kind"] == undo.ChangeKind.ROUND_COUNT] == round_count).all():
         return []
     old_units = old_units * (index.metadata["patient"] != NO_PATIENT)
-    is_enrolled = find_segment_rows(store, *LIVE_STATES)
-    count = merge_budgets(index.metadata, old_units, is_enrolled, store.state.get_all(Batch))
+    count = merge_budgets(index.metadata, old_units, store.state.get_all(Batch))
     return [describe_merged_budgets(count)] if count else []
 
 

@@ -44,14 +44,13 @@ from lattice_exchange.seller.records.record_store import (
     RecordStore,
 )
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
-from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.records.token_probes import require_sufficient_precision
 from lattice_exchange.seller.records.undo import ChangeRecorder
 from lattice_exchange.seller.records.unit_counts import recount_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, LostSpending
+from lattice_exchange.seller.state.documents import Batch, LostSpending
 from lattice_exchange.seller.state.undone_batches import require_no_ambiguous_undo
 
 DEFAULT_MAX_RECORDS_PER_PATIENT = 2
@@ -64,8 +63,8 @@ class IngestionOptions:
     """The clinic's choices for one file. One that would have no effect is refused.
 
     Attributes:
-        max_records_per_patient: A patient's first records, up to this many, are kept. The noise of
-            a sketch grows in proportion. Defaults to the latest batch's, or else to 2.
+        max_records_per_patient: Sketches read this many of a patient's records, and their
+            noise grows in proportion. Defaults to the latest batch's, or else to 2.
         corrects_labels: Whether the file's labels replace stored ones. None refuses a difference.
         has_no_patients: The file has no patient column, and none of the node's patients.
         is_never_released: No batch that a restore has lost had these records. Otherwise the new
@@ -97,11 +96,10 @@ class FileReport(msgspec.Struct):
     """What adding a file does. It holds exact counts and stays on the node.
 
     Attributes:
-        row_count: The sum of the next five counts.
+        row_count: The sum of the next four counts.
         record_count: New records, which are kept.
         known_count: Rows whose record is already stored.
         duplicate_count: Repetitions of an earlier row of the file.
-        surplus_count: Rows beyond their patient's lifetime limit.
         erased_count: Rows of erased records or patients.
         linked_count: Stored records that get a patient, or another one.
         corrected_count: Stored records that get another label.
@@ -114,7 +112,6 @@ class FileReport(msgspec.Struct):
     record_count: int = 0
     known_count: int = 0
     duplicate_count: int = 0
-    surplus_count: int = 0
     erased_count: int = 0
     linked_count: int = 0
     corrected_count: int = 0
@@ -208,9 +205,9 @@ class _Ingestion:
         if not (report.record_count or report.linked_count or self._is_erasure or has_new_forms):
             raise LatticeError(
                 ErrorCode.EMPTY_DATASET,
-                f"the file adds nothing: {report.known_count} rows are in earlier batches, "
-                f"{report.erased_count} were erased, and {report.surplus_count} are past their "
-                "patient's limit" + "".join(f". {warning}" for warning in self._distance_warnings),
+                f"the file adds nothing: {report.known_count} rows are in earlier batches, and "
+                f"{report.erased_count} were erased"
+                + "".join(f". {warning}" for warning in self._distance_warnings),
             )
         self._validate_size()
         report.warnings += self._distance_warnings
@@ -341,8 +338,7 @@ class _Ingestion:
             if is_unused and is_linked[batch.row_range].any():
                 batch.max_records_per_patient = self._batch.max_records_per_patient
                 self._limited_ids.append(batch.batch_id)
-        is_enrolled = find_segment_rows(self._store, *LIVE_STATES)
-        if count := patient_links.merge_budgets(metadata, old_units, is_enrolled, self._batches):
+        if count := patient_links.merge_budgets(metadata, old_units, self._batches):
             self.report.warnings.append(patient_links.describe_merged_budgets(count))
 
     def _select_records(self, units: Keys) -> BoolArray:
@@ -360,11 +356,10 @@ class _Ingestion:
         batches = [*self._batches, self._batch]
         budget_ids = patient_links.assign_budgets(index.metadata, units[is_new], batches)
         is_kept: BoolArray = is_new.copy()
-        is_kept[is_new] = budget_ids != NO_BUDGET
 
         metadata = np.zeros(is_kept.sum(), METADATA_DTYPE)
         metadata["label"], metadata["patient"] = self._records.labels[is_kept], units[is_kept]
-        metadata["budget_batch_id"] = budget_ids[budget_ids != NO_BUDGET]
+        metadata["budget_batch_id"] = budget_ids
         index.metadata = np.concatenate([index.metadata, metadata])
         self._batch.record_count, self._batch.stop_index = len(metadata), len(index.metadata)
         row_indices[is_kept] = np.arange(self._batch.start_index, self._batch.stop_index)
@@ -376,7 +371,6 @@ class _Ingestion:
         )
         report.record_count, report.duplicate_count = len(metadata), int((~is_first).sum())
         report.known_count = int((is_first & ~is_erased & ~is_new).sum())
-        report.surplus_count = int((is_new & ~is_kept).sum())
         report.erased_count = int((is_first & is_erased).sum())
         return is_kept
 

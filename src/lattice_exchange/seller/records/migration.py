@@ -21,7 +21,7 @@ from lattice_exchange.seller.records.record_index import (
     find_first_indices,
 )
 from lattice_exchange.seller.records.record_store import RecordStore
-from lattice_exchange.seller.records.segment_store import SegmentStore, find_segment_rows
+from lattice_exchange.seller.records.segment_store import SegmentStore
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, StoreVersion
 from lattice_exchange.seller.state.segments import end_segment
 
@@ -78,7 +78,7 @@ def _fill_index(index: RecordIndex, entries: Entries, store: RecordStore) -> Non
         is_known = np.ones(len(indices), bool)
         matches = Matches(is_known, origins[indices], patients[origins[indices]], ~is_known)
         link_patients(index, patients[indices], matches)
-    merge_budgets(metadata, old_units, find_segment_rows(store, *LIVE_STATES), batches)
+    merge_budgets(metadata, old_units, batches)
 
     stored_ids = patients[is_stored[origins] & (patients != NO_PATIENT)]
     index.patients["is_erased"] = ~np.isin(index.patients["unit"], index.find_units(stored_ids))

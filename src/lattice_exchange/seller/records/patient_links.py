@@ -322,9 +322,7 @@ def reassign_identities(index: RecordIndex, file_identities: Entries, corrected_
     known["patient"][indices[is_stale]] = new_units[is_stale]
 
 
-def merge_budgets(
-    metadata: Entries, old_units: Keys, is_enrolled: BoolArray, batches: Sequence[Batch]
-) -> int:
+def merge_budgets(metadata: Entries, old_units: Keys, batches: Sequence[Batch]) -> int:
     """Charge each unit that has gained stored records to its first batch, within that one's limit.
 
     Args:
@@ -350,13 +348,7 @@ def merge_budgets(
     # A patient's ceiling was promised under one of these IDs, and its spending is now a sum.
     overspent_units = np.intersect1d(merged_units, units[was_released & (old_units != NO_PATIENT)])
 
-    order = np.argsort(~is_enrolled[rows], kind="stable")
-    ranks = np.empty_like(order)
-    ranks[order] = rank_within_groups(units[order])
-    is_withheld = (ranks >= _list_record_limits(batches)[budget_ids]) & ~is_enrolled[rows]
-    is_withheld |= np.isin(units, overspent_units) | (
-        metadata["budget_batch_id"][rows] == NO_BUDGET
-    )
+    is_withheld = np.isin(units, overspent_units) | (metadata["budget_batch_id"][rows] == NO_BUDGET)
     metadata["budget_batch_id"][rows] = np.where(is_withheld, NO_BUDGET, budget_ids)
     return len(merged_units)
 
@@ -370,22 +362,15 @@ def describe_merged_budgets(patient_count: int) -> str:
 
 
 def assign_budgets(metadata: Entries, units: Keys, batches: Sequence[Batch]) -> IntArray:
-    """Return the budget batch of each record of `batches[-1]`, or `NO_BUDGET` past its limit.
-
-    The result for one unit depends on no other unit.
-    """
-    batch_id, limits = batches[-1].batch_id, _list_record_limits(batches)
-    budget_ids = np.full(len(units), batch_id)
+    """Return the budget batch of each record of `batches[-1]`: its patient's first batch."""
+    budget_ids = np.full(len(units), batches[-1].batch_id)
     if not units.any():
         return budget_ids
-    has_patient = units != NO_PATIENT
-    stored = metadata[np.isin(metadata["patient"], units[has_patient])]
+    stored = metadata[np.isin(metadata["patient"], units[units != NO_PATIENT])]
     first_indices = find_first_indices(units, stored["patient"])
     budget_ids[first_indices >= 0] = stored["budget_batch_id"][first_indices[first_indices >= 0]]
-    ranks = rank_within_groups(np.concatenate([stored["patient"], units]))[len(stored) :]
-    budget_ids[has_patient & (ranks >= np.minimum(limits[budget_ids], limits[batch_id]))] = (
-        NO_BUDGET
-    )
+    withdrawn_ids = [batch.batch_id for batch in batches if batch.is_withdrawn]
+    budget_ids[np.isin(budget_ids, withdrawn_ids)] = NO_BUDGET
     return budget_ids
 
 
@@ -399,9 +384,7 @@ def reassign_budgets(metadata: Entries, batches: Sequence[Batch], forgotten_ids:
 
 def _reset_budgets(metadata: Entries, rows: IntArray, batches: Sequence[Batch]) -> None:
     units, batch_ids = metadata["patient"][rows], _find_source_batch_ids(rows, batches)
-    budget_ids = batch_ids[find_first_indices(units, units)]
-    is_within_limit = rank_within_groups(units) < _list_record_limits(batches)[budget_ids]
-    metadata["budget_batch_id"][rows] = np.where(is_within_limit, budget_ids, NO_BUDGET)
+    metadata["budget_batch_id"][rows] = batch_ids[find_first_indices(units, units)]
 
 
 def _are_spelled_alike(index: RecordIndex, first: Keys, second: Keys) -> BoolArray:
@@ -414,11 +397,3 @@ def _are_spelled_alike(index: RecordIndex, first: Keys, second: Keys) -> BoolArr
 def _find_source_batch_ids(row_indices: IntArray, batches: Sequence[Batch]) -> IntArray:
     positions = np.searchsorted([batch.stop_index for batch in batches], row_indices, side="right")
     return np.array([batch.batch_id for batch in batches], int)[positions]
-
-
-def _list_record_limits(batches: Sequence[Batch]) -> IntArray:
-    """Return, by budget batch ID, how many records one of its units may ever have."""
-    limits = np.zeros(max((batch.batch_id for batch in batches), default=0) + 1, int)
-    for batch in batches:
-        limits[batch.batch_id] = 0 if batch.is_withdrawn else batch.max_records_per_patient or 1
-    return limits

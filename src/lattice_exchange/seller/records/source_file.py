@@ -43,7 +43,7 @@ from lattice_exchange.seller.records.tokens import (
 )
 
 RECORD_ID_COLUMN = "record_id"
-# Duplicates and surplus records of a patient are dropped, so a file may exceed a table's limit.
+# Known and erased records are skipped, so a file may exceed a table's limit.
 MAX_FILE_ROW_COUNT = 4 * MAX_ROW_COUNT
 
 

@@ -17,13 +17,14 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT
 from lattice_exchange.protocol.training_messages import (
     MAX_MAGNITUDE,
+    MAX_ROUND_WORK,
     PARAMETER_DTYPE,
     OpenTraining,
     TrainingRound,
 )
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.subnormals import flush_subnormals
-from lattice_exchange.seller.records.unit_sampler import UnitSampler
+from lattice_exchange.seller.records.unit_sampler import UnitSampler, select_rows_per_unit
 from lattice_exchange.seller.state.documents import TrainingSession
 
 # The noisy number of units plus this many of its deviations is above the true number.
@@ -71,9 +72,15 @@ class Trainer:
         self._labels = store.select_labels(session.batch_ids)
         self._row_weights = _build_row_weights(session, store)
         row_indices = np.flatnonzero(np.isin(self._labels, session.class_ids)).astype(np.int32)
-        self._sampler = UnitSampler(row_indices, store.map_metadata())
         margin = _PADDING_DEVIATION_COUNT * math.sqrt(ROW_COUNT_VARIANCE * len(session.batch_ids))
         padded_count = _bound_unit_count(session, store) + math.ceil(margin)
+        sizes = (store.state.get_batch(key).noisy_size for key in session.batch_ids)
+        rows_per_unit = min(
+            select_rows_per_unit(size.unit_size_histogram for size in sizes if size),
+            self._compute_affordable_row_count(padded_count),
+        )
+        patients, labels = store.map_metadata()["patient"][row_indices], self._labels[row_indices]
+        self._sampler = UnitSampler(row_indices, patients, labels, rows_per_unit)
         self._padding_count = max(0, padded_count - self._sampler.unit_count)
 
     def run_round(self, request: TrainingRound) -> bytes:
@@ -91,18 +98,25 @@ class Trainer:
 
     def sample_batch(self) -> Iterator[TrainingRows]:
         """Yield the rows of one step. A padding row takes as long as any, and has no weight."""
-        sampling_rate = self._settings.sampling_rate
-        sampled = self._sampler.sample_rows(sampling_rate, self._random_bytes)
+        sampling_rate, rows_per_unit = self._settings.sampling_rate, self._sampler.rows_per_unit
+        sample = self._sampler.sample_units(sampling_rate, self._random_bytes)
         padding = sample_poisson_indices(self._padding_count, sampling_rate, self._random_bytes)
-        indices = np.concatenate([sampled, padding % len(self._rows)])
+        padding = padding[:, None] * rows_per_unit + np.arange(rows_per_unit)
+        indices = np.concatenate([sample.row_indices, padding % len(self._rows)]).ravel()
+        record_counts = np.pad(sample.record_counts, ((0, len(padding)), (0, 0)))
         labels = self._labels.take(indices).clip(min=0)
-        weights = self._row_weights.take(indices)
-        weights[len(sampled) :] = 0
-        for chunk in list_chunks(len(indices), self._architecture):
+        weights = self._row_weights.take(indices) * (record_counts.ravel() > 0)
+        for units in list_chunks(len(record_counts), self._architecture, rows_per_unit):
+            chunk = slice(units.start * rows_per_unit, units.stop * rows_per_unit)
             inputs = self._input_map.map_rows(
                 self._rows.take(indices[chunk], axis=0), self._residuals[indices[chunk]]
             )
-            yield TrainingRows(inputs, labels[chunk], weights[chunk])
+            yield TrainingRows(inputs, labels[chunk], weights[chunk], record_counts[units])
+
+    def _compute_affordable_row_count(self, unit_count: int) -> int:
+        """Return the rows of each unit that keep a round within `MAX_ROUND_WORK`."""
+        sampled_count = self._settings.steps_per_round * self._settings.sampling_rate * unit_count
+        return max(1, int(MAX_ROUND_WORK / (sampled_count * self._architecture.parameter_count)))
 
     def _decode_parameters(self, encoded: bytes) -> FloatArray:
         byte_count = self._architecture.parameter_count * np.dtype(PARAMETER_DTYPE).itemsize

@@ -1,7 +1,7 @@
 """Counts the listed privacy units again, after records change patients or a batch is erased.
 
-Training samples one record of each unit and divides by the noisy number of units, from which the
-exchange also plans. With an outdated number, a pilot would fall short of its plan. A patient
+Training clips the contribution of each unit and divides by the noisy number of units, from which
+the exchange also plans. With an outdated number, a pilot would fall short of its plan. A patient
 counts in their first batch, or once that is erased, in the first that still has their records.
 """
 
@@ -14,7 +14,7 @@ from lattice_exchange.privacy.noise import sample_discrete_gaussian
 from lattice_exchange.privacy.sketch_budget import ROW_COUNT_VARIANCE
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.seller.records.record_index import NO_LABEL, NO_PATIENT, Entries
-from lattice_exchange.seller.records.unit_sampler import UnitSampler
+from lattice_exchange.seller.records.unit_sampler import count_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
@@ -48,7 +48,7 @@ def recount_units(state: SellerState, metadata: Entries) -> None:
             costs[batch_id] = cost
             row_indices = np.flatnonzero(is_present & (metadata["budget_batch_id"] == batch_id))
             (noise,) = sample_discrete_gaussian(ROW_COUNT_VARIANCE, 1).tolist()
-            count = UnitSampler(row_indices, metadata).unit_count + noise
+            count = count_units(metadata["patient"][row_indices]) + noise
             count = max(count + count_batch_rows(returned_rows, state.get_batch(batch_id)), 1)
             if abs(count - old_count) > _MAX_IGNORED_SHARE * old_count + _NOISE_MARGIN:
                 segment.unit_counts[batch_id] = count

@@ -37,6 +37,7 @@ class Settings(msgspec.Struct):
         has_unreported_pause: No command has shown `pause_reason` to the clinic yet.
         first_release_batch_ids: Those that release 0.1.0 had sketched and left without a listing.
         is_policy_pending: The exchange has not acknowledged the approvals in `policy`.
+        reference_class_counts: See `Welcome`. Empty until the exchange has sent them.
     """
 
     fingerprint_key: bytes
@@ -53,6 +54,7 @@ class Settings(msgspec.Struct):
     has_unreported_pause: bool = False
     first_release_batch_ids: frozenset[int] = frozenset()
     is_policy_pending: bool = False
+    reference_class_counts: tuple[int, ...] = ()
 
 
 class StoreVersion(msgspec.Struct):
@@ -70,10 +72,21 @@ class StoreVersion(msgspec.Struct):
 
 
 class NoisySize(msgspec.Struct, frozen=True):
-    """A batch's records, and the units that it pays for. Either count may be negative."""
+    """A batch's selected records, and the units that it pays for. Any count may be negative.
+
+    Attributes:
+        unit_size_histogram: See `draw_size_histogram`. Empty for a batch without patients.
+    """
 
     record_count: int
     unit_count: int
+    unit_size_histogram: tuple[int, ...] = ()
+
+
+class SketchSelection(msgspec.Struct):
+    """One bit for each row of a batch: whether sketches may read it. Without one, all may."""
+
+    packed_mask: bytes
 
 
 class Batch(msgspec.Struct):
@@ -81,7 +94,7 @@ class Batch(msgspec.Struct):
 
     Attributes:
         record_count: The number of these rows that were not erased.
-        max_records_per_patient: None if its records have no patients.
+        max_records_per_patient: The most that sketches read. None if it has no patients.
         is_erased: Whether the clinic erased the batch as a whole. Segments cover every other
             batch, even an empty one, because leaving it out would disclose that it is empty.
         is_withdrawn: It is erased, no live segment covers it, and it pays for no later record.

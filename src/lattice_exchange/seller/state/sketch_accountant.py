@@ -1,7 +1,7 @@
 """Charges enrollments, in which each record is counted repeatedly but sketched once.
 
-A unit with k_j of its k records in release j bears sum(k_j^2 c_j) <= k sum(k_j c_j). That is at
-most k^2 times the largest total of one record. So a batch's sketch spending is a maximum over
+A unit with k_j of its k selected records in release j bears sum(k_j^2 c_j) <= k sum(k_j c_j). That
+is at most k^2 times the largest total of one record. So a batch's sketch spending is a maximum over
 the records that it may pay for: its own and, if it has patients, those of every later batch. It
 depends on no record, and discloses neither a returning patient nor a buffered class.
 """
@@ -142,7 +142,8 @@ class SketchAccountant:
         batch = self._batches[batch_id]
         curves = [batch.buffered_cost]
         if not batch.is_committed:
-            curves.append(compute_size_cost(self.unit_limits[batch_id]))
+            has_patients = batch.max_records_per_patient is not None
+            curves.append(compute_size_cost(self.unit_limits[batch_id], has_patients=has_patients))
         if rho is not None:
             costs = self._compute_costs(batch_id, rho)
             curves += [costs.counts, costs.answer]

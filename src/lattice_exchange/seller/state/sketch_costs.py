@@ -7,7 +7,7 @@ from functools import cache
 from lattice_exchange.audit.parameters import COUNT_RHO_SHARE, ERASURE_RHO_SHARE
 from lattice_exchange.audit.verdict import compute_verdict_curve
 from lattice_exchange.privacy.accounting import Curve, add_curves, compute_gaussian_curve
-from lattice_exchange.privacy.sketch_budget import ROW_COUNT_RHO
+from lattice_exchange.privacy.sketch_budget import ROW_COUNT_RHO, UNIT_SIZE_RHO
 from lattice_exchange.seller.state.documents import Batch
 
 
@@ -39,10 +39,12 @@ def compute_sketch_costs(rho: float, records_per_unit: int) -> SketchCosts:
     )
 
 
-def compute_size_cost(records_per_unit: int) -> Curve:
+def compute_size_cost(records_per_unit: int, *, has_patients: bool = False) -> Curve:
     """Return the cost of a `NoisySize`. With one record in a unit, its two counts are one draw."""
     squared_sensitivity = 1 if records_per_unit == 1 else 1 + records_per_unit**2
-    return compute_gaussian_curve(squared_sensitivity * ROW_COUNT_RHO)
+    return compute_gaussian_curve(
+        squared_sensitivity * ROW_COUNT_RHO + has_patients * UNIT_SIZE_RHO
+    )
 
 
 def compute_unit_limits(batches: Iterable[Batch]) -> dict[int, int]:

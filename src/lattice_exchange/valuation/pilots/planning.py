@@ -22,6 +22,7 @@ from lattice_exchange.privacy.accounting import (
     compute_training_rho,
 )
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.training_messages import MAX_ROUND_WORK
 from lattice_exchange.valuation.pilots.coordinator import (
     Participant,
     PilotPlan,
@@ -59,8 +60,6 @@ _MAX_OUTCOME_STEPS_PER_ROUND = 24
 _MLP_DURATION = _Duration(epoch_count=30, min_steps_per_round=16, max_steps_per_round=64)
 _LINEAR_DURATION = _Duration(epoch_count=20, min_steps_per_round=8, max_steps_per_round=32)
 _MAX_BATCH_SIZE = 8192
-# Rows times parameters. It keeps a round of the largest model far below its default timeout.
-_MAX_ROUND_WORK = 2 * 10**10
 # Below this many effective rows per audited row, a job cannot improve on the stored pilots.
 _MIN_JOB_SIZE_RATIO = 0.5
 # Beyond this ratio of noise variance to sampling variance, more privacy buys little accuracy.
@@ -188,7 +187,7 @@ def _plan_training(
     signal /= math.sqrt(architecture.parameter_count)
     duration = _get_duration(architecture)
     sample_count = duration.epoch_count * max(c.row_count for c in candidates)
-    sample_count = min(sample_count, _ROUND_COUNT * _MAX_ROUND_WORK // architecture.parameter_count)
+    sample_count = min(sample_count, _ROUND_COUNT * MAX_ROUND_WORK // architecture.parameter_count)
     steps_per_round = min(
         max(round(sample_count / (_MAX_BATCH_SIZE * _ROUND_COUNT)), duration.min_steps_per_round),
         duration.max_steps_per_round,
