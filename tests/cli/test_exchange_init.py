@@ -1,5 +1,6 @@
 """A second `lattice exchange init` renews a node's certificates, and changes nothing else."""
 
+import time
 from datetime import timedelta
 from pathlib import Path
 
@@ -133,11 +134,13 @@ def test_node_watches_the_expiry_of_a_buyer_stores_certificate(tmp_path):
     authority = MarketKeys.load_or_create(tmp_path / "keys").authority
     request = create_signing_request(tmp_path / "key.pem")
     certificate_file = Path(store.tls.certificate_file)
-    certificate_file.write_text(authority.sign_seller_request(request, "s", timedelta(days=1)))
+    certificate_file.write_text(
+        authority.sign_seller_request(request, "s", timedelta(days=1), issued_at=time.time())
+    )
     config = load_config(tmp_path / "nodes" / "node-0" / "config.toml")
     metrics = NodeMetrics()
 
-    NodeRegistry(replace(config, buyer_stores={"east": store}), None, None, metrics)
+    NodeRegistry(replace(config, buyer_stores={"east": store}), None, None, metrics, time.time)
 
     expiry_time = metrics.registry.get_sample_value("lattice_certificate_expiry_timestamp_seconds")
     assert expiry_time == get_expiry_time(certificate_file)

@@ -56,4 +56,4 @@ async def open_registry(tmp_path):
     )
     workers = SimpleNamespace(worker_count=1, count_queued_jobs=lambda: 0)
     store = await open_store(config.store)
-    return store, NodeRegistry(config, store, workers, NodeMetrics())
+    return store, NodeRegistry(config, store, workers, NodeMetrics(), store.read_time)

@@ -1,5 +1,6 @@
 import ssl
 import stat
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -36,7 +37,9 @@ def test_signing_request_gets_the_identity_that_the_authority_chose(authority, t
     files = msgspec.structs.replace(files, ca_file=server_files.ca_file)
     request = certificates.create_signing_request(Path(files.key_file))
 
-    certificates.install_certificate(files, authority.sign_seller_request(request, "s7"))
+    certificates.install_certificate(
+        files, authority.sign_seller_request(request, "s7", issued_at=time.time())
+    )
 
     assert perform_handshake(server_files, files) == ("seller", "s7")
     for key_file in (files.key_file, server_files.key_file, tmp_path / "authority" / "ca.key"):
@@ -64,9 +67,11 @@ def test_malformed_request_and_foreign_certificate_are_refused(authority, tmp_pa
     other_request = certificates.create_signing_request(tmp_path / "other.key")
 
     with pytest.raises(LatticeError, match="malformed"):
-        authority.sign_seller_request(other_request[:-80], "s0")
+        authority.sign_seller_request(other_request[:-80], "s0", issued_at=time.time())
     with pytest.raises(LatticeError, match="not for the key"):
-        certificates.install_certificate(files, authority.sign_seller_request(other_request, "s0"))
+        certificates.install_certificate(
+            files, authority.sign_seller_request(other_request, "s0", issued_at=time.time())
+        )
 
 
 def test_server_certificate_is_valid_for_less_than_825_days(tmp_path):

@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import time
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
@@ -329,7 +330,7 @@ class ScriptedGateway:
                 return self.checkpoint
             case messages.RenewCertificate():
                 certificate = self.authority.sign_seller_request(
-                    message.signing_request, "s0", self.certificate_lifetime
+                    message.signing_request, "s0", self.certificate_lifetime, issued_at=time.time()
                 )
                 return messages.IssuedCertificate("s0", certificate)
             case messages.StatementRequest():

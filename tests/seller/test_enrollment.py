@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
@@ -187,7 +188,9 @@ def test_node_follows_no_redirect(node, gateway):
 def test_certificate_is_renewed_at_half_of_its_lifetime(node, gateway):
     files = node.config.tls
     request = certificates.create_signing_request(Path(files.key_file))
-    short_lived = gateway.authority.sign_seller_request(request, "s0", timedelta(seconds=20))
+    short_lived = gateway.authority.sign_seller_request(
+        request, "s0", timedelta(seconds=20), issued_at=time.time()
+    )
     certificates.install_certificate(files, short_lived)
 
     node.start(initial_data_file=None)

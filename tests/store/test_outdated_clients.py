@@ -1,15 +1,12 @@
 """A client whose copy of a log, or whose clock, disagrees with the store."""
 
 import asyncio
-import time
-from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
 from pymongo import WriteConcern
 
-from lattice_exchange.exchange import wiring
-from lattice_exchange.store import base, logs, mongodb_clock, purge_clock
+from lattice_exchange.store import logs, purge_clock
 from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.mongodb_client import (
@@ -55,51 +52,6 @@ async def test_follower_refuses_a_log_that_lost_its_end_and_grew_again(
 
     assert [document.value for document in documents] == [b"kept", b"lost"]
     await follower.close()
-
-
-@pytest.mark.parametrize(
-    ("store_config", "starts_ahead"),
-    [("sqlite", False), ("mongodb", True)],
-    indirect=["store_config"],
-)
-async def test_client_whose_clock_is_ahead_purges_no_current_document(
-    store, starts_ahead, monkeypatch
-):
-    now = time.time()
-    await store.put_many([Put("expired", b"", now - 3600), Put("current", b"", now + 3600)])
-    clock = SimpleNamespace(time=lambda: now + 7200, monotonic=time.monotonic)
-    steady_clock = purge_clock.PurgeClock()
-    for module in (wiring, purge_clock):
-        monkeypatch.setattr(module, "time", clock, raising=False)
-    monkeypatch.setattr(
-        base, "_PURGE_CLOCK", purge_clock.PurgeClock() if starts_ahead else steady_clock
-    )
-    monkeypatch.setattr(wiring, "run_periodically", lambda purge, _: purge())
-
-    await wiring._run_purges(store)
-
-    assert (await store.get_many(["expired", "current"])).keys() == {"current"}
-
-
-async def test_client_whose_clock_is_behind_measures_its_lag(store, monkeypatch):
-    await store.put_document("key", b"")
-    clock = SimpleNamespace(time=lambda: time.time() - 7200, monotonic=time.monotonic)
-    for module in (mongodb_clock, purge_clock):
-        monkeypatch.setattr(module, "time", clock)
-
-    assert store.measure_clock_lag(clock.time()) == pytest.approx(7200, abs=60)
-    assert store.measure_clock_lag(time.time() + 7200) == 0
-
-
-@pytest.mark.parametrize("wrong_time", [0.0, 2e9])
-async def test_one_wrong_replica_clock_does_not_change_the_store_time(wrong_time):
-    clock = mongodb_clock.ReplicaClock()
-
-    for index, wall_time in enumerate([1e9, 1e9, wrong_time]):
-        reply = SimpleNamespace(document={"localTime": datetime.fromtimestamp(wall_time, UTC)})
-        clock.succeeded(SimpleNamespace(connection_id=index, reply=reply))
-
-    assert clock.estimate_time() == pytest.approx(1e9, abs=60)
 
 
 @pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
@@ -154,7 +106,7 @@ async def test_follower_refuses_an_equal_last_value_after_a_lost_document(
 def test_purge_clock_follows_a_step_that_lasts(monkeypatch):
     clock = SimpleNamespace(time=lambda: 0.0, monotonic=lambda: 0.0)
     monkeypatch.setattr(purge_clock, "time", clock)
-    reader = purge_clock.PurgeClock()
+    reader = purge_clock.PurgeClock(lambda: clock.time())
 
     clock.time = lambda: 1e6 + clock.monotonic()
     assert reader.read_time() == 0
@@ -165,7 +117,7 @@ def test_purge_clock_follows_a_step_that_lasts(monkeypatch):
 def test_purge_clock_confirms_a_second_step_separately(monkeypatch):
     clock = SimpleNamespace(time=lambda: 0.0, monotonic=lambda: 0.0)
     monkeypatch.setattr(purge_clock, "time", clock)
-    reader = purge_clock.PurgeClock()
+    reader = purge_clock.PurgeClock(lambda: clock.time())
     clock.time = lambda: 120 + clock.monotonic()
     assert reader.read_time() == 0
 

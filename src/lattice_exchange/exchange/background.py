@@ -1,7 +1,6 @@
 """Concurrency primitives for the event loop of an exchange node."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
 from functools import wraps
@@ -10,8 +9,7 @@ from typing import Any
 import structlog
 
 from lattice_exchange.protocol.errors import LatticeError
-
-Clock = Callable[[], float]  # Returns Unix time in seconds.
+from lattice_exchange.store.base import MarketClock
 
 # The longest delay that a lost event causes.
 _FALLBACK_INTERVAL_SECONDS = 5.0
@@ -21,20 +19,24 @@ _logger = structlog.get_logger()
 
 
 async def run_periodically(
-    function: Callable[[], Awaitable[object]], interval_seconds: float, *, is_aligned: bool = False
+    function: Callable[[], Awaitable[object]],
+    interval_seconds: float,
+    *,
+    alignment_clock: MarketClock | None = None,
 ) -> None:
     """Call `function` until cancelled, pausing `interval_seconds` and logging any error.
 
     A failed call is repeated within `_MAX_RETRY_DELAY_SECONDS`.
 
-    With `is_aligned`, a pause ends at the wall clock's next multiple of `interval_seconds`. The
+    With `alignment_clock`, a pause ends at that clock's next multiple of `interval_seconds`. The
     replicas then commit the periodic writes of all nodes together.
     """
     while True:
         pause_seconds = min(interval_seconds, _MAX_RETRY_DELAY_SECONDS)
         try:
             await function()
-            pause_seconds = interval_seconds - (time.time() % interval_seconds if is_aligned else 0)
+            phase_seconds = alignment_clock() % interval_seconds if alignment_clock else 0.0
+            pause_seconds = interval_seconds - phase_seconds
         except LatticeError as error:
             _logger.warning("periodic_call_refused", call=function.__qualname__, error=str(error))
         except Exception:

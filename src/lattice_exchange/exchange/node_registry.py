@@ -1,21 +1,19 @@
-"""The heartbeats of the exchange nodes. They are for display, and trust the nodes' clocks."""
+"""The heartbeats of the exchange nodes. They are only for display."""
 
 import math
-import time
 from dataclasses import dataclass
 from pathlib import Path
 
 import structlog
 from prometheus_client import Gauge
 
-from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.certificates import get_expiry_time
 from lattice_exchange.protocol.formatting import format_time
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import MarketClock, Store
 from lattice_exchange.store.config import MongoConfig
 
 HEARTBEAT_INTERVAL_SECONDS = 2.0
@@ -39,7 +37,7 @@ class NodeRegistry:
     store: Store
     workers: WorkerPool
     metrics: NodeMetrics
-    clock: Clock = time.time
+    clock: MarketClock
 
     def __post_init__(self) -> None:
         self._published_at = self._outage_started_at = math.inf

@@ -77,7 +77,7 @@ from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.signatures import load_signer
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store import events
-from lattice_exchange.store.base import Fence, Store
+from lattice_exchange.store.base import Fence, MarketClock, Store
 from lattice_exchange.store.config import StoreConfig, open_store
 from lattice_exchange.store.leases import LeaseManager
 
@@ -102,9 +102,10 @@ class ExchangeNode:
         cache_directory = CacheDirectory(Path(config.data_directory) / "cache")
         self.config = config
         self.store = store
+        self.clock: MarketClock = store.read_time
         self.buyer_stores = buyer_stores
         self.events = events.EventBus(store)
-        self.ledger = Ledger(store)
+        self.ledger = Ledger(store, self.clock)
         self.leases = LeaseManager(store, config.node_id)
         self.signer = load_signer(Path(config.signing_key_file))
         self.metrics = NodeMetrics()
@@ -136,14 +137,15 @@ class ExchangeNode:
         find_quote = PurchaseStore(store).find_quote
         self.tasks = TaskService(
             config,
+            self.clock,
             get_buyer_store,
-            TaskQuota(get_buyer_store, self.directory, self.ledger, find_quote),
+            TaskQuota(get_buyer_store, self.directory, self.ledger, find_quote, self.clock),
             self.directory,
             self.schemas,
             self.market_cache,
             self.workers,
             cache_directory,
-            NetworkStore(get_buyer_store, self.signer, config.task_lifetime_seconds),
+            NetworkStore(get_buyer_store, self.signer, config.task_lifetime_seconds, self.clock),
             self.lineages,
         )
         self.quotes = QuoteStore(get_buyer_store, config.unsold_quote_retention_seconds)
@@ -162,6 +164,7 @@ class ExchangeNode:
             workers=self.workers,
         )
         self.quote_service = QuoteService(
+            clock=self.clock,
             directory=self.directory,
             schemas=self.schemas,
             tasks=self.tasks,
@@ -173,7 +176,9 @@ class ExchangeNode:
             metrics=self.metrics,
         )
         self.valuation_jobs = ValuationJobService(store, self.leases, self.quote_service)
-        self.nodes = node_registry.NodeRegistry(config, store, self.workers, self.metrics)
+        self.nodes = node_registry.NodeRegistry(
+            config, store, self.workers, self.metrics, self.clock
+        )
         self._build_training()
         self._build_audits()
         self._build_enrollment()
@@ -220,6 +225,7 @@ class ExchangeNode:
 
     def _build_audits(self) -> None:
         self.challenger = Challenger(
+            clock=self.clock,
             config=self.config.market,
             store=self.store,
             ledger=self.ledger,
@@ -236,6 +242,7 @@ class ExchangeNode:
             consents=self.presence_feed.consents,
         )
         self.outcome_auditor = OutcomeAuditor(
+            clock=self.clock,
             config=self.config.market,
             store=self.store,
             ledger=self.ledger,
@@ -249,10 +256,12 @@ class ExchangeNode:
 
     def _build_enrollment(self) -> None:
         self.credentials = SellerCredentials(
+            clock=self.clock,
             directory=self.directory,
             authority=CertificateAuthority.load_files(Path(self.config.ca_key_file).parent),
         )
         self.enrollments = EnrollmentService(
+            clock=self.clock,
             config=self.config.market,
             store=self.store,
             evidence=self.evidence,
@@ -261,6 +270,7 @@ class ExchangeNode:
             signer=self.signer,
         )
         self.listings = ListingService(
+            clock=self.clock,
             config=self.config.market,
             store=self.store,
             ledger=self.ledger,
@@ -332,6 +342,7 @@ class ExchangeNode:
             jobs=self.training_jobs,
         )
         self.deliveries = DeliveryService(
+            clock=self.clock,
             config=self.config.market,
             store=self.store,
             ledger=self.ledger,
@@ -369,6 +380,7 @@ class ExchangeNode:
     def build_api_services(self) -> ApiServices:
         """Return the services that request handlers may call."""
         return ApiServices(
+            clock=self.clock,
             config=self.config,
             store=self.store,
             ledger=self.ledger,
@@ -407,17 +419,12 @@ class ExchangeNode:
         return self.config.gateway_url in self.presence.rank_nodes(key)[:_STANDBY_NODE_COUNT]
 
     async def run_payment_sweeps(self, fence: Fence) -> None:
-        """Finish the payments that other nodes have left.
-
-        It returns if this node's clock keeps it from settling one, so that another node sweeps.
-        """
+        """Finish the payments that other nodes have left, until cancelled."""
 
         async def sweep_payments() -> None:
             await self.payments.sweep_payments(fence)
 
-        self.payments.unconfirmed_expiry.clear()
-        async with run_in_background(run_periodically(sweep_payments, SWEEP_INTERVAL_SECONDS)):
-            await self.payments.unconfirmed_expiry.wait()
+        await run_periodically(sweep_payments, SWEEP_INTERVAL_SECONDS)
 
     async def run_maintenance(self, _: Fence) -> None:
         """Complete the operator's changes, end reservations and purge, until cancelled."""
@@ -476,7 +483,7 @@ async def open_node(
             run_periodically(
                 node.nodes.publish_heartbeat,
                 node_registry.HEARTBEAT_INTERVAL_SECONDS,
-                is_aligned=True,
+                alignment_clock=node.clock,
             ),
             run_periodically(
                 node.nodes.log_certificate_warning, node_registry.CERTIFICATE_CHECK_INTERVAL_SECONDS
@@ -514,7 +521,7 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(
                 node.roster_publisher.publish_roster,
                 rosters.PUBLICATION_INTERVAL_SECONDS,
-                is_aligned=True,
+                alignment_clock=node.clock,
             ),
             run_on_change(
                 node.presence_feed.poll_rosters, node.presence_feed.has_gap, _REFRESH_DELAY_SECONDS
@@ -561,14 +568,10 @@ async def _run_purges(store: Store) -> None:
 async def _run_on_one_node(
     node: ExchangeNode, lease_name: str, work: Callable[[Fence], Awaitable[None]]
 ) -> None:
-    """Compete for the lease `lease_name`, and run `work` while holding it.
-
-    If `work` returns, every other node gets an attempt at the lease before this one.
-    """
+    """Compete for the lease `lease_name`, and run `work` while holding it."""
 
     async def compete_for_lease() -> None:
-        if await node.leases.run_exclusively(lease_name, work, _LEASE_SECONDS):
-            await asyncio.sleep(_LEASE_SECONDS)
+        await node.leases.run_exclusively(lease_name, work, _LEASE_SECONDS)
         if len(node.presence.peer_announcements) > _MAX_EAGER_PEER_COUNT:
             await asyncio.sleep(_LEASE_SECONDS - _LEASE_RETRY_SECONDS)
 

@@ -11,7 +11,6 @@ import os
 import re
 import struct
 import tempfile
-import time
 from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Mapping
 from contextlib import aclosing
 from pathlib import Path
@@ -100,7 +99,7 @@ async def write_backup(
         sync_path(partial_path)
         report = await verify_backup_file(partial_path)
         if _has_content(path):
-            await _require_successor(partial_path, report, path)
+            await _require_successor(partial_path, report, path, store.read_time())
         os.replace(partial_path, path)
     sync_path(path.parent)
     return report
@@ -157,7 +156,7 @@ async def restore_backup(
     head_row = _PutRows({keys.HEAD_KEY: msgspec.msgpack.encode(LedgerHead())})
     async for name, batch in _iterate_batches(_read_restorable_documents(path)):
         rows = {item.key: item.value for item in batch if item.key.startswith(TRANSACTION_PREFIX)}
-        puts = [put for item in batch if item.key not in rows and (put := _build_put(item))]
+        puts = [put for item in batch if item.key not in rows and (put := _build_put(item, store))]
         keys_without_checksum = frozenset(item.key for item in batch if not item.checksum)
         if keys.HEAD_KEY in rows:
             head_row = _PutRows({keys.HEAD_KEY: rows.pop(keys.HEAD_KEY)}, keys_without_checksum)
@@ -201,7 +200,9 @@ async def restore_buyer_store(
     async for _, batch in _iterate_batches(documents):
         stored = await buyer_store.get_many(document.key for document in batch)
         needed = (item for item in batch if _is_restore_needed(item, stored.get(item.key)))
-        await buyer_store.put_many([put for item in needed if (put := _build_put(item))])
+        await buyer_store.put_many(
+            [put for item in needed if (put := _build_put(item, buyer_store))]
+        )
     await delete_damaged_blobs(buyer_store, _TASK_BLOB_PREFIX)
     if repair_store is not None:
         await repair_store()
@@ -338,7 +339,9 @@ def _has_content(path: Path) -> bool:
     return path.exists() and path.stat().st_size > 0
 
 
-async def _require_successor(new_path: Path, new_report: VerificationReport, path: Path) -> None:
+async def _require_successor(
+    new_path: Path, new_report: VerificationReport, path: Path, now: float
+) -> None:
     """Keep the backup of an emptied, rolled back or damaged store from replacing a good one."""
     head = decode_head(await _find_value(path, keys.HEAD_KEY))
     entry_key = keys.build_sequence_key(keys.JOURNAL_PREFIX, head.journal_sequence)
@@ -349,7 +352,7 @@ async def _require_successor(new_path: Path, new_report: VerificationReport, pat
     elif lost_names := await read_store_names(path) - await read_store_names(new_path):
         cause = f"buyer_stores {sorted(lost_names)} are absent or empty"
     elif loss := await describe_lost_document(
-        _read_saved_documents(path), _read_saved_documents(new_path), time.time()
+        _read_saved_documents(path), _read_saved_documents(new_path), now
     ):
         cause = loss
     else:
@@ -396,9 +399,9 @@ async def _require_empty_stores(
             )
 
 
-def _build_put(document: Document) -> Put | None:
+def _build_put(document: Document, store: Store) -> Put | None:
     if document.is_damaged and document.key.startswith(RUNTIME_PREFIXES):
-        return build_replacement(document.key)
+        return build_replacement(document.key, store.read_time())
     return Put(document.key, document.value, document.expires_at)
 
 

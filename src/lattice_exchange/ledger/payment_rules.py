@@ -47,7 +47,6 @@ class HoldPayment(msgspec.Struct, frozen=True):
     lines: tuple[PaymentLine, ...]
     hold_seconds: float
     scope: PurchaseScope | None = None
-    clock_lag_seconds: float = 0.0
 
     def __post_init__(self) -> None:
         validate_text(
@@ -126,7 +125,6 @@ class HoldPayment(msgspec.Struct, frozen=True):
             receipt=receipt,
             task_id=self.scope.task_id if self.scope else None,
             lineage_id=self.scope.lineage_id if self.scope else None,
-            clock_lag_seconds=self.clock_lag_seconds,
         )
         state.put_row(keys.HELD_PREFIX + payment_id, payment_id)
         for owner_id in (self.buyer_id, None):
@@ -167,17 +165,10 @@ class _PaymentCommand(msgspec.Struct, frozen=True):
 
 
 class SettlePayment(_PaymentCommand, frozen=True):
-    """Pay the sellers from escrow, or void the payment if a party is ineligible.
-
-    A payment that has expired by this node's clock stays held, because that clock may be wrong.
-
-    Attributes:
-        deadline: Replaces the payment's `expires_at`, if a clock that was behind has set that.
-    """
+    """Pay the sellers from escrow, or void a payment that has expired or is ineligible."""
 
     audited_commitment_ids: frozenset[str]
     scope: PurchaseScope | None = None
-    deadline: float | None = None
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         required_keys = super().list_required_keys(rows)
@@ -196,8 +187,8 @@ class SettlePayment(_PaymentCommand, frozen=True):
             require_active_account(state.get_account(buyer_account_id))
         except LatticeError as refusal:
             return _void_payment(state, payment, refusal.code.value, refusal.seller_id)
-        if state.now >= (payment.expires_at if self.deadline is None else self.deadline):
-            return payment
+        if state.now >= payment.expires_at:
+            return _void_payment(state, payment, EXPIRY_VOID_REASON, None)
         _require_unpaused(state)
         self._require_audits(payment)
         postings = [Posting(buyer_account_id, held_cents=-payment.amount_cents)] + [

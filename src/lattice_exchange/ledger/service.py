@@ -1,9 +1,7 @@
 """The ledger as an exchange node uses it."""
 
 import asyncio
-import math
-import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -32,16 +30,11 @@ from lattice_exchange.ledger.types import (
     Listing,
     Payment,
     PaymentLine,
-    PaymentStatus,
     PurchaseScope,
     Transfer,
 )
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import CLOCK_TOLERANCE_SECONDS, Store
-from lattice_exchange.store.purge_clock import ClockReading
-
-# A smaller difference between `created_at` and a hold's appearance may be the delay of its commit.
-_MAX_COMMIT_DELAY_SECONDS = 60.0
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.base import MarketClock, Store
 
 
 class Ledger(LedgerReader):
@@ -51,17 +44,12 @@ class Ledger(LedgerReader):
     refusal is a `LatticeError`. `OUTCOME_UNKNOWN` means that the same call should be repeated.
     """
 
-    def __init__(self, store: Store, clock: Callable[[], float] = time.time) -> None:
+    def __init__(self, store: Store, clock: MarketClock | None = None) -> None:
         super().__init__(store)
-        self._clock = clock
-        self._committer = Committer(store, clock)
+        self._clock = clock or store.read_time
+        self._committer = Committer(store, self._clock)
         self._catalogue_reader = CatalogueReader(store)
         self._earlier_transfer_keys: set[str] | None = None
-        # By payment ID, the monotonic time of the first sweep that found the payment held.
-        self._observation_times: dict[str, float] = {}
-        # By payment ID, the start of the last sweep that did not find the payment.
-        self._earliest_hold_times: dict[str, ClockReading] = {}
-        self._sweep_time = ClockReading(-math.inf, -math.inf)
 
     async def close(self) -> None:
         """Cancel pending calls. The store stays open."""
@@ -128,7 +116,6 @@ class Ledger(LedgerReader):
             tuple(lines),
             float(hold_seconds),
             scope,
-            self._store.measure_clock_lag(self._clock()),
         )
         return await self._committer.submit_command(command)
 
@@ -145,23 +132,10 @@ class Ledger(LedgerReader):
 
         Raises:
             LatticeError: `SETTLEMENT_PAUSED`, or `AUDIT_FAILED` if a line's commitment is not in
-                `audited_commitment_ids`, or `UNAVAILABLE` if it has expired only by this node's
-                clock. The payment stays held.
+                `audited_commitment_ids`. The payment stays held.
         """
         command = SettlePayment(payment_id, frozenset(audited_commitment_ids), scope)
-        payment = await self._committer.submit_command(command)
-        if payment.status is PaymentStatus.HELD and (
-            (deadline := self.compute_hold_deadline(payment)) > payment.expires_at
-        ):
-            payment = await self._committer.submit_command(replace(command, deadline=deadline))
-        if payment.status is not PaymentStatus.HELD:
-            return payment
-        if not await self._confirm_expiry([payment]):
-            raise LatticeError(
-                ErrorCode.UNAVAILABLE,
-                f"payment {payment_id} has expired only by this node's clock, which may be wrong",
-            )
-        return await self.void_payment(payment_id, EXPIRY_VOID_REASON)
+        return await self._committer.submit_command(command)
 
     async def void_payment(
         self, payment_id: str, reason: str, seller_id: str | None = None
@@ -176,46 +150,10 @@ class Ledger(LedgerReader):
         command = RefusePayment(buyer_id, idempotency_key, quote_id, refusal)
         await self._committer.submit_command(command)
 
-    async def observe_held_payments(self) -> list[Payment]:
-        """Return the held payments, and record when each appeared. Call it in every sweep."""
-        sweep_time = ClockReading(self._clock(), time.monotonic())
-        held = await self.list_held_payments()
-        self._earliest_hold_times = {
-            item.payment_id: self._get_earliest_hold_time(item) for item in held
-        }
-        self._sweep_time = sweep_time
-        self._observation_times = {
-            item.payment_id: self._observation_times.get(item.payment_id, time.monotonic())
-            for item in held
-        }
-        return held
-
-    def compute_hold_deadline(self, payment: Payment) -> float:
-        """Return `expires_at`, or a later time if the holding node's clock was behind this one.
-
-        A hold is younger than the last sweep that did not find it, by both clocks of this node.
-        Its `clock_lag_seconds` dates it without a sweep, but never after its first observation,
-        because the store's clock may have been ahead.
-        """
-        now, monotonic_now = self._clock(), time.monotonic()
-        wall_time, monotonic_time = self._get_earliest_hold_time(payment)
-        observation_time = self._observation_times.get(payment.payment_id, monotonic_now)
-        relative_lag_seconds = payment.clock_lag_seconds - self._store.measure_clock_lag(now)
-        start_time = max(
-            min(wall_time, now - (monotonic_now - monotonic_time)),
-            min(
-                payment.created_at + relative_lag_seconds, now - (monotonic_now - observation_time)
-            ),
-        )
-        lag_seconds = start_time - payment.created_at
-        return payment.expires_at + (lag_seconds if lag_seconds > _MAX_COMMIT_DELAY_SECONDS else 0)
-
     async def void_expired_payments(self) -> list[Payment]:
         """Void the held payments past their deadline, and return them. Needs no lease."""
-        now, held = self._clock(), await self.observe_held_payments()
-        expired = await self._confirm_expiry(
-            [item for item in held if self.compute_hold_deadline(item) <= now]
-        )
+        held, now = await self.list_held_payments(), self._clock()
+        expired = [payment for payment in held if payment.expires_at <= now]
         results: list[Payment] = []
         for start in range(0, len(expired), MAX_BATCH_SIZE):
             results += await asyncio.gather(
@@ -225,28 +163,6 @@ class Ledger(LedgerReader):
                 ]
             )
         return [payment for payment in results if payment.void_reason == EXPIRY_VOID_REASON]
-
-    def _get_earliest_hold_time(self, payment: Payment) -> ClockReading:
-        return self._earliest_hold_times.get(payment.payment_id, self._sweep_time)
-
-    async def _confirm_expiry(self, payments: Sequence[Payment]) -> list[Payment]:
-        """Return those of `payments`, all expired by this node's clock, for which another agrees.
-
-        The monotonic clock ends a hold if it is the store's clock that is wrong.
-        """
-        if not payments:
-            return []
-        lead_seconds = time.time() - await self._store.read_purge_time()
-        if lead_seconds <= CLOCK_TOLERANCE_SECONDS:
-            return list(payments)
-        store_time, now = self._clock() - lead_seconds, time.monotonic()
-        return [
-            item
-            for item in payments
-            if self.compute_hold_deadline(item) <= store_time
-            or now - self._observation_times.get(item.payment_id, now)
-            >= item.expires_at - item.created_at
-        ]
 
     async def release_credits(
         self, payment_id: str, refunds: Mapping[str, int] | None = None

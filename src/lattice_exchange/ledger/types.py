@@ -147,7 +147,6 @@ class Payment(msgspec.Struct, frozen=True):
         is_released: Whether delivery has unlocked the sellers' credits.
         refunds: Cents that each seller returned to the buyer at delivery.
         earlier_payment_ids: The payments of the same lineage that were settled before this one.
-        clock_lag_seconds: How far `created_at` and `expires_at` are behind the store's clock.
     """
 
     payment_id: str
@@ -168,7 +167,6 @@ class Payment(msgspec.Struct, frozen=True):
     task_id: str | None = None
     lineage_id: str | None = None
     earlier_payment_ids: tuple[str, ...] = ()
-    clock_lag_seconds: float = 0.0
 
     @property
     def refunded_cents(self) -> int:

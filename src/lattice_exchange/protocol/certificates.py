@@ -5,6 +5,7 @@ A certificate's organizational unit is the holder's role, and its common name is
 
 import hashlib
 import ipaddress
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -52,7 +53,9 @@ class CertificateAuthority:
             key = load_or_create_key(directory / "ca.key")
             subject = _build_subject("authority", "Lattice Exchange CA")
             certificate = (
-                _start_certificate(subject, subject, key.public_key(), AUTHORITY_LIFETIME)
+                _start_certificate(
+                    subject, subject, key.public_key(), AUTHORITY_LIFETIME, time.time()
+                )
                 .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
                 .add_extension(_build_key_usage(is_authority=True), critical=True)
                 .sign(key, hashes.SHA256())
@@ -71,7 +74,9 @@ class CertificateAuthority:
         files = get_tls_files(directory)
         key = load_or_create_key(Path(files.key_file))
         lifetime = SELLER_LIFETIME if role == "seller" else SERVER_LIFETIME
-        certificate = self._sign_certificate(key.public_key(), role, name, hosts, lifetime)
+        certificate = self._sign_certificate(
+            key.public_key(), role, name, hosts, lifetime, time.time()
+        )
         if role != "seller":
             write_private_file(Path(files.key_file), _encode_key(key) + certificate)
         write_private_file(Path(files.certificate_file), certificate)
@@ -79,7 +84,12 @@ class CertificateAuthority:
         return files
 
     def sign_seller_request(
-        self, signing_request: str, seller_id: str, lifetime: timedelta = SELLER_LIFETIME
+        self,
+        signing_request: str,
+        seller_id: str,
+        lifetime: timedelta = SELLER_LIFETIME,
+        *,
+        issued_at: float,
     ) -> str:
         """Certify the key of an untrusted PEM request as `seller_id`, ignoring its subject.
 
@@ -94,7 +104,9 @@ class CertificateAuthority:
                 and isinstance(key.curve, ec.SECP256R1)
                 and request.is_signature_valid
             ):
-                return self._sign_certificate(key, "seller", seller_id, (), lifetime).decode()
+                return self._sign_certificate(
+                    key, "seller", seller_id, (), lifetime, issued_at
+                ).decode()
         except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
             raise LatticeError(ErrorCode.INVALID_REQUEST, "signing_request is malformed") from error
         raise LatticeError(
@@ -108,10 +120,13 @@ class CertificateAuthority:
         name: str,
         hosts: Sequence[str],
         lifetime: timedelta,
+        issued_at: float,
     ) -> bytes:
         issuer_key = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         builder = (
-            _start_certificate(_build_subject(role, name), self.certificate.subject, key, lifetime)
+            _start_certificate(
+                _build_subject(role, name), self.certificate.subject, key, lifetime, issued_at
+            )
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(_build_key_usage(is_authority=False), critical=True)
             .add_extension(issuer_key, critical=False)
@@ -207,9 +222,13 @@ def _build_subject(role: str, name: str) -> x509.Name:
 
 
 def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePublicKey, lifetime: timedelta
+    subject: x509.Name,
+    issuer: x509.Name,
+    key: ec.EllipticCurvePublicKey,
+    lifetime: timedelta,
+    issued_at: float,
 ) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
+    now = datetime.fromtimestamp(issued_at, UTC)
     return x509.CertificateBuilder(
         issuer_name=issuer,
         subject_name=subject,

@@ -10,7 +10,6 @@ import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.store.purge_clock import PurgeClock
 
 # Covers the engines' layouts, the keys, and each document that has no `format_version` of its own.
 STORE_FORMAT_VERSION = 1
@@ -18,13 +17,11 @@ MAX_VALUE_BYTES = 15 * 1024 * 1024
 # Keys under this prefix change only through `Store.run_transaction`.
 TRANSACTION_PREFIX = "ledger/"
 FEED_PREFIX = "feed/"
-# A smaller difference between two clocks may be the delay of reading them.
-CLOCK_TOLERANCE_SECONDS = 2.0
-# It starts with the process, so that it also notices a step before the first purge.
-_PURGE_CLOCK = PurgeClock()
 
 T = TypeVar("T")
 EventHandler = Callable[[bytes | None], None]
+# `Store.read_time` of the store that holds the ledger: the source of every stored or signed time.
+MarketClock = Callable[[], float]
 
 
 class StoreError(LatticeError):
@@ -240,18 +237,16 @@ class Store(ABC):
     async def purge_expired(self, now: float) -> int:
         """Delete the documents with `expires_at <= now` and return their count."""
 
+    @abstractmethod
     async def read_purge_time(self) -> float:
-        """Return the `now` for `purge_expired`: the earlier of this clock and the store's."""
-        return _PURGE_CLOCK.read_time()
+        """Return the `now` for `purge_expired`: `read_time` without a recent forward step."""
 
     @abstractmethod
-    def estimate_time(self) -> float:
-        """Return the store's Unix time without I/O. It ignores a step back of the local clock."""
+    def read_time(self) -> float:
+        """Return the replicas' median Unix time, without I/O. It follows their steps back too.
 
-    def measure_clock_lag(self, now: float) -> float:
-        """Return the seconds by which the clock reading `now` is behind the store's time, or 0."""
-        lag_seconds = self.estimate_time() - now
-        return lag_seconds if lag_seconds > CLOCK_TOLERANCE_SECONDS else 0.0
+        It may raise `StoreError` until the first operation of this instance has succeeded.
+        """
 
     @abstractmethod
     async def run_transaction(self, program: TransactionProgram) -> None:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
-from datetime import UTC
 from functools import partial
 from typing import Any, TypeVar
 
@@ -69,6 +68,7 @@ from lattice_exchange.store.mongodb_transactions import (
     commit_transaction,
     find_fields,
 )
+from lattice_exchange.store.purge_clock import PurgeClock
 from lattice_exchange.store.replica_group import ReplicaGroup
 from lattice_exchange.store.spool import Spool
 
@@ -209,12 +209,11 @@ class MongoStore(Store):
         return total_count
 
     async def read_purge_time(self) -> float:
-        reply = await self._run_read(partial(self._database.command, "hello"))
-        primary_time: float = reply["localTime"].replace(tzinfo=UTC).timestamp()
-        return min(await super().read_purge_time(), primary_time)
+        await self._require_format()
+        return self._purge_clock.read_time()
 
-    def estimate_time(self) -> float:
-        return self._replica_clock.estimate_time()
+    def read_time(self) -> float:
+        return self._replica_clock.read_time()
 
     async def run_transaction(self, program: TransactionProgram) -> None:
         transaction = self._exclusive_transactions.run_program(program)
@@ -313,6 +312,8 @@ class MongoStore(Store):
         # The supervisor stores the version before it creates this client's user.
         row = await self._database[FORMAT_COLLECTION_NAME].find_one() or {}
         require_format_version("the store", row.get("format_version", 0), STORE_FORMAT_VERSION)
+        await self._replica_clock.wait_for_quorum(self._timeout_seconds)
+        self._purge_clock = PurgeClock(self.read_time)
         self._is_format_checked = True
 
     async def _find_row(self, key: str) -> list[BsonDocument]:

@@ -1,6 +1,7 @@
-"""The time by which documents are deleted, which a brief step of the wall clock cannot advance."""
+"""The time by which documents are deleted, which a brief step of a clock cannot advance."""
 
 import time
+from collections.abc import Callable
 from typing import NamedTuple
 
 _MAX_DRIFT_SECONDS = 60.0
@@ -17,10 +18,13 @@ class ClockReading(NamedTuple):
 class PurgeClock:
     """Follows a forward step only after it has lasted. A late purge costs only disk space."""
 
-    def __init__(self, earlier_reading: ClockReading | None = None) -> None:
+    def __init__(
+        self, clock: Callable[[], float], earlier_reading: ClockReading | None = None
+    ) -> None:
         """Any time since `earlier_reading` that the monotonic clock cannot show is a step."""
+        self._clock = clock
         self._step_time = time.monotonic()
-        self._offset_seconds = self._latest_offset_seconds = time.time() - self._step_time
+        self._offset_seconds = self._latest_offset_seconds = clock() - self._step_time
         if earlier_reading is not None:
             wall_time, monotonic_time = earlier_reading
             # The monotonic clock restarts at boot, so either case underestimates the elapsed time.
@@ -28,8 +32,8 @@ class PurgeClock:
             self._offset_seconds = wall_time if has_rebooted else wall_time - monotonic_time
 
     def read_time(self) -> float:
-        """Return the wall time, without a recent forward step."""
-        wall_time, now = time.time(), time.monotonic()
+        """Return the time of `clock`, without a recent forward step."""
+        wall_time, now = self._clock(), time.monotonic()
         offset_seconds = wall_time - now
         if abs(offset_seconds - self._latest_offset_seconds) > _MAX_DRIFT_SECONDS:
             self._step_time = now

@@ -126,7 +126,7 @@ class SqliteStore(Store):
         self._writer = _ConnectionThread(path, timeout_seconds, ErrorCode.OUTCOME_UNKNOWN)
         self._batcher = Batcher(self._commit_batches, max_batch_size=256)
         self._last_key_reads = CoalescedLookup(super().find_last_key)
-        self._purge_clock = PurgeClock()
+        self._purge_clock = PurgeClock(self.read_time)
 
     @classmethod
     async def open(cls, path: str | Path, timeout_seconds: float = 10.0) -> Self:
@@ -136,7 +136,8 @@ class SqliteStore(Store):
         try:
             await store._writer.run_operation(_configure_connection)
             await store._writer.run_exclusively(partial(_create_schema, path=str(path)))
-            store._purge_clock = PurgeClock(await store._writer.run_operation(_select_reading))
+            reading = await store._writer.run_operation(_select_reading)
+            store._purge_clock = PurgeClock(store.read_time, reading)
         except BaseException:
             await store.close()
             raise
@@ -201,11 +202,10 @@ class SqliteStore(Store):
         return total_count
 
     async def read_purge_time(self) -> float:
-        # There is no server to ask, so the store's clock continues from that of the latest purge.
-        return min(await super().read_purge_time(), self._purge_clock.read_time())
+        return self._purge_clock.read_time()
 
-    def estimate_time(self) -> float:
-        return self._purge_clock.create_reading().wall_time
+    def read_time(self) -> float:
+        return _read_host_time()
 
     async def run_transaction(self, program: TransactionProgram) -> None:
         await self._writer.run_exclusively(lambda connection: _run_program(connection, program))
@@ -341,6 +341,11 @@ def _create_schema(connection: sqlite3.Connection, path: str) -> None:
     )
 
 
+def _read_host_time() -> float:
+    """This machine is the only replica, so its clock is the median."""
+    return time.time()  # noqa: TID251
+
+
 def _select_reading(connection: sqlite3.Connection) -> ClockReading | None:
     rows = connection.execute("SELECT wall_time, monotonic_time FROM clock").fetchall()
     return ClockReading(*rows[0]) if rows else None
@@ -400,7 +405,7 @@ def _discard_damaged_row(connection: sqlite3.Connection, key: str) -> None:
     if row is None or not _decode_row(*row).is_damaged:
         return
     _logger.warning("damaged_row_discarded", key=key)
-    if (put := build_replacement(key)) is None:
+    if (put := build_replacement(key, _read_host_time())) is None:
         connection.execute(_DELETE, (key,))
     else:
         connection.execute(_UPSERT, _encode_row(put, create_revision()))

@@ -1,6 +1,5 @@
 """Presence among more nodes than watch each other, stepped on a simulated clock."""
 
-import time
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -79,9 +78,8 @@ def anyio_backend():
 @pytest.fixture
 async def nodes(tmp_path, monkeypatch):
     stepped = SteppedNodes(await SqliteStore.open(tmp_path / "store.sqlite3"))
-    clock = SimpleNamespace(
-        monotonic=lambda: stepped.seconds, time=lambda: stepped.seconds, time_ns=time.time_ns
-    )
+    stepped.store.read_time = lambda: stepped.seconds
+    clock = SimpleNamespace(monotonic=lambda: stepped.seconds)
     for module in (interval_timer, liveness, outages, presence_feed, rosters):
         monkeypatch.setattr(module, "time", clock)
     yield stepped
@@ -167,9 +165,9 @@ async def test_new_node_does_not_offer_the_sellers_of_long_stopped_nodes(nodes, 
     assert restarted.sellers.keys() == {"s0"}
 
 
-async def test_new_node_with_a_fast_clock_removes_no_running_node(nodes, views):
+async def test_step_of_the_market_clock_removes_no_running_node(nodes, views):
     skewed = nodes.create_view(VIEW_COUNT)
-    with patch.object(liveness.time, "time", lambda: nodes.seconds + 3600):
+    with patch.object(nodes.store, "read_time", lambda: nodes.seconds + 3600):
         await nodes.feeds[skewed].monitor_peers()
 
     for _ in range(3):

@@ -254,7 +254,7 @@ async def test_stored_consents_outlive_the_damage_of_their_feed(market):
     await wait_for_heartbeat(market, seller)
     await ConsentFeed(store, market.nodes[0].presence).store_consent(seller.seller_id)
     await seller.close_connection()
-    await store.put_many([build_replacement("feed/consents")])
+    await store.put_many([build_replacement("feed/consents", store.read_time())])
     view = Mock()
 
     await ConsentFeed(store, view).read_changes()

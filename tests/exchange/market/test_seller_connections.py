@@ -142,7 +142,9 @@ async def test_clinic_and_operator_are_told_the_cause_of_a_refusal(market, updat
 async def test_expired_certificate_is_named_with_its_remedy(market):
     config = await join_clinic(market)
     request = certificates.create_signing_request(Path(config.tls.key_file))
-    expired = market.keys.authority.sign_seller_request(request, SELLER_ID, timedelta(hours=-1))
+    expired = market.keys.authority.sign_seller_request(
+        request, SELLER_ID, timedelta(hours=-1), issued_at=time.time()
+    )
     certificates.install_certificate(config.tls, expired)
 
     async with run_dialer(config):

@@ -1,9 +1,6 @@
 """Holds, possession audits and payouts, with sellers and nodes that fail."""
 
 import asyncio
-import time
-from contextvars import ContextVar
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -12,8 +9,7 @@ import pytest
 from lattice_exchange.audit.encoding import encode_message
 from lattice_exchange.audit.possession import PossessionProof
 from lattice_exchange.exchange.audits import challenges, possession, reports
-from lattice_exchange.exchange.settlement import payments, suspensions
-from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import PartyUpdate
@@ -183,42 +179,6 @@ async def test_payment_is_resumed_when_its_node_crashes_before_a_step(market, co
 
     assert (await market.wait_for_payment(payment)).status == "settled"
     await assert_paid(market, sellers, 1)
-
-
-@run_with_market()
-async def test_payment_is_resumed_although_the_sweeping_nodes_clock_is_ahead(market, monkeypatch):
-    seller, stepped_service = await market.add_listed_seller(), market.nodes[0].payments
-    await wait_until(lambda: stepped_service._sweep_fence)
-    offset_seconds = ContextVar("offset_seconds", default=1e6)
-    offset_seconds.set(0.0)  # Only the second node's tasks inherit it.
-    await market.start_node()
-    await market.wait_for_reason(seller, None)
-    clock = SimpleNamespace(
-        time=lambda: time.time() + offset_seconds.get(), monotonic=time.monotonic
-    )
-    monkeypatch.setattr(payments, "time", clock)
-    monkeypatch.setattr(stepped_service, "start_settlement", lambda _: None)
-
-    payment = await market.hold_payment([seller], node_index=0)
-
-    assert (await market.wait_for_payment(payment)).status == "settled"
-
-
-@run_with_market()
-async def test_sweep_resumes_the_hold_of_a_node_whose_clock_is_behind(market, monkeypatch):
-    seller, service = await market.add_listed_seller(), market.nodes[0].payments
-    await wait_until(lambda: service._sweep_fence)
-    slow_ledger = Ledger(market.nodes[0].store, lambda: time.time() - 900)
-
-    # The holding node crashes before it starts the settlement.
-    with monkeypatch.context() as patch:
-        patch.setattr(market.ledger, "hold_payment", slow_ledger.hold_payment)
-        patch.setattr(service, "start_settlement", lambda _: None)
-        payment = await market.hold_payment([seller])
-    await slow_ledger.close()
-
-    assert payment.expires_at < time.time()
-    assert (await market.wait_for_payment(payment)).status == "settled"
 
 
 @run_with_market(node_count=2)

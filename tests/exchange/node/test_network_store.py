@@ -25,14 +25,16 @@ def test_only_an_unaltered_file_is_fetched(tmp_path, change):
     async def publish_and_fetch():
         store = await open_store(SqliteConfig(str(tmp_path / "store.db")))
         get_store = AsyncMock(return_value=store)
-        publisher = NetworkStore(get_store, other_signer if change == "signer" else signer, 60)
+        publisher = NetworkStore(
+            get_store, other_signer if change == "signer" else signer, 60, store.read_time
+        )
         await publisher.publish_file("buyer", "second" if change == "task" else "first", source)
         (document,) = await store.scan_documents("blob/")
         content = b"modified" if change == "content" else b"original"
         key = document.key.removeprefix("blob/")
         blob = await get_blob(store, key)
         await put_blob(store, key.replace("second", "first"), blob.replace(b"original", content))
-        is_fetched = await NetworkStore(get_store, signer, 60).fetch_file(
+        is_fetched = await NetworkStore(get_store, signer, 60, store.read_time).fetch_file(
             "buyer", "first", destination
         )
         await store.close()

@@ -37,6 +37,7 @@ def test_each_seller_keeps_its_result_and_most_workers_stay_free():
         ),
         selector=SimpleNamespace(select_sellers=AsyncMock(return_value=selection)),
         workers=pool,
+        clock=lambda: 0.0,
         owned_models=SimpleNamespace(list_purchases=AsyncMock(return_value=())),
     )
 

@@ -5,7 +5,6 @@ sent the same seed by whichever node it connects to next, and for whichever comm
 """
 
 import os
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -22,7 +21,6 @@ from lattice_exchange.exchange.audits.locks import (
     delist_seller,
 )
 from lattice_exchange.exchange.audits.reports import build_report_puts, create_audit_id
-from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.session import (
     SellerSession,
@@ -38,7 +36,7 @@ from lattice_exchange.protocol import seller_messages
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.store.base import Put, Store
+from lattice_exchange.store.base import MarketClock, Put, Store
 
 
 class PendingAudit(msgspec.Struct, frozen=True):
@@ -77,7 +75,7 @@ class Challenger:
     evidence: EvidenceStore
     workers: WorkerPool
     outages: OutageTracker
-    clock: Clock = time.time
+    clock: MarketClock
 
     def __post_init__(self) -> None:
         self._verdict_counter = Counter(
@@ -174,7 +172,12 @@ class Challenger:
         key = _build_pending_key(seller_id)
         puts, deletes = build_report_puts(report), [key]
         if failure is not None:
-            successor_audit = _draw_audit(audit.commitment_id, "random")
+            successor_audit = PendingAudit(
+                _draw_challenge(audit.commitment_id, self.clock()),
+                "random",
+                due_at=0.0,
+                drawn_at=0.0,
+            )
             puts, deletes = [*puts, Put(key, msgspec.msgpack.encode(successor_audit))], []
         await self.store.write_documents(puts, deletes, expected_revisions={key: audit.revision})
         self._verdict_counter.labels(report.kind, report.outcome).inc()
@@ -189,7 +192,9 @@ class Challenger:
 
     def _is_deadline_extended(self, pending: PendingAudit) -> bool:
         """An outage of this node before `pending.due_at` restarts the seller's timeout."""
-        recovery_seconds = self.outages.measure_recovery(pending.drawn_at, pending.due_at)
+        recovery_seconds = self.outages.measure_recovery(
+            pending.drawn_at, pending.due_at, self.clock()
+        )
         return recovery_seconds < pending.due_at - pending.drawn_at
 
     async def _find_held_payment_ids(self, commitment_id: str) -> set[str]:
@@ -200,10 +205,14 @@ class Challenger:
         }
 
 
+def _draw_challenge(commitment_id: str, drawn_at: float) -> PossessionChallenge:
+    return PossessionChallenge(commitment_id, create_audit_id(drawn_at), os.urandom(SEED_SIZE))
+
+
 def _draw_audit(
-    commitment_id: str, kind: str, drawn_at: float = 0.0, timeout_seconds: float = 0.0
+    commitment_id: str, kind: str, drawn_at: float, timeout_seconds: float
 ) -> PendingAudit:
-    challenge = PossessionChallenge(commitment_id, create_audit_id(), os.urandom(SEED_SIZE))
+    challenge = _draw_challenge(commitment_id, drawn_at)
     return PendingAudit(challenge, kind, due_at=drawn_at + timeout_seconds, drawn_at=drawn_at)
 
 

@@ -9,7 +9,6 @@ Several nodes may audit one payment at once. The first verdict that is stored bi
 
 import asyncio
 import random
-import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -20,7 +19,6 @@ import msgspec
 from lattice_exchange.exchange.audits.locks import OUTCOME_AUDIT_FAILED_REASON, delist_if_locked
 from lattice_exchange.exchange.audits.outcome_pilots import MissingPilot, OutcomePilots
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
-from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -35,7 +33,7 @@ from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
 from lattice_exchange.protocol.specs import ModelKind
-from lattice_exchange.store.base import Put, Store
+from lattice_exchange.store.base import MarketClock, Put, Store
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import select_best_result
 from lattice_exchange.valuation.pilots.shortfall import has_operator_shortfall, has_shortfall
@@ -111,7 +109,7 @@ class OutcomeAuditor:
     market_cache: MarketCache
     tasks: TaskService
     runner: PilotRunner
-    clock: Clock = time.time
+    clock: MarketClock
 
     def __post_init__(self) -> None:
         self._pilots = OutcomePilots(self.config, self.evidence, self.presence, self.runner)

@@ -2,7 +2,6 @@
 
 import hashlib
 import secrets
-import time
 from collections import defaultdict
 
 import msgspec
@@ -25,9 +24,9 @@ class _StoredReport(msgspec.Struct, frozen=True):
     format_version: int = 1
 
 
-def create_audit_id() -> str:
-    """Return a unique ID that sorts by creation time."""
-    return derive_audit_id(time.time(), secrets.token_hex())
+def create_audit_id(created_at: float) -> str:
+    """Return a unique ID that sorts by `created_at`."""
+    return derive_audit_id(created_at, secrets.token_hex())
 
 
 def derive_audit_id(created_at: float, name: str) -> str:
@@ -134,7 +133,11 @@ async def review_failure(
     puts = [
         *build_report_puts(report, counts_against_seller=False),
         build_action_put(
-            "review_audit", report.seller_id, audit_id=audit_id, decision=review.decision
+            store.read_time(),
+            "review_audit",
+            report.seller_id,
+            audit_id=audit_id,
+            decision=review.decision,
         ),
     ]
     expected_revisions: dict[str, str | None] = {document.key: document.revision}

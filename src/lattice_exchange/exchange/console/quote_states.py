@@ -1,7 +1,6 @@
 """Whether each quote can still be bought. Its signed `status` only says how it was valued."""
 
 import asyncio
-import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -58,7 +57,7 @@ async def read_quote_states(services: ApiServices, quotes: Sequence[Quote]) -> l
     payments = await asyncio.gather(
         *(ledger.get_payment(derive_payment_id(quote.quote_id)) for quote in quotes)
     )
-    now = time.time()
+    now = services.clock()
     return [
         QuoteState(
             quote, payment, _list_replaced_ids(quote, listings), quote.expires_at < now, conflict
@@ -68,7 +67,7 @@ async def read_quote_states(services: ApiServices, quotes: Sequence[Quote]) -> l
 
 
 async def _find_conflict(services: ApiServices, quote: Quote) -> PurchaseConflict | None:
-    if not quote.lines or quote.expires_at < time.time():
+    if not quote.lines or quote.expires_at < services.clock():
         return None
     scope = await services.payments.lineage_migration.resolve_scope(quote)
     entries = [

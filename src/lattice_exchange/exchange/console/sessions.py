@@ -4,8 +4,6 @@ The store holds the API key encrypted under the session token, and only the brow
 token. Each request authenticates the key again, so a revocation ends its sessions at once.
 """
 
-import time
-
 import msgspec
 from cryptography.fernet import Fernet
 
@@ -25,7 +23,7 @@ class _Session(msgspec.Struct, frozen=True):
 async def create_session(store: Store, api_key: str) -> str:
     """Store a session for an authenticated `api_key`, and return its token."""
     token = Fernet.generate_key().decode().rstrip("=")  # A cookie value has no padding.
-    expires_at = time.time() + SESSION_LIFETIME_SECONDS
+    expires_at = store.read_time() + SESSION_LIFETIME_SECONDS
     session = _Session(_create_cipher(token).encrypt(api_key.encode()), expires_at)
     await store.put_document(
         _build_key(token), msgspec.msgpack.encode(session), expires_at=expires_at
@@ -36,7 +34,7 @@ async def create_session(store: Store, api_key: str) -> str:
 async def get_api_key(store: Store, token: str) -> str:
     """Return the API key of the session, or raise `unauthenticated`."""
     session = await store.get_object(_build_key(token), _Session)
-    if session is None or session.expires_at < time.time():
+    if session is None or session.expires_at < store.read_time():
         raise LatticeError(ErrorCode.UNAUTHENTICATED, "the session has ended")
     return _create_cipher(token).decrypt(session.encrypted_api_key).decode()
 

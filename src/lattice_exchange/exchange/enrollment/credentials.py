@@ -18,6 +18,7 @@ from lattice_exchange.protocol.seller_messages import (
     RefusalCode,
     RenewCertificate,
 )
+from lattice_exchange.store.base import MarketClock
 
 
 @dataclass(kw_only=True)
@@ -26,6 +27,7 @@ class SellerCredentials:
 
     directory: Directory
     authority: CertificateAuthority
+    clock: MarketClock
 
     async def refresh_keys(self) -> None:
         """Make `find_refusal` reflect every change acknowledged before this call."""
@@ -62,6 +64,6 @@ class SellerCredentials:
         return issued
 
     def _sign_request(self, signing_request: str, seller_id: str) -> tuple[IssuedCertificate, str]:
-        pem = self.authority.sign_seller_request(signing_request, seller_id)
+        pem = self.authority.sign_seller_request(signing_request, seller_id, issued_at=self.clock())
         key_hash = hash_certificate_key(x509.load_pem_x509_certificate(pem.encode()))
         return IssuedCertificate(seller_id, pem), key_hash

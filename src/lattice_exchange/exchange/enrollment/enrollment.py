@@ -8,7 +8,6 @@ a keyed hash of the manifest, so that also holds for a store that was restored f
 
 import asyncio
 import os
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
@@ -20,7 +19,6 @@ from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifest
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.audits import reports
-from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.enrollment.receipts import create_receipt, find_sequence
 from lattice_exchange.exchange.gateway.session import (
     SellerSession,
@@ -37,7 +35,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.protocol.signatures import DocumentSigner
-from lattice_exchange.store.base import Put, Store, StoreError
+from lattice_exchange.store.base import MarketClock, Put, Store, StoreError
 
 _DAY_SECONDS = 86_400
 _VERDICT_TIMEOUT_SECONDS = 30.0
@@ -84,7 +82,7 @@ class EnrollmentService:
     workers: WorkerPool
     schemas: SchemaRegistry
     signer: DocumentSigner
-    clock: Clock = time.time
+    clock: MarketClock
 
     async def accept_offer(
         self, session: SellerSession, offer: messages.ManifestOffer, schema_hash: str
@@ -115,7 +113,7 @@ class EnrollmentService:
         enrollment = self._check_manifest(enrollment, manifest, schema_hash)
         puts = [Put(key, msgspec.msgpack.encode(enrollment))]
         if enrollment.status == "failed":
-            puts += _build_report_puts(enrollment)
+            puts += _build_report_puts(enrollment, self.clock())
         revision = None if document is None else document.revision
         if await store.write_documents(puts, expected_revisions={key: revision}) is None:
             raise RefusedError(RefusalCode.UNAVAILABLE)
@@ -172,7 +170,10 @@ class EnrollmentService:
                     return
                 audited = await self._audit_manifest(session, offer, stored)
                 await self.store.write_documents(
-                    [Put(key, msgspec.msgpack.encode(audited)), *_build_report_puts(audited)],
+                    [
+                        Put(key, msgspec.msgpack.encode(audited)),
+                        *_build_report_puts(audited, self.clock()),
+                    ],
                     expected_revisions={key: document.revision},
                 )
             except (StoreError, SellerUnresponsiveError):
@@ -227,17 +228,17 @@ def _mark_failed(enrollment: Enrollment, reason: str) -> Enrollment:
     return msgspec.structs.replace(enrollment, status="failed", failure_reason=reason)
 
 
-def _build_report_puts(enrollment: Enrollment) -> list[Put]:
+def _build_report_puts(enrollment: Enrollment, created_at: float) -> list[Put]:
     if enrollment.failure_reason == _ABANDONED_REASON:
         return []  # A restart or an erasure causes this. `max_manifest_count` bounds the redraws.
     report = AuditReport(
-        audit_id=reports.create_audit_id(),
+        audit_id=reports.create_audit_id(created_at),
         seller_id=enrollment.seller_id,
         commitment_id=enrollment.commitment_id or "",
         kind="enrollment",
         outcome=enrollment.status,
         reason=enrollment.failure_reason or "",
-        created_at=time.time(),
+        created_at=created_at,
     )
     return reports.build_report_puts(report)
 

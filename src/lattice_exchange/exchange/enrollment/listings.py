@@ -3,7 +3,6 @@
 import asyncio
 import os
 import secrets
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -16,7 +15,6 @@ from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.segment_list import check_segment_list
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.locks import delist_if_locked, is_locked
-from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.evidence import CommitmentEntry, EvidenceStore, SegmentClasses
 from lattice_exchange.exchange.market.market_cache import MarketCache
@@ -34,7 +32,7 @@ from lattice_exchange.protocol.seller_messages import (
     Segments,
     derive_table_id,
 )
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import MarketClock, Store
 
 _DAY_SECONDS = 86_400
 
@@ -57,7 +55,7 @@ class ListingService:
     evidence: EvidenceStore
     workers: WorkerPool
     market_cache: MarketCache
-    clock: Clock = time.time
+    clock: MarketClock
 
     async def get_listing_state(self, seller_id: str) -> ListingState:
         """Return what the ledger lists for `seller_id`."""

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
+from email.utils import formatdate
 from functools import partial
 from http import HTTPStatus
 from typing import Any, Protocol, cast
@@ -133,6 +134,7 @@ class Gateway:
             *self.address,
             create_connection=cast(type[ServerConnection], create_connection),
             process_request=self._check_handshake,
+            process_response=self._set_response_date,
             compression=None,
             server_header=None,
             max_size=ANONYMOUS_FRAME_BYTES,
@@ -281,6 +283,12 @@ class Gateway:
         response.headers[handshake.REFUSAL_HEADER] = refusal
         return response
 
+    def _set_response_date(self, _: ServerConnection, __: Request, response: Response) -> None:
+        """A seller renews its certificate by this header."""
+        del response.headers["Date"]
+        with suppress(LatticeError):
+            response.headers["Date"] = formatdate(self.store.read_time(), usegmt=True)
+
     async def _check_seller(
         self, connection: GatewayConnection, seller_id: str
     ) -> ConnectionRefusal | None:
@@ -321,7 +329,12 @@ class Gateway:
         channel = Channel(connection, throttle_frame=connection.throttle_frame)
         instance_id = connection.get_header(handshake.INSTANCE_HEADER)
         session = SellerSession(
-            self.presence, seller_id, connection.hash_client_key(), instance_id, channel
+            self.presence,
+            seller_id,
+            connection.hash_client_key(),
+            instance_id,
+            channel,
+            self.store.read_time,
         )
         self._register_session(session, connection)
         try:

@@ -41,8 +41,7 @@ class _Observation:
     """What this node has seen of one peer.
 
     Attributes:
-        initial_age_seconds: The first heartbeat's age by the wall clock, which may be skewed. None
-            once a second one has arrived.
+        initial_age_seconds: The first heartbeat's age, or None once a second one has arrived.
     """
 
     heartbeat_number: int = 0
@@ -110,7 +109,7 @@ class LivenessMonitor:
             observation.silent_seconds += interval_seconds
             heartbeat = heartbeats.get(peer_id)
             if heartbeat is not None and heartbeat.number > observation.heartbeat_number:
-                age_seconds = max(time.time() - heartbeat.published_at, 0.0)
+                age_seconds = max(self._store.read_time() - heartbeat.published_at, 0.0)
                 is_first = observation.initial_age_seconds == math.inf
                 observation.initial_age_seconds = age_seconds if is_first else None
                 observation.heartbeat_number, observation.silent_seconds = heartbeat.number, 0.0
@@ -139,9 +138,9 @@ class LivenessMonitor:
         return 0.0 if is_stale else interval_seconds
 
 
-def build_heartbeat(process_id: str, number: int) -> Put:
+def build_heartbeat(process_id: str, number: int, published_at: float) -> Put:
     """Return the write of a heartbeat. `number` must exceed that of the previous one."""
-    heartbeat = _NodeHeartbeat(number, time.time())
+    heartbeat = _NodeHeartbeat(number, published_at)
     key, value = _HEARTBEAT_PREFIX + process_id, msgspec.msgpack.encode(heartbeat)
     return Put(key, value, heartbeat.published_at + RETENTION_SECONDS)
 

@@ -36,10 +36,13 @@ class OutageTracker:
         self._latest_outage = self._get_latest_outage()
         self.written_at = time.monotonic()
 
-    def measure_recovery(self, start_time: float, end_time: float) -> float:
-        """Return the seconds since an outage that overlaps these Unix times, or infinity."""
+    def measure_recovery(self, start_time: float, end_time: float, market_time: float) -> float:
+        """Return the seconds since an outage that overlaps this period, or infinity.
+
+        All three arguments are readings of the market clock, and `market_time` is the present one.
+        """
         started_at, ended_at = self._get_latest_outage()
-        offset_seconds = time.time() - (now := time.monotonic())
+        offset_seconds = market_time - (now := time.monotonic())
         if start_time < ended_at + offset_seconds and started_at + offset_seconds < end_time:
             return now - ended_at
         return math.inf

@@ -107,7 +107,9 @@ class RosterPublisher:
             self._changes, self._sellers_renewed_at = {**dict(oldest), **self._changes}, now
         # A failed attempt may have been stored, so its number is never used again. The clock keeps
         # the numbers above those of the node's previous run.
-        number = self._write_number = max(self._write_number + 1, time.time_ns())
+        number = self._write_number = max(
+            self._write_number + 1, int(self._store.read_time() * 1e9)
+        )
         if (
             self._changes
             or announcements != self._roster.announcements
@@ -116,7 +118,7 @@ class RosterPublisher:
         ):
             await self._write_roster(number, announcements)
             self._roster_written_at = now
-        elif time.time() // HEARTBEAT_INTERVAL_SECONDS != self._heartbeat_tick:
+        elif self._store.read_time() // HEARTBEAT_INTERVAL_SECONDS != self._heartbeat_tick:
             await self._write_with_heartbeat(number, [])
 
     async def _write_roster(self, number: int, announcements: Announcements) -> None:
@@ -134,13 +136,13 @@ class RosterPublisher:
             change_numbers=numbers,
             announcements=announcements,
             number=number,
-            published_at=time.time(),
+            published_at=self._store.read_time(),
         )
         puts = [
             Put(build_seller_key(roster.node_id, item.seller_id), msgspec.msgpack.encode(item))
             for item in changed
         ]
-        key, expires_at = ROSTER_PREFIX + self.process_id, time.time() + RETENTION_SECONDS
+        key, expires_at = ROSTER_PREFIX + self.process_id, roster.published_at + RETENTION_SECONDS
         puts.append(Put(key, msgspec.msgpack.encode(roster), expires_at))
         self._is_announced = False
         await self._write_with_heartbeat(number, puts)
@@ -156,8 +158,9 @@ class RosterPublisher:
         self._roster, self._changes, self._is_announced = roster, {}, True
 
     async def _write_with_heartbeat(self, number: int, puts: list[Put]) -> None:
-        self._heartbeat_tick = time.time() // HEARTBEAT_INTERVAL_SECONDS
-        await self._store.put_many([build_heartbeat(self.process_id, number), *puts])
+        published_at = self._store.read_time()
+        self._heartbeat_tick = published_at // HEARTBEAT_INTERVAL_SECONDS
+        await self._store.put_many([build_heartbeat(self.process_id, number, published_at), *puts])
         self.outages.record_write()
 
 

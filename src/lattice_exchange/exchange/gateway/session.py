@@ -1,7 +1,6 @@
 """One seller's connection to this node."""
 
 import asyncio
-import time
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
@@ -25,6 +24,7 @@ from lattice_exchange.protocol.seller_messages import (
     Heartbeat,
     RefusalCode,
 )
+from lattice_exchange.store.base import MarketClock
 
 # How long a seller has to connect again and be greeted, after a failover or this node's outage.
 GRACE_SECONDS = 15.0
@@ -89,7 +89,9 @@ class SellerSession:
         key_hash: str,
         instance_id: str,
         channel: Channel,
+        clock: MarketClock,
     ) -> None:
+        self._clock = clock
         self._presence_view = presence_view
         self.seller_id = seller_id
         self.key_hash = key_hash
@@ -171,7 +173,7 @@ class SellerSession:
             is_adopted=False,
             heartbeat=heartbeat,
             key_hash=self.key_hash,
-            received_at=max(time.time(), known.received_at + _CLOCK_TICK_SECONDS if known else 0),
+            received_at=max(self._clock(), known.received_at + _CLOCK_TICK_SECONDS if known else 0),
             session_number=self.session_number or 0,
         )
 
@@ -216,6 +218,6 @@ class SellerSession:
             self._presence_view.set_local(self.seller_id, None)
 
     def _read_connection_time(self) -> float:
-        """Return the Unix time, or a later one than a gateway with a fast clock has reported."""
+        """Return the market time, or the least one that follows each earlier connection."""
         earlier = self._presence_view.list_connections(self.seller_id)
-        return max([time.time(), *(item.connected_at + _CLOCK_TICK_SECONDS for item in earlier)])
+        return max([self._clock(), *(item.connected_at + _CLOCK_TICK_SECONDS for item in earlier)])

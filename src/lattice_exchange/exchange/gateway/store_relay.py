@@ -6,7 +6,6 @@ Only a node that is named scans for requests, so an intact network pays nothing 
 
 import asyncio
 import secrets
-import time
 from collections.abc import Callable
 
 import msgspec
@@ -48,7 +47,7 @@ class StoreChannel:
         request_key = _build_request_prefix(self._node_id) + secrets.token_hex(12)
         try:
             async with asyncio.timeout(timeout_seconds):
-                await self._store.put_many([_build_put(request_key, message)])
+                await self._store.put_many([_build_put(self._store, request_key, message)])
                 return require_reply(await self._wait_for_reply(request_key), reply_type)
         except StoreError as error:
             raise ConnectionError(error.message) from None
@@ -88,13 +87,14 @@ class StoreRelayServer:
             reply = await self._handler(decode_relay_message(document.decode(_StoredMessage).body))
         except RefusedError as error:
             reply = Refusal(error.code, error.retry_after_seconds)
-        puts = [] if reply is None else [_build_put(_build_reply_key(document.key), reply)]
+        reply_key = _build_reply_key(document.key)
+        puts = [] if reply is None else [_build_put(self._store, reply_key, reply)]
         await self._store.write_documents(puts, [document.key])
 
 
-def _build_put(key: str, message: Message) -> Put:
+def _build_put(store: Store, key: str, message: Message) -> Put:
     stored = _StoredMessage(msgspec.msgpack.encode(message))
-    return Put(key, msgspec.msgpack.encode(stored), time.time() + _RETENTION_SECONDS)
+    return Put(key, msgspec.msgpack.encode(stored), store.read_time() + _RETENTION_SECONDS)
 
 
 def _build_request_prefix(node_id: str) -> str:

@@ -56,7 +56,8 @@ Precondition = Annotated[
 async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaInfo:
     """Fit the public transform on a reference set, and publish the market's schema."""
     schema = await call.services.schemas.publish_schema(
-        data, lambda fitted: [build_action_put("publish_schema", fitted.hash)]
+        data,
+        lambda fitted: [build_action_put(call.services.clock(), "publish_schema", fitted.hash)],
     )
     return describe_schema(schema)
 

@@ -1,6 +1,5 @@
 """HTTP handlers for payments and deliveries."""
 
-import time
 from typing import Any
 
 from msgspec import UNSET
@@ -94,7 +93,7 @@ async def record_forbidden_payment(
         quote = verify_document(data.quote, Quote, services.signer.public_key)
     except LatticeError:
         return  # No copy of this request can succeed.
-    if quote.buyer_id == party.party_id and time.time() < quote.expires_at:
+    if quote.buyer_id == party.party_id and services.clock() < quote.expires_at:
         await services.ledger.refuse_payment(
             party.party_id, data.idempotency_key, quote.quote_id, refusal
         )

@@ -21,7 +21,7 @@ from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.signatures import DocumentSigner
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import MarketClock, Store
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -29,6 +29,7 @@ class ApiServices:
     """What the API and the console are built from. No handler reaches a seller's connection."""
 
     config: ExchangeConfig
+    clock: MarketClock
     store: Store
     ledger: Ledger
     signer: DocumentSigner

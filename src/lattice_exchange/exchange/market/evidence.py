@@ -8,7 +8,6 @@ and has made no large erasure from them since.
 
 import asyncio
 import hashlib
-import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import dropwhile, islice
@@ -407,7 +406,7 @@ class EvidenceStore:
             await put_blob(self._store, _build_blob_key(kind, sketch.commitment_id), data)
         if sequence is None:
             await self.refresh_index()
-            sequence = max(time.time_ns() // 1_000, self._next_sequence)
+            sequence = max(int(self._store.read_time() * 1e6), self._next_sequence)
         row_count = sketch.header.credited_row_count
         await self._appends.submit_request(
             SketchEntry(sketch.commitment_id, row_count, sequence=sequence)

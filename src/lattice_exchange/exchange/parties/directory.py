@@ -7,7 +7,6 @@ copy is current, which is how a revocation takes effect at once on every node.
 
 import hmac
 import secrets
-import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -198,11 +197,12 @@ class Directory:
         """
         api_key = create_secret("lxk")
         join_token = create_secret("lxj") if request.role == "seller" else None
-        expires_at = time.time() + JOIN_TOKEN_LIFETIME_SECONDS if join_token else None
 
         def build_entry() -> _LogEntry:
+            now = self._store.read_time()
+            expires_at = now + JOIN_TOKEN_LIFETIME_SECONDS if join_token else None
             party = self.get_party(request.party_id) or Party(
-                request.party_id, request.role, request.party_id, "active", time.time()
+                request.party_id, request.role, request.party_id, "active", now
             )
             if party.role != request.role or party.status == "revoked":
                 raise LatticeError(
@@ -219,7 +219,9 @@ class Directory:
                 seller_key_hash=_REVOKED_KEY_HASH if is_key_revoked else key_hash,
                 store_name=self._choose_store_name(party),
             )
-            return _LogEntry(_build_action("admit_party", party.party_id, role=party.role), record)
+            return _LogEntry(
+                _build_action(now, "admit_party", party.party_id, role=party.role), record
+            )
 
         record = (await self._append_entry(build_entry, version, request_hash)).get_record()
         return Admission(record.party, api_key, join_token, record.join_token_expires_at)
@@ -239,7 +241,9 @@ class Directory:
             if party.status == "revoked" and update.status not in (None, "revoked"):
                 raise LatticeError(ErrorCode.INVALID_REQUEST, f"{party_id=} is permanently revoked")
             record = replace(self._records[party_id], party=replace(party, **changes))
-            return _LogEntry(_build_action("update_party", party_id, **changes), record)
+            return _LogEntry(
+                _build_action(self._store.read_time(), "update_party", party_id, **changes), record
+            )
 
         return (await self._append_entry(build_entry, version, request_hash)).get_record().party
 
@@ -250,7 +254,7 @@ class Directory:
         changes = _get_changed_fields(update)
 
         def build_entry() -> _LogEntry:
-            action = _build_action("update_settings", "market", **changes)
+            action = _build_action(self._store.read_time(), "update_settings", "market", **changes)
             return _LogEntry(action, settings=replace(self.settings, **changes))
 
         entry = await self._append_entry(build_entry, version, request_hash)
@@ -263,7 +267,7 @@ class Directory:
             ExpiredTokenError: The token is older than `JOIN_TOKEN_LIFETIME_SECONDS`.
             LatticeError: The token is unknown, replaced, or bound to another key.
         """
-        token_hash, request_time = hash_secret(join_token), time.time()
+        token_hash, request_time = hash_secret(join_token), self._store.read_time()
 
         def find_record() -> _PartyRecord:
             for record in self._records.values():
@@ -284,7 +288,10 @@ class Directory:
             record = replace(
                 find_record(), is_join_token_redeemed=True, seller_key_hash=public_key_hash
             )
-            return _LogEntry(_build_action("redeem_join_token", record.party.party_id), record)
+            return _LogEntry(
+                _build_action(self._store.read_time(), "redeem_join_token", record.party.party_id),
+                record,
+            )
 
         await self.refresh_state()
         if not find_record().is_join_token_redeemed:
@@ -295,7 +302,7 @@ class Directory:
         self, action: str, target: str, *, once_key: str | None = None, **parameters: object
     ) -> None:
         """Log an action whose effect is stored elsewhere, at most once for each `once_key`."""
-        puts = [build_action_put(action, target, **parameters)]
+        puts = [build_action_put(self._store.read_time(), action, target, **parameters)]
         marker_keys = [] if once_key is None else [f"directory/logged/{once_key}"]
         await self._store.write_documents(
             puts + [Put(key, b"") for key in marker_keys],
@@ -432,9 +439,9 @@ def hash_request(request_id: str | None, *arguments: object) -> str | None:
     return request_id and hash_secret(msgspec.json.encode([request_id, *arguments]).decode())
 
 
-def build_action_put(action: str, target: str, **parameters: object) -> Put:
+def build_action_put(created_at: float, action: str, target: str, **parameters: object) -> Put:
     """Return an entry of the action log, for the write that has the action's effect."""
-    return _build_history_put(_build_action(action, target, **parameters))
+    return _build_history_put(_build_action(created_at, action, target, **parameters))
 
 
 def describe_logged_action(document: Document) -> str | None:
@@ -452,9 +459,11 @@ def _get_changed_fields(update: msgspec.Struct) -> dict[str, object]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def _build_action(action: str, target: str, **parameters: object) -> OperatorAction:
+def _build_action(
+    created_at: float, action: str, target: str, **parameters: object
+) -> OperatorAction:
     texts = {name: str(value) for name, value in parameters.items()}
-    return OperatorAction(time.time(), action, target, texts)
+    return OperatorAction(created_at, action, target, texts)
 
 
 def _build_history_put(action: OperatorAction) -> Put:

@@ -3,14 +3,12 @@
 import asyncio
 import math
 import os
-import time
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.market.owned_profiles import EarlierPurchase, PurchaseReader
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
@@ -33,6 +31,7 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument
+from lattice_exchange.store.base import MarketClock
 from lattice_exchange.valuation.pricing.entitlement import NO_OWNERSHIP, Ownership
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
@@ -57,7 +56,7 @@ class QuoteService:
     quote_store: QuoteStore
     metrics: NodeMetrics
     owned_models: PurchaseReader
-    clock: Clock = time.time
+    clock: MarketClock
 
     async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
         """Value `request`, and return the signed quote once it is stored."""

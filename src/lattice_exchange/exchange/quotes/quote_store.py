@@ -26,7 +26,6 @@ class QuoteStore:
         purge_at = quote.expires_at + self._retention_seconds
         try:
             store = await self._get_store(quote.buyer_id)
-            purge_at += store.measure_clock_lag(quote.issued_at)
             await store.insert_immutable(Put(key, msgspec.msgpack.encode(signed), purge_at))
         except LatticeError as error:
             # A quote that was stored but not returned has no effect, so a retry is always safe.

@@ -1,7 +1,6 @@
 """Accepted valuations: stored before they are acknowledged, and finished by any node."""
 
 import hashlib
-import time
 from collections.abc import Callable
 
 import msgspec
@@ -46,7 +45,8 @@ class ValuationJobService:
         name = f"{buyer_id}/{job_id}"
         while (record := await self._store.get_object(_JOB_PREFIX + name, _JobRecord)) is None:
             await self._validate_request(buyer_id, request)
-            record = _JobRecord(buyer_id, request, ValuationJob(job_id, "pending", time.time()))
+            job = ValuationJob(job_id, "pending", self._store.read_time())
+            record = _JobRecord(buyer_id, request, job)
             puts = [
                 Put(_JOB_PREFIX + name, msgspec.msgpack.encode(record)),
                 Put(PENDING_PREFIX + name, b""),
@@ -109,7 +109,7 @@ class ValuationJobService:
                 message = f"{error.message}, in each of {record.crash_count} attempts"
                 job = replace(record.job, status="failed", error=ErrorResponse(error.code, message))
             finished = msgspec.msgpack.encode(replace(record, job=job))
-            purge_at = max(time.time(), self._store.estimate_time()) + _RETENTION_SECONDS
+            purge_at = self._store.read_time() + _RETENTION_SECONDS
             put = Put(_JOB_PREFIX + name, finished, purge_at)
             await self._store.write_documents([put], [PENDING_PREFIX + name], fence=fence)
 

@@ -6,7 +6,6 @@ the speed of all nodes, whichever of them die.
 """
 
 import asyncio
-import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
@@ -14,7 +13,6 @@ from dataclasses import dataclass
 
 import structlog
 
-from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -33,7 +31,7 @@ from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Store, StoreError
+from lattice_exchange.store.base import MarketClock, Store, StoreError
 from lattice_exchange.store.leases import LeaseManager
 
 _LEASE_SECONDS = 4.0
@@ -60,7 +58,7 @@ class DeliveryService:
     jobs: TrainingJobService
     builder: ModelBuilder
     is_assigned: Callable[[str], bool]
-    clock: Clock = time.time
+    clock: MarketClock
 
     def __post_init__(self) -> None:
         self._purchases = PurchaseStore(self.store)

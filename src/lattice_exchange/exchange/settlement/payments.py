@@ -79,8 +79,6 @@ class PaymentService:
         self._settlements: KeyedTasks[Payment] = KeyedTasks("settlement")
         self._stall_detector = StallDetector()
         self._sweep_fence: Fence | None = None
-        # Set by a sweep that finds a hold which has expired only by this node's clock.
-        self.unconfirmed_expiry = asyncio.Event()
         self._outcome_counter = Counter(
             "lattice_settlements",
             "Payments that this node drove to their end, by void reason or `settled`.",
@@ -147,25 +145,18 @@ class PaymentService:
         The lease of `fence` only saves duplicate work, because the ledger applies each step once.
         """
         ledger = self.ledger
-        held = await ledger.observe_held_payments()
+        held = await ledger.list_held_payments()
         # After a takeover, the payments have already waited for the previous holder's lease.
         stalled = self._stall_detector.find_stalled(held, is_overdue=fence != self._sweep_fence)
         self._sweep_fence = fence
         if stalled:
-            start_time = time.time()
-            deadlines = {item.payment_id: ledger.compute_hold_deadline(item) for item in stalled}
             expired_ids = {payment.payment_id for payment in await ledger.void_expired_payments()}
             is_paused = (await ledger.get_head()).is_paused
             for payment in stalled:
-                if payment.payment_id in expired_ids:
-                    continue
-                # This clock may be the only one by which a payment that is still held has expired.
-                if not is_paused and time.time() < deadlines[payment.payment_id]:
+                if not is_paused and payment.payment_id not in expired_ids:
                     self.start_settlement(payment)
             await asyncio.gather(*map(self.deliveries.cancel_job, expired_ids))
             await asyncio.gather(*map(self._void_if_declined, stalled))
-            if any(deadlines[key] <= start_time for key in deadlines.keys() - expired_ids):
-                self.unconfirmed_expiry.set()
 
     async def void_payment(
         self, payment_id: str, reason: str, seller_id: str | None = None
@@ -236,7 +227,7 @@ class PaymentService:
         purchase = await self._purchases.get_purchase(payment.payment_id)
         if purchase.decode_quote().format_version != 1:
             return False
-        while needs_upgrade() and time.time() < payment.expires_at:  # noqa: ASYNC110
+        while needs_upgrade() and self.store.read_time() < payment.expires_at:  # noqa: ASYNC110
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         return True
 

@@ -6,7 +6,6 @@ node accepts one only with the exchange's signature and from the same code.
 
 import asyncio
 import hashlib
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,7 +20,7 @@ from lattice_exchange.exchange.workers.cache_files import (
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
-from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.base import MarketClock, StoreError
 from lattice_exchange.store.blobs import get_blob, put_blob
 
 _MAX_RETENTION_SECONDS = 86_400.0
@@ -43,11 +42,16 @@ class NetworkStore:
     """Copies the cache files of trained networks to and from the store."""
 
     def __init__(
-        self, get_store: StoreLookup, signer: DocumentSigner, task_lifetime_seconds: float
+        self,
+        get_store: StoreLookup,
+        signer: DocumentSigner,
+        task_lifetime_seconds: float,
+        clock: MarketClock,
     ) -> None:
         self._retention_seconds = min(task_lifetime_seconds, _MAX_RETENTION_SECONDS)
         self._get_store = get_store
         self._signer = signer
+        self._clock = clock
         self._prefix = f"prepared/{compute_code_fingerprint()}/"
 
     async def publish_file(self, buyer_id: str, key: str, file: CacheFile) -> None:
@@ -61,7 +65,7 @@ class NetworkStore:
         digest = self._build_digest(key, content)
         entry = _Entry(self._signer.sign_document(digest), content)
         with suppress(StoreError):
-            expires_at = time.time() + self._retention_seconds
+            expires_at = self._clock() + self._retention_seconds
             store = await self._get_store(buyer_id)
             await put_blob(store, digest.key, msgspec.msgpack.encode(entry), expires_at=expires_at)
 

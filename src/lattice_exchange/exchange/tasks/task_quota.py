@@ -5,7 +5,6 @@ task then costs more than it can reveal: see docs/cheating.md.
 """
 
 import math
-import time
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -17,6 +16,7 @@ from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import MarketClock
 
 FREE_DAY_COUNT = 3
 """The free allowance, as a multiple of the buyer's `tasks_per_day`."""
@@ -45,12 +45,14 @@ class TaskQuota:
         directory: Directory,
         ledger: LedgerReader,
         find_quote: Callable[[str], Awaitable[Quote | None]],
+        clock: MarketClock,
     ) -> None:
         """`find_quote` takes a payment ID."""
         self._find_quote = find_quote
         self._get_store = get_store
         self._directory = directory
         self._ledger = ledger
+        self._clock = clock
 
     async def check_quota(self, buyer_id: str, task_id: str) -> None:
         """Refuse the task before any work is spent on it. This charges nothing."""
@@ -93,7 +95,7 @@ class TaskQuota:
     def _add_task(
         self, buyer_id: str, task_id: str, usage: _QuotaUsage | None, total_limit: int
     ) -> _QuotaUsage:
-        now, max_task_count = time.time(), self._directory.get_quota(buyer_id).tasks_per_day
+        now, max_task_count = self._clock(), self._directory.get_quota(buyer_id).tasks_per_day
         usage = usage or _QuotaUsage()
         total_count = usage.total_count + (task_id not in usage.created_at)
         if total_count > max(total_limit, usage.total_count):

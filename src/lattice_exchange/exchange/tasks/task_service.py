@@ -1,7 +1,6 @@
 """Buyers' tasks: stored once, and cached in prepared form on each node that values them."""
 
 import asyncio
-import time
 from collections.abc import MutableMapping
 from dataclasses import dataclass
 
@@ -35,6 +34,7 @@ from lattice_exchange.protocol.api_quotes import (
     encode_task_request,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
+from lattice_exchange.store.base import MarketClock
 
 _MAX_CACHED_BYTES = 4 * 2**30
 
@@ -53,6 +53,7 @@ class TaskService:
     def __init__(
         self,
         config: ExchangeConfig,
+        clock: MarketClock,
         get_store: StoreLookup,
         quota: TaskQuota,
         directory: Directory,
@@ -66,6 +67,7 @@ class TaskService:
         self._lineages = lineages
         self._lifetime_seconds = config.task_lifetime_seconds
         self._task_store = TaskStore(get_store, config.market.hold_seconds)
+        self._clock = clock
         self._quota = quota
         self._directory = directory
         self._schemas = schemas
@@ -114,7 +116,7 @@ class TaskService:
     async def load_task(self, buyer_id: str, task_id: str) -> CachedTask:
         """Return an unexpired task with its prepared form, or raise `not_found`."""
         cached = await self._load_prepared_task(buyer_id, task_id)
-        if is_expired(cached.task):
+        if is_expired(cached.task, self._clock()):
             raise build_not_found_error(buyer_id, task_id)
         return cached
 
@@ -130,7 +132,7 @@ class TaskService:
         self, buyer_id: str, task_id: str, request: TaskRequest, encoded_request: bytes
     ) -> Task:
         existing = await self._task_store.find_task(buyer_id, task_id)
-        if existing is not None and not is_expired(existing):
+        if existing is not None and not is_expired(existing, self._clock()):
             return existing
         self._check_validation_size(len(request.validation.labels))
         await self._quota.check_quota(buyer_id, task_id)
@@ -139,7 +141,7 @@ class TaskService:
         file, group_names = await self._preparer.prepare_task(buyer_id, request, encoded_request)
         await self._quota.charge_quota(buyer_id, task_id)
         lineage_id = await self._lineages.register_task(buyer_id, request, label_groups, earlier_id)
-        created_at = time.time()
+        created_at = self._clock()
         task = Task(
             task_id=task_id,
             buyer_id=buyer_id,
@@ -193,7 +195,7 @@ class TaskService:
             return await asyncio.shield(preparation)
         # Any node may have retained or recreated the task. A stale expiry would shorten a quote.
         lifetime_seconds = self._directory.settings.quote_lifetime_seconds
-        if is_expired(cached.task, lifetime_seconds):
+        if is_expired(cached.task, self._clock() + lifetime_seconds):
             return self._cache_task(CachedTask(await self.get_task(buyer_id, task_id), cached.file))
         return cached
 

@@ -1,7 +1,6 @@
 """Durable storage of tasks. A task expires and is purged, unless one of its quotes is sold."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator
 from functools import partial
 
@@ -87,7 +86,9 @@ class TaskStore:
         while True:
             document = await store.get_document(key)
             stored = None if document is None else document.decode(Task)
-            if stored and (stored.expires_at is None or (purge_at and not is_expired(stored))):
+            if stored and (
+                stored.expires_at is None or (purge_at and not is_expired(stored, task.created_at))
+            ):
                 return stored
             if stored:  # Only `update_label_type` changes it.
                 task = msgspec.structs.replace(task, has_text_labels=stored.has_text_labels)
@@ -133,9 +134,9 @@ class TaskStore:
                 await store.write_documents(deletes=[document.key, _build_history_key(task)])
 
 
-def is_expired(task: Task, after_seconds: float = 0.0) -> bool:
-    """Return whether `task` can no longer be quoted, now or in `after_seconds`."""
-    return task.expires_at is not None and task.expires_at <= time.time() + after_seconds
+def is_expired(task: Task, market_time: float) -> bool:
+    """Return whether `task` can no longer be quoted at `market_time`."""
+    return task.expires_at is not None and task.expires_at <= market_time
 
 
 def build_task_key(buyer_id: str, task_id: str) -> str:

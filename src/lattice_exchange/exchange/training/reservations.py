@@ -5,7 +5,6 @@ It therefore ends even if a seller was offline at the void, or the voiding node 
 """
 
 import asyncio
-import time
 
 import msgspec
 
@@ -31,7 +30,7 @@ class _Reservation(msgspec.Struct, frozen=True):
 async def record_reservation(store: Store, payment_id: str, plan: PilotPlan) -> None:
     """Note that the participants of `plan` are about to reserve its cost."""
     reservation = _Reservation(plan.pilot_id, [item.seller_id for item in plan.participants])
-    expires_at = time.time() + RESERVATION_SECONDS
+    expires_at = store.read_time() + RESERVATION_SECONDS
     await store.put_object(_KEY_PREFIX + payment_id, reservation, expires_at=expires_at)
 
 
