@@ -10,7 +10,7 @@ import typer
 from threadpoolctl import threadpool_limits
 
 from benchmarks.accuracy.report import MarketResult, format_report, write_plot
-from calibration.corpus.catalogue import HELD_OUT_SOURCES, get_source, load_market
+from calibration.corpus.catalogue import get_source, is_sealed, load_market
 from calibration.corpus.tasks import list_tasks
 from testing.accuracy.records import read_run
 from testing.accuracy.runs import ResultDirectory, run_cluster, run_projektor
@@ -47,7 +47,7 @@ def collect_quotes(
         if release_python is not None:
             tasks = list(filter(is_supported_by_first_release, tasks))
         constants_path = None
-        if left_out is not None and get_source(name) not in HELD_OUT_SOURCES:
+        if left_out is not None and not is_sealed(get_source(name)):
             constants_path = left_out / f"constants-without-{get_source(name)}.json"
         interpreter = release_python or Path(sys.executable)
         run_cluster(market, tasks, path, interpreter, workers, constants_path)

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
-from calibration.corpus.catalogue import HELD_OUT_ENCODER_MARKETS, get_source, is_real, load_market
+from calibration.corpus.catalogue import get_source, is_real, load_market
 from calibration.corpus.truth import METRICS
 from testing.accuracy.error_statistics import Estimate, summarize_errors
 from testing.accuracy.evaluation import MAIN_CONDITION, MarketEvaluation
@@ -102,8 +102,7 @@ def write_plot(results: Sequence[MarketResult], path: Path) -> None:
 def _group_results(results: Sequence[MarketResult], get_group: Callable[[str], str]) -> Groups:
     groups = defaultdict(list)
     for result in results:
-        is_separate = result.name in HELD_OUT_ENCODER_MARKETS
-        groups[result.name if is_separate else get_group(result.name)].append(result)
+        groups[get_group(result.name)].append(result)
     return groups
 
 

@@ -1,14 +1,35 @@
 """Simulated cameras, which shift a site's images before they are embedded."""
 
 import io
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
-from PIL import Image, ImageFilter
+from PIL import Image, ImageEnhance, ImageFilter
 
 _SENSOR_PIXELS = 64
-_CAMERA_SEVERITIES = (0.3, 0.6, 1.0, 1.4)
+_MILD_SEVERITIES = (0.3, 0.6, 1.0, 1.4)
+_STRONG_SEVERITY_RANGE = (0.6, 2.0)
+
+
+@dataclass(frozen=True)
+class ImageProcessing:
+    """A camera's mounting and firmware. A `saturation` or `contrast` of 1 changes nothing."""
+
+    rotation_degrees: float
+    saturation: float
+    contrast: float
+    stored_pixels: int
+    jpeg_quality: int
+
+    def process_image(self, image: Image.Image) -> Image.Image:
+        """Return `image` as it is decoded from the camera's file."""
+        image = image.rotate(self.rotation_degrees, Image.Resampling.BILINEAR)
+        image = ImageEnhance.Color(image).enhance(self.saturation)
+        image = ImageEnhance.Contrast(image).enhance(self.contrast)
+        file = io.BytesIO()
+        image.resize((self.stored_pixels,) * 2).save(file, "JPEG", quality=self.jpeg_quality)
+        return Image.open(file)
 
 
 @dataclass(frozen=True)
@@ -21,6 +42,7 @@ class Camera:
     gamma: float
     vignetting: float
     noise_deviation: float
+    processing: ImageProcessing | None = None
 
     def render_view(self, content: bytes, size: int, random: np.random.Generator) -> Image.Image:
         """Photograph the image file `content` with random framing, exposure and noise."""
@@ -36,19 +58,39 @@ class Camera:
         pixels *= falloff[:, :, None] * self.channel_gains * random.lognormal(0, 0.08)
         pixels += self.noise_deviation * random.standard_normal(pixels.shape, np.float32)
         image = Image.fromarray(np.rint(255 * pixels.clip(0, 1)).astype(np.uint8))
+        if self.processing is not None:
+            image = self.processing.process_image(image)
         return image.resize((size, size), Image.Resampling.BICUBIC)
 
 
-def draw_cameras(random: np.random.Generator) -> list[Camera]:
-    """Draw the cameras of one image set, in order of increasing distortion."""
+def draw_mild_cameras(random: np.random.Generator) -> list[Camera]:
+    """Draw four cameras that differ only in their optics and color response."""
+    return [_draw_camera(severity, random) for severity in _MILD_SEVERITIES]
+
+
+def draw_strong_cameras(camera_count: int, random: np.random.Generator) -> list[Camera]:
+    """Draw cameras with larger distortions, each with its own `ImageProcessing`."""
     return [
-        Camera(
-            field_of_view=1 - severity * random.uniform(0, 0.12),
-            blur_radius=severity * random.uniform(0.1, 0.9),
-            channel_gains=random.lognormal(0, 0.12 * severity, 3).astype(np.float32),
-            gamma=random.lognormal(0, 0.25 * severity),
-            vignetting=severity * random.uniform(0, 0.4),
-            noise_deviation=severity * random.uniform(0, 0.025),
+        replace(
+            _draw_camera(severity, random),
+            processing=ImageProcessing(
+                rotation_degrees=random.uniform(-20, 20) * (random.random() < 0.4),
+                saturation=random.uniform(0.3, 1.6),
+                contrast=random.lognormal(0, 0.25),
+                stored_pixels=int(random.integers(32, _SENSOR_PIXELS + 1)),
+                jpeg_quality=int(random.integers(45, 96)),
+            ),
         )
-        for severity in _CAMERA_SEVERITIES
+        for severity in np.linspace(*_STRONG_SEVERITY_RANGE, camera_count).tolist()
     ]
+
+
+def _draw_camera(severity: float, random: np.random.Generator) -> Camera:
+    return Camera(
+        field_of_view=1 - severity * random.uniform(0, 0.12),
+        blur_radius=severity * random.uniform(0.1, 0.9),
+        channel_gains=random.lognormal(0, 0.12 * severity, 3).astype(np.float32),
+        gamma=random.lognormal(0, 0.25 * severity),
+        vignetting=severity * random.uniform(0, 0.4),
+        noise_deviation=severity * random.uniform(0, 0.025),
+    )

@@ -7,16 +7,18 @@ import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
-from calibration.corpus.cameras import Camera, draw_cameras
-from calibration.corpus.embeddings import ENCODERS, EmbeddingStore, ViewIndex
+from calibration.corpus.cameras import Camera, draw_mild_cameras, draw_strong_cameras
+from calibration.corpus.embeddings import ENCODERS, CameraSet, EmbeddingStore, ViewIndex
 from calibration.corpus.encoders import Encoder, load_encoder
 from calibration.corpus.image_sets import IMAGE_SETS, LabelledImage
 
 _BATCH_SIZE = 64
+_MIN_STRONG_CAMERA_COUNT = 6
 _DEFAULT_ENCODERS = ("resnet18", "dinov2", "resnet50")
 
 
@@ -53,23 +55,31 @@ def draw_views(
 
 
 def embed_image_set(
-    store: EmbeddingStore, source_path: Path, encoder_names: Sequence[str], worker_count: int
+    store: EmbeddingStore,
+    source_paths: Sequence[Path],
+    encoder_names: Sequence[str],
+    worker_count: int,
 ) -> None:
     """Write the view index of `store.image_set`, and its features for each encoder."""
     global _job
     image_set = IMAGE_SETS[store.image_set]
-    seed = zlib.crc32(store.image_set.encode())
+    views_per_image = image_set.views_per_image[store.camera_set]
+    seed = zlib.crc32(store.name.encode())
     random = np.random.default_rng(seed)
-    cameras = draw_cameras(random)
-    images = image_set.read_distinct_images(source_path)
-    index = draw_views(images, image_set.views_per_image, len(cameras), random)
+    if store.camera_set == "mild":
+        cameras = draw_mild_cameras(random)
+    else:
+        cameras = draw_strong_cameras(max(views_per_image, _MIN_STRONG_CAMERA_COUNT), random)
+    images = image_set.read_distinct_images(source_paths)
+    index = draw_views(images, views_per_image, len(cameras), random)
     store.write_index(index)
     views = [
         (cameras[camera_index], images[image_index].content)
         for camera_index, image_index in zip(index.camera_indices, index.image_indices, strict=True)
     ]
     for name in encoder_names:
-        _job = _EmbeddingJob(views, load_encoder(ENCODERS[name]), ENCODERS[name].input_pixels, seed)
+        spec = ENCODERS[name]
+        _job = _EmbeddingJob(views, load_encoder(spec, _BATCH_SIZE), spec.input_pixels, seed)
         with multiprocessing.get_context("fork").Pool(worker_count) as pool:
             batches = pool.map(_embed_batch, range(0, len(views), _BATCH_SIZE), chunksize=2)
         np.save(store.get_features_path(name), np.concatenate(batches))
@@ -79,13 +89,14 @@ def embed_image_set(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("image_set", choices=IMAGE_SETS)
-    parser.add_argument("source", type=Path, help="the set's git clone or directory of IDX files")
+    parser.add_argument("sources", type=Path, nargs="+", help="git clones, or the IDX directory")
+    parser.add_argument("--cameras", choices=get_args(CameraSet), default="mild")
     parser.add_argument("--corpus", type=Path, required=True, help="the corpus directory")
     parser.add_argument("--encoders", nargs="+", choices=ENCODERS, default=_DEFAULT_ENCODERS)
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
-    store = EmbeddingStore(arguments.corpus, arguments.image_set)
-    embed_image_set(store, arguments.source, arguments.encoders, arguments.workers)
+    store = EmbeddingStore(arguments.corpus, arguments.image_set, arguments.cameras)
+    embed_image_set(store, arguments.sources, arguments.encoders, arguments.workers)
 
 
 if __name__ == "__main__":

@@ -2,9 +2,13 @@
 
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
+
+CameraSet = Literal["mild", "strong"]
+"""How much the simulated cameras of an image set differ from each other."""
 
 
 @dataclass(frozen=True)
@@ -45,14 +49,20 @@ class ViewIndex:
 
 @dataclass(frozen=True)
 class EmbeddingStore:
-    """The files of `image_set` under `corpus_directory`."""
+    """The files of `image_set` and `camera_set` under `corpus_directory`."""
 
     corpus_directory: Path
     image_set: str
+    camera_set: CameraSet = "mild"
+
+    @property
+    def name(self) -> str:
+        """The name of the store's directory, and the seed of its cameras."""
+        return self.image_set + "-strong" * (self.camera_set == "strong")
 
     @property
     def _index_path(self) -> Path:
-        return self.corpus_directory / "embeddings" / self.image_set / "views.npz"
+        return self.corpus_directory / "embeddings" / self.name / "views.npz"
 
     def get_features_path(self, encoder_name: str) -> Path:
         """Return the path of the float16 array of shape (view_count, width)."""

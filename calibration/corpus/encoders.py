@@ -15,8 +15,8 @@ Encoder = Callable[[NDArray[np.uint8]], NDArray[np.float16]]
 """Maps RGB images of shape (image_count, size, size, 3) to shape (image_count, width)."""
 
 
-def load_encoder(spec: EncoderSpec) -> Encoder:
-    """Load the model of `spec` for single-threaded bfloat16 inference."""
+def load_encoder(spec: EncoderSpec, batch_size: int) -> Encoder:
+    """Compile the model of `spec` for up to `batch_size` images, in bfloat16 on one thread."""
     torch.set_num_threads(1)
     is_convolutional = spec.model_name.startswith("timm/")
     if is_convolutional:
@@ -31,11 +31,16 @@ def load_encoder(spec: EncoderSpec) -> Encoder:
     if isinstance(model, transformers.ViTModel):
         mean, deviation, options = 0.5, 0.5, {"interpolate_pos_encoding": True}
 
-    @torch.inference_mode()
-    def encode_images(images: NDArray[np.uint8]) -> NDArray[np.float16]:
-        pixels = (torch.from_numpy(images) / 255 - mean) / deviation
-        output = model(pixels.permute(0, 3, 1, 2).to(torch.bfloat16), **options)
-        features = output if is_convolutional else output.last_hidden_state[:, 0]
-        return features.to(torch.float16).numpy()
+    compiled_model = torch.compile(model, options={"freezing": True, "compile_threads": 1})
 
+    @torch.no_grad()
+    def encode_images(images: NDArray[np.uint8]) -> NDArray[np.float16]:
+        batch = np.resize(images, (batch_size, *images.shape[1:]))  # Another shape would recompile.
+        pixels = (torch.from_numpy(batch) / 255 - mean) / deviation
+        output = compiled_model(pixels.permute(0, 3, 1, 2).to(torch.bfloat16), **options)
+        features = output if is_convolutional else output.last_hidden_state[:, 0]
+        return features[: len(images)].to(torch.float16).numpy()
+
+    # The first call compiles, so it must precede the fork of the workers.
+    encode_images(np.zeros((1, spec.input_pixels, spec.input_pixels, 3), np.uint8))
     return encode_images

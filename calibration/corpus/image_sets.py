@@ -1,14 +1,18 @@
 """Public labelled image sets, read from git clones or IDX files. See README.md for credits."""
 
+import csv
 import gzip
 import io
 import re
 import subprocess
 import tarfile
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+
+from calibration.corpus.embeddings import CameraSet
 
 
 @dataclass(frozen=True)
@@ -31,26 +35,44 @@ class GitSource:
     directory: str
     path_pattern: str
 
-    def read_images(self, path: Path) -> list[LabelledImage]:
-        """Read the images of the clone at `path`, which needs no work tree."""
-        command = ["git", "-C", str(path), "archive", f"{self.commit}:{self.directory}"]
-        content = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
-        images = []
-        with tarfile.open(fileobj=io.BytesIO(content)) as archive:
-            for member in archive:
-                if match := re.fullmatch(self.path_pattern, member.name):
-                    image = content[member.offset_data : member.offset_data + member.size]
-                    subject = match.groupdict().get("subject", member.name)
-                    images.append(LabelledImage(image, match["class_name"], subject))
-        return images
+    def read_images(self, paths: Sequence[Path]) -> list[LabelledImage]:
+        """Read the images of the single clone of `paths`."""
+        (path,) = paths
+        return [
+            LabelledImage(content, match["class_name"], match.groupdict().get("subject", name))
+            for name, content in _read_git_files(path, f"{self.commit}:{self.directory}")
+            if (match := re.fullmatch(self.path_pattern, name))
+        ]
+
+
+@dataclass(frozen=True)
+class Ham10000Source:
+    """HAM10000 at DermaMNIST's resolution. A subject is a lesion."""
+
+    def read_images(self, paths: Sequence[Path]) -> list[LabelledImage]:
+        """Read the two clones of `paths`: that of the images, and that of the metadata."""
+        images_path, metadata_path = paths
+        names = ("dermamnist_split_info.csv", "HAM10000_metadata.csv")
+        tree = "4214fdc:DermaMNIST/DermaMNIST_Analysis"
+        files = dict(_read_git_files(metadata_path, tree, *names))
+        files.update(_read_git_files(images_path, "20e5afe:data/images"))
+        splits, metadata = (csv.DictReader(files[name].decode().splitlines()) for name in names)
+        labels = {row["image_id"]: (row["dx"], row["lesion_id"]) for row in metadata}
+        return [
+            LabelledImage(
+                files[f"DermaMNIST_{row['split']}_{row['index']}.jpg"], *labels[row["image_id"]]
+            )
+            for row in splits
+        ]
 
 
 @dataclass(frozen=True)
 class IdxSource:
     """The four gzipped IDX files of a set in MNIST's layout."""
 
-    def read_images(self, path: Path) -> list[LabelledImage]:
-        """Read the files in the directory `path`, and encode each image as PGM."""
+    def read_images(self, paths: Sequence[Path]) -> list[LabelledImage]:
+        """Read the files in the single directory of `paths`, and encode each image as PGM."""
+        (path,) = paths
         images = []
         for split in ("train", "t10k"):
             pixels = gzip.decompress((path / f"{split}-images-idx3-ubyte.gz").read_bytes())
@@ -65,28 +87,57 @@ class IdxSource:
 
 @dataclass(frozen=True)
 class ImageSet:
-    """A source of images, and the number of different cameras that photograph each image."""
+    """A source of images, and how many cameras of each camera set photograph an image."""
 
-    source: GitSource | IdxSource
-    views_per_image: int
+    source: GitSource | Ham10000Source | IdxSource
+    views_per_image: dict[CameraSet, int]
 
-    def read_distinct_images(self, path: Path) -> list[LabelledImage]:
-        """Read the images at `path`, keeping one of each group of byte-identical files."""
-        return list({image.content: image for image in self.source.read_images(path)}.values())
+    def read_distinct_images(self, paths: Sequence[Path]) -> list[LabelledImage]:
+        """Read the images at `paths`, keeping one of each group of byte-identical files."""
+        return list({image.content: image for image in self.source.read_images(paths)}.values())
+
+
+def _read_git_files(clone_path: Path, tree: str, *names: str) -> Iterator[tuple[str, bytes]]:
+    """Yield the path and content of `names` in `tree`, by default of all its files."""
+    command = ["git", "-C", str(clone_path), "archive", tree, *names]
+    content = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
+    with tarfile.open(fileobj=io.BytesIO(content)) as archive:
+        for member in archive:
+            yield member.name, content[member.offset_data : member.offset_data + member.size]
 
 
 _CLASS = r"(?P<class_name>[^/]+)"
 IMAGE_SETS = {
-    "cifar10": ImageSet(GitSource("d7d0561", "", rf"(train|test)/{_CLASS}/.+\.jpg"), 2),
-    "fashion": ImageSet(IdxSource(), 2),
-    "cifar100": ImageSet(GitSource("b105b30", "", rf"(train|test)/{_CLASS}/.+\.png"), 2),
+    "cifar10": ImageSet(
+        GitSource("d7d0561", "", rf"(train|test)/{_CLASS}/.+\.jpg"), {"mild": 2, "strong": 2}
+    ),
+    "fashion": ImageSet(IdxSource(), {"mild": 2, "strong": 2}),
+    "cifar100": ImageSet(GitSource("b105b30", "", rf"(train|test)/{_CLASS}/.+\.png"), {"mild": 2}),
     "gtsrb": ImageSet(
         GitSource("9adc172", "GTSRB/Final_Training/Images", rf"(?P<subject>{_CLASS}/\d+)_.+\.ppm"),
-        3,
+        {"mild": 3, "strong": 4},
     ),
     "tiny_imagenet": ImageSet(
-        GitSource("6125d8a", "tiny-imagenet-200/train", rf"{_CLASS}/images/.+\.JPEG"), 2
+        GitSource("6125d8a", "tiny-imagenet-200/train", rf"{_CLASS}/images/.+\.JPEG"), {"mild": 2}
     ),
-    "mednist": ImageSet(GitSource("a8942ee", "resized", rf"{_CLASS}/.+\.jpeg"), 1),
-    "plankton": ImageSet(GitSource("e0eff0e", "train", rf"{_CLASS}/.+\.jpg"), 3),
+    "mednist": ImageSet(
+        GitSource("a8942ee", "resized", rf"{_CLASS}/.+\.jpeg"), {"mild": 1, "strong": 2}
+    ),
+    "plankton": ImageSet(
+        GitSource("e0eff0e", "train", rf"{_CLASS}/.+\.jpg"), {"mild": 3, "strong": 3}
+    ),
+    "blood": ImageSet(
+        GitSource("d2e7b75", "PBC_dataset_normal_DIB", rf"{_CLASS}/\w+\.jpg"), {"strong": 6}
+    ),
+    "ham10000": ImageSet(Ham10000Source(), {"strong": 8}),
+    "malaria": ImageSet(
+        GitSource("e5eb02c", "malaria-dataset", rf"{_CLASS}/(?P<subject>C\d+).+\.png"),
+        {"strong": 4},
+    ),
+    "scenes": ImageSet(
+        GitSource("f1387f3", "", rf"(seg_(train|test)/){{2}}{_CLASS}/.+\.jpg"), {"strong": 6}
+    ),
+    "faces": ImageSet(
+        GitSource("8d42927", "", rf"[a-z]+/{_CLASS}/[A-Za-z]+_\d+\.jpg"), {"strong": 3}
+    ),
 }

@@ -7,15 +7,19 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.simulation.sites import LabelErrors
 
-LabelScheme = Literal["native", "merged", "long_tail", "binary"]
+LabelScheme = Literal["native", "fine", "merged", "coarse", "long_tail", "binary"]
 
 # The number of conditions in Fitzpatrick17k, a public dermatology set.
 _MAX_NATIVE_CLASS_COUNT = 114
 _MERGED_CLASS_COUNT = 12
+_RANDOM_CLASS_COUNT_RANGES = {"fine": (20, 60), "coarse": (2, 5)}
+_MAX_RANDOM_LABEL_RATE = 0.3
 # Sorting classes by these keys makes similar ones adjacent. Other sets' names already sort so.
 _SIMILARITY_KEYS = {
     "cifar10": "0 3 6 8 5 9 7 4 1 2",
     "fashion": "2 0 4 1 5 7 3 8 6 9",
+    "blood": "5 7 1 4 2 3 6 0",
+    "scenes": "0 2 4 3 5 1",
     "cifar100": """
         4 1 14 8 0 6 7 7 18 3 3 14 9 18 7 11 3 9 7 11 6 11 5 10 7 6 13 15 3 15 0 11 1 10 12 14 16 9
         11 5 5 19 8 8 15 13 14 17 18 10 16 4 17 4 2 0 17 4 18 17 10 3 2 12 12 16 12 1 9 19 2 10 0 1
@@ -46,12 +50,21 @@ def draw_label_scheme(
         )
         return np.repeat(np.arange(class_count), merged_counts)[ranks], shares
     max_class_count = _MAX_NATIVE_CLASS_COUNT if scheme == "native" else _MERGED_CLASS_COUNT
+    if bounds := _RANDOM_CLASS_COUNT_RANGES.get(scheme):
+        max_class_count = int(random.integers(*bounds, endpoint=True))
     class_map = ranks * min(source_count, max_class_count) // source_count
     return class_map, np.bincount(class_map, source_counts) / source_counts.sum()
 
 
+def draw_uniform_errors(class_shares: FloatArray, random: np.random.Generator) -> LabelErrors:
+    """Draw errors that replace up to 30% of the labels by any class with a positive share."""
+    rate = np.clip(random.uniform(-0.05, 0.35), 0, _MAX_RANDOM_LABEL_RATE)
+    is_present = class_shares > 0
+    return LabelErrors((1 - rate) * np.eye(len(is_present)) + rate * is_present / is_present.sum())
+
+
 def draw_label_errors(
-    class_shares: FloatArray, random: np.random.Generator, *, is_exact: bool
+    class_shares: FloatArray, random: np.random.Generator, *, is_exact: bool = False
 ) -> LabelErrors:
     """Draw exact labels, uniform errors, errors between similar classes, or a coding error."""
     class_count = len(class_shares)

@@ -23,7 +23,7 @@ class Latent(Protocol):
         ...
 
 
-class _Components:
+class ComponentWeights:
     """Each class's weights over its components, which every site perturbs."""
 
     def __init__(self, random: np.random.Generator, class_count: int, count: int) -> None:
@@ -31,6 +31,7 @@ class _Components:
         self._shift = random.uniform(0, 0.9)
 
     def draw_site_weights(self, random: np.random.Generator, shift_scale: float) -> FloatArray:
+        """Return unnormalized weights of shape (class_count, count)."""
         shift = draw_normal(random, *self._logits.shape, scale=self._shift * shift_scale)
         return np.exp(self._logits + shift)
 
@@ -41,7 +42,7 @@ class ModeLatent:
     def __init__(self, random: np.random.Generator, class_count: int, width: int) -> None:
         mode_count = int(random.choice([1, 2, 3, 4, 8, 16, 16, 32, 64]))
         unit = width**-0.5
-        self._components = _Components(random, class_count, mode_count)
+        self._components = ComponentWeights(random, class_count, mode_count)
         self._centers = draw_normal(
             random, class_count, 1, width, scale=unit * random.uniform(0.3, 2.4)
         ) + draw_normal(
@@ -95,7 +96,7 @@ class PartLatent:
     def __init__(self, random: np.random.Generator, class_count: int, width: int) -> None:
         part_count = int(draw_log_uniform(random, 12, 100))
         pattern_count = int(random.choice([2, 4, 8, 16, 24]))
-        self._components = _Components(random, class_count, pattern_count)
+        self._components = ComponentWeights(random, class_count, pattern_count)
         self._parts = draw_normal(random, part_count, width, scale=width**-0.5)
         self._parts *= random.uniform(2.5, 7)
         shape = (random.integers(2, 5), class_count, pattern_count)
@@ -188,12 +189,3 @@ class BoundaryLatent:
 
     def _compute_hidden(self, rows: FloatArray) -> FloatArray:
         return np.asarray(self._activation(rows @ self._input_weights + self._biases))
-
-
-LATENTS: dict[str, type[Latent]] = {
-    "modes": ModeLatent,
-    "factors": FactorLatent,
-    "parts": PartLatent,
-    "manifolds": ManifoldLatent,
-    "boundary": BoundaryLatent,
-}

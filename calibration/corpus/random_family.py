@@ -2,10 +2,29 @@
 
 import numpy as np
 
-from calibration.corpus.latents import LATENTS, draw_log_uniform
+from calibration.corpus import composite_latents, latents
+from calibration.corpus.latents import Latent, draw_log_uniform
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.simulation.families.base import FeatureSampler, draw_normal, draw_tail_scales
 
+LATENTS: dict[str, type[Latent]] = {
+    "modes": latents.ModeLatent,
+    "factors": latents.FactorLatent,
+    "parts": latents.PartLatent,
+    "manifolds": latents.ManifoldLatent,
+    "boundary": latents.BoundaryLatent,
+    "shells": composite_latents.ShellLatent,
+    "hypercube": composite_latents.HypercubeLatent,
+    "trees": composite_latents.TreeLatent,
+    "stages": composite_latents.StageLatent,
+    "flows": composite_latents.FlowLatent,
+    "topics": composite_latents.TopicLatent,
+    "translations": composite_latents.TranslationLatent,
+    "styles": composite_latents.StyleLatent,
+}
+
+# A wide encoder has far fewer factors of variation than features.
+_WIDE_LATENT_WIDTH_RANGE = (20, 200)
 _OUTPUTS = ("linear", "linear", "rectified", "unit", "squashed", "counts")
 
 
@@ -13,18 +32,24 @@ class RandomFamily:
     """A latent structure, seen through a random encoder that each site distorts."""
 
     def __init__(
-        self, random: np.random.Generator, latent_name: str, class_count: int | None = None
+        self,
+        random: np.random.Generator,
+        latent_name: str,
+        class_count: int | None = None,
+        width: int | None = None,
     ) -> None:
         widths, class_counts = [32, 48, 64, 64, 64, 96, 128], [2, 3, 5, 7, 8, 8, 10, 12, 16, 24]
         if latent_name == "factors":
             widths = [64, 96, 128, 192, 256]
         if latent_name == "boundary":
             class_counts = [2, 2, 3, 4, 5, 8]
-        self.width = int(random.choice(widths))
+        self.width = width or int(random.choice(widths))
         class_count = class_count or int(random.choice(class_counts))
         frequencies = np.arange(1, class_count + 1) ** -random.uniform(0, 1.7)
         self.class_prior: FloatArray = frequencies / frequencies.sum()
         latent_width = int(self.width * random.uniform(0.2, 1.0))
+        if width is not None:
+            latent_width = int(draw_log_uniform(random, *_WIDE_LATENT_WIDTH_RANGE))
         self._latent = LATENTS[latent_name](random, class_count, latent_width)
         unit = latent_width**-0.5
         self._tail = draw_log_uniform(random, 5, 200)

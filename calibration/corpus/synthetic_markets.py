@@ -1,10 +1,15 @@
 """Markets drawn from the built-in families and from families with random properties."""
 
+import functools
 import hashlib
+from collections.abc import Callable, Iterator
+from dataclasses import replace
 
 import numpy as np
 
-from calibration.corpus.latents import LATENTS, draw_log_uniform
+from calibration.corpus.label_schemes import draw_uniform_errors
+from calibration.corpus.latents import draw_log_uniform
+from calibration.corpus.layouts import RandomLayout
 from calibration.corpus.market import (
     LARGE_SELLER_ROW_COUNT,
     LEAN_SELLER_COUNT,
@@ -12,15 +17,18 @@ from calibration.corpus.market import (
     CorpusMarket,
     Table,
 )
-from calibration.corpus.random_family import RandomFamily
+from calibration.corpus.random_family import LATENTS, RandomFamily
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.families import FAMILIES
-from lattice_exchange.simulation.market_directory import format_buyer_id, format_seller_id
+from lattice_exchange.simulation.families.base import Family, FeatureSampler
 
 FAMILY_NAMES = (*FAMILIES, *LATENTS)
 
 _FINGERPRINT_LABEL_COUNT = 256
 _FINGERPRINT_FEATURE_COUNT = 16
+_HAM10000_CLASS_COUNTS = np.array([6_705, 1_113, 1_099, 514, 327, 142, 115])
+_SPANNED_SHIFT_RANGE = (1.0, 3.0)
 
 
 def draw_synthetic_market(
@@ -42,12 +50,7 @@ def draw_synthetic_market(
         blocks = list(site.sample_blocks(int(row_count), random.spawn(1)[0]))
         features = np.concatenate([block[0] for block in blocks], dtype=np.float16)
         labels = np.concatenate([block[1] for block in blocks]).astype("<i8")
-        # The order of two rows' features identifies the generator, whatever the rounding.
-        order = np.greater(*features[:2, :_FINGERPRINT_FEATURE_COUNT])
-        content = f"{name} {features.shape} {order} {labels[:_FINGERPRINT_LABEL_COUNT].tolist()}"
-        error_rate = 1 - site.class_probabilities @ np.diag(site.label_errors.transitions)
-        fingerprint = hashlib.sha256(content.encode()).hexdigest()
-        return Table(fingerprint, labels, lambda: features, float(error_rate))
+        return _build_table(name, site, labels, features, lambda: features)
 
     def draw_buyer(train_row_count: float) -> Buyer:
         site = sites.draw_buyer_site(family, random)
@@ -69,17 +72,106 @@ def draw_synthetic_market(
         draw_log_uniform(random, 1_200, 3_000),
         100_000 if is_crowded else 10_000,
     )
-    return CorpusMarket(
-        name=name,
-        width=family.width,
-        class_count=len(family.class_prior),
-        reference=draw_table(sites.draw_reference_site(family, random), 2_000),
-        sellers={
-            format_seller_id(index): draw_table(sites.draw_seller_site(family, random), count)
-            for index, count in enumerate(row_counts)
-        },
-        buyers={
-            format_buyer_id(index): draw_buyer(count)
-            for index, count in enumerate(train_row_counts)
-        },
+    reference = draw_table(sites.draw_reference_site(family, random), 2_000)
+    sellers = [draw_table(sites.draw_seller_site(family, random), count) for count in row_counts]
+    buyers = list(map(draw_buyer, train_row_counts))
+    return CorpusMarket.from_parties(
+        name, family.width, len(family.class_prior), reference, sellers, buyers
     )
+
+
+def draw_random_market(
+    name: str, family_name: str, layout: RandomLayout, random: np.random.Generator
+) -> CorpusMarket:
+    """Draw a market of `layout`. A table's features are generated when they are first loaded."""
+    family = _draw_family(family_name, layout, random)
+    has_random_labels = random.random() < layout.random_label_probability
+
+    def draw_seller(row_count: int) -> Table:
+        site = sites.draw_seller_site(family, random)
+        if has_random_labels:
+            site = replace(site, label_errors=draw_uniform_errors(site.class_probabilities, random))
+        return _draw_lazy_table(name, site, row_count, random)
+
+    def draw_buyer(train_row_count: int) -> Buyer:
+        site = sites.draw_buyer_site(family, random)
+        if (site_count := layout.draw_buyer_site_count(random)) > 1:
+            site = replace(site, sample_features=_draw_site_mixture(family, site_count, random))
+        row_counts = (train_row_count, int(random.integers(2_000, 5_001)), 3_000)
+        return Buyer(*(_draw_lazy_table(name, site, count, random) for count in row_counts))
+
+    reference = _draw_lazy_table(name, sites.draw_reference_site(family, random), 2_000, random)
+    sellers = list(map(draw_seller, layout.draw_seller_row_counts(random)))
+    buyers = list(map(draw_buyer, layout.draw_train_row_counts(random)))
+    return CorpusMarket.from_parties(
+        name, family.width, len(family.class_prior), reference, sellers, buyers
+    )
+
+
+def _draw_family(family_name: str, layout: RandomLayout, random: np.random.Generator) -> Family:
+    if family_name in FAMILIES:
+        return FAMILIES[family_name](random)
+    width = int(random.choice(layout.widths)) if layout.widths else None
+    if random.random() < layout.clinical_prior_probability:
+        family = RandomFamily(random, family_name, len(_HAM10000_CLASS_COUNTS), width)
+        family.class_prior = _HAM10000_CLASS_COUNTS / _HAM10000_CLASS_COUNTS.sum()
+        return family
+    bounds = layout.class_count_range
+    class_count = round(draw_log_uniform(random, *bounds)) if bounds else None
+    return RandomFamily(random, family_name, class_count, width)
+
+
+def _draw_site_mixture(
+    family: Family, site_count: int, random: np.random.Generator
+) -> FeatureSampler:
+    """Draw a sampler whose rows come equally from `site_count` strongly shifted sites."""
+    shift_scale = draw_log_uniform(random, *_SPANNED_SHIFT_RANGE)
+    samplers = [family.create_sampler(random, shift_scale) for _ in range(site_count)]
+
+    def sample_features(labels: IntArray, random: np.random.Generator) -> FloatArray:
+        features = np.empty((len(labels), family.width), np.float32)
+        for index, sample_rows in enumerate(samplers[: len(labels)]):
+            features[index::site_count] = sample_rows(labels[index::site_count], random)
+        return features
+
+    return sample_features
+
+
+def _draw_lazy_table(
+    name: str, site: sites.Site, row_count: int, random: np.random.Generator
+) -> Table:
+    """Draw the labels now. The features have their own generator, so they can be drawn later."""
+    label_seed, feature_seed = random.integers(2**63, size=2)
+
+    def sample_blocks(sample_features: FeatureSampler) -> Iterator[tuple[FloatArray, IntArray]]:
+        feature_random = np.random.default_rng(feature_seed)
+        seeded_site = replace(
+            site, sample_features=lambda labels, _: sample_features(labels, feature_random)
+        )
+        return seeded_site.sample_blocks(row_count, np.random.default_rng(label_seed))
+
+    @functools.cache
+    def load_features() -> FloatArray:
+        blocks = sample_blocks(site.sample_features)
+        return np.concatenate([features.astype(np.float16) for features, _ in blocks])
+
+    blocks = sample_blocks(lambda labels, _: np.empty((len(labels), 0), np.float32))
+    labels = np.concatenate([labels for _, labels in blocks])
+    sample = site.sample_features(labels[:2], np.random.default_rng(feature_seed))
+    return _build_table(name, site, labels, sample, load_features)
+
+
+def _build_table(
+    name: str,
+    site: sites.Site,
+    labels: IntArray,
+    sample: FloatArray,
+    load_features: Callable[[], FloatArray],
+) -> Table:
+    # The order of two rows' features identifies the generator, whatever the rounding.
+    order = np.greater(*sample[:2, :_FINGERPRINT_FEATURE_COUNT])
+    shape = (len(labels), sample.shape[1])
+    content = f"{name} {shape} {order} {labels[:_FINGERPRINT_LABEL_COUNT].tolist()}"
+    error_rate = 1 - site.class_probabilities @ np.diag(site.label_errors.transitions)
+    fingerprint = hashlib.sha256(content.encode()).hexdigest()
+    return Table(fingerprint, labels, load_features, float(error_rate))

@@ -2,14 +2,16 @@
 
 import hashlib
 import itertools
+import math
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
 from calibration.corpus.latents import draw_log_uniform
-from calibration.corpus.market import LEAN_SELLER_COUNT, CorpusMarket, Table
+from calibration.corpus.market import CorpusMarket, Table, TaskDistribution
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.specs import ClassWeight, ModelKind, ModelSpec, OperatingPoint
 
@@ -19,6 +21,8 @@ Mix = tuple[str, ...]
 REFERENCE_ID = "reference"
 SEARCH_SELLER_LIMIT = 2
 
+_BUYER_SHARES = (0.1, 0.3, 0.6)
+_SPECIFICITIES = (*(0.8, 0.9, 0.95) * 4, 0.98, 0.99, 0.999)
 _TUNING_PENALTIES: dict[ModelKind, tuple[float, ...]] = {
     "logistic_regression": (3.0, 30.0, 300.0, 3_000.0),
     "mlp": (10.0, 100.0),
@@ -115,9 +119,15 @@ def list_tasks(market: CorpusMarket) -> list[CorpusTask]:
 
     The pairs are one for each of the three buyers, one with class weights and, unless the market
     is binary, one whose labels group the classes. A lean market has five mixes a task, and its
-    last pair has a fixed buyer's share.
+    last pair has a fixed buyer's share. A randomized layout has one pair for each buyer.
     """
     random = np.random.default_rng([zlib.crc32(market.name.encode()), 1])
+    if (distribution := market.task_distribution) is not None:
+        return [
+            task
+            for buyer_id, shares in zip(market.buyers, distribution.mix_shares, strict=True)
+            for task in _draw_task_pair(market, buyer_id, distribution, shares, random)
+        ]
     ids = tuple(market.sellers)
     small_buyer, medium_buyer, large_buyer = market.buyers
 
@@ -128,8 +138,8 @@ def list_tasks(market: CorpusMarket) -> list[CorpusTask]:
         singles = (ids[0], *choose_sellers(ids[1:6], 3), *choose_sellers(ids[6:10], 2))
         return (*((seller_id,) for seller_id in singles), choose_sellers(ids[:5], 2), ids[6:10])
 
-    if len(ids) == LEAN_SELLER_COUNT:
-        shares = (None, None, None, float(random.choice([0.1, 0.3, 0.6])))
+    if market.is_lean:
+        shares = (None, None, None, float(random.choice(_BUYER_SHARES)))
         return [
             CorpusTask(
                 baseline,
@@ -162,6 +172,51 @@ def list_tasks(market: CorpusMarket) -> list[CorpusTask]:
     return tasks + [CorpusTask(baseline, draw_few_mixes()) for baseline in baselines]
 
 
+def _draw_task_pair(
+    market: CorpusMarket,
+    buyer_id: str,
+    distribution: TaskDistribution,
+    mix_shares: tuple[float, ...],
+    random: np.random.Generator,
+) -> Iterator[CorpusTask]:
+    """Draw a logistic and an MLP task. The mixes of a task overlap as little as possible."""
+    groups = None
+    if random.random() < distribution.group_probability and market.class_count > 2:
+        groups = tuple(int(index % 3 == 1) for index in range(market.class_count))
+    penalty_ranges: dict[ModelKind, tuple[tuple[float, float], ...]] = {
+        "logistic_regression": distribution.logistic_penalty_ranges,
+        "mlp": distribution.mlp_penalty_ranges,
+    }
+    for kind, ranges in penalty_ranges.items():
+        is_weighted = random.random() < distribution.class_weight_probability
+        penalty = float(f"{draw_log_uniform(random, *random.choice(ranges)):.1g}")
+        model = ModelSpec(
+            kind, l2_penalty=penalty, class_weight="balanced" if is_weighted else None
+        )
+        if kind == "mlp":
+            hidden_units = int(random.choice(distribution.hidden_units))
+            model = msgspec.structs.replace(model, hidden_units=hidden_units)
+        specificity = float(random.choice(_SPECIFICITIES))
+        point = OperatingPoint(_choose_positive_class(market, buyer_id, groups), specificity)
+        seller_ids = itertools.cycle(random.permutation(list(market.sellers)).tolist())
+        sizes = [max(1, math.ceil(share * len(market.sellers))) for share in mix_shares]
+        mixes = tuple(tuple(sorted(itertools.islice(seller_ids, size))) for size in sizes)
+        has_fixed_share = random.random() < distribution.fixed_share_probability
+        share = float(random.choice(_BUYER_SHARES)) if has_fixed_share else None
+        yield CorpusTask(Training(buyer_id, model, groups, point), mixes, buyer_share=share)
+
+
+def _choose_positive_class(
+    market: CorpusMarket, buyer_id: str, class_groups: tuple[int, ...] | None
+) -> int:
+    """Return the market's positive class, or else the buyer's second most frequent one."""
+    if market.positive_class is not None:
+        return market.positive_class
+    labels = market.buyers[buyer_id].get_split("small_validation").labels
+    counts = np.bincount(labels if class_groups is None else np.array(class_groups)[labels])
+    return int(np.argsort(counts, kind="stable")[-2])
+
+
 def _draw_baselines(
     market: CorpusMarket,
     buyer_id: str,
@@ -170,11 +225,9 @@ def _draw_baselines(
     class_weight: ClassWeight | None = None,
     class_groups: tuple[int, ...] | None = None,
 ) -> list[Training]:
-    """Draw a logistic regression and an MLP. The positive class is the second most frequent."""
-    labels = market.buyers[buyer_id].get_split("small_validation").labels
-    counts = np.bincount(labels if class_groups is None else np.array(class_groups)[labels])
+    """Draw a logistic regression and an MLP."""
     specificity = float(random.choice([0.8, 0.9, 0.95]))
-    point = OperatingPoint(int(np.argsort(counts, kind="stable")[-2]), specificity)
+    point = OperatingPoint(_choose_positive_class(market, buyer_id, class_groups), specificity)
     # Wide hidden layers are costly, so only tasks with few mixes and narrow features have them.
     has_wide_layer = class_groups is not None and market.width <= 384
     hidden_units = random.choice([512, 1_024] if has_wide_layer else [32, 64, 64, 128, 128, 256])

@@ -3,8 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
-from calibration.corpus.catalogue import HELD_OUT_ENCODER_MARKETS
-from calibration.corpus.market import LEAN_SELLER_COUNT, CorpusMarket, Split
+from calibration.corpus.market import CorpusMarket, Split
 from calibration.corpus.tasks import SEARCH_SELLER_LIMIT, CorpusTask, list_tasks
 from calibration.corpus.truth import METRICS
 from testing.accuracy.records import BenchmarkTask
@@ -17,7 +16,7 @@ MARKET_NAMES = (
     *("tiny_imagenet-dinov2-tail", "tiny_imagenet-resnet18-large", "tiny_imagenet-resnet50-binary"),
     *("mednist-resnet18-tail", "mednist-dinov2-binary", "mednist-resnet50-native"),
     *("plankton-resnet18-tail", "plankton-dinov2-native", "plankton-resnet50-tail"),
-    *HELD_OUT_ENCODER_MARKETS,
+    *("plankton-vit-tail", "plankton-vit-binary"),
     *("dermatology-plain", "dermatology-crowded", "histogram-plain", "spherical-plain"),
     *("teacher-plain", "modes-classes60", "factors-plain", "parts-crowded", "manifolds-plain"),
     *("boundary-plain", "imaging-plain", "imaging-crowded"),
@@ -31,7 +30,7 @@ def build_tasks(market: CorpusMarket) -> list[BenchmarkTask]:
 
     A lean market has every metric for each task without a fixed `buyer_share`.
     """
-    if len(market.sellers) == LEAN_SELLER_COUNT:
+    if market.is_lean:
         return [
             _build_task(index, task, metric)
             for index, task in enumerate(list_tasks(market))

@@ -5,7 +5,7 @@ from typing import get_args
 import msgspec
 import pytest
 
-from calibration.corpus.catalogue import HELD_OUT_SOURCES
+from calibration.corpus.catalogue import SEALED_SOURCES
 from lattice_exchange.valuation.estimation.classifiers import Stage
 from lattice_exchange.valuation.estimation.constants import (
     compute_digest,
@@ -59,8 +59,8 @@ def test_constants_of_another_method_version_are_refused(document):
         decode_with_new_digest(document)
 
 
-def test_no_held_out_source_was_fitted():
-    assert set(load_constants().manifest.sources).isdisjoint(HELD_OUT_SOURCES)
+def test_no_sealed_source_was_fitted():
+    assert set(load_constants().manifest.sources).isdisjoint(SEALED_SOURCES)
 
 
 @pytest.mark.parametrize("stage", get_args(Stage))
