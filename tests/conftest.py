@@ -1,4 +1,4 @@
-"""Assigns the tests to pytest-xdist's workers. The tests of one file always share a worker."""
+"""Assigns each test a tier and a pytest-xdist worker. The tests of one file share a worker."""
 
 import os
 from pathlib import Path
@@ -17,10 +17,39 @@ REPLICATED_PATHS = (
     "system/test_restore_drill.py",
 )
 MAX_WORKER_COUNT_FOR_ONE_REPLICA_SET = 2
+CLUSTER_PATHS = (
+    "client/test_slow_links.py",
+    "exchange/market/",
+    "exchange/node/test_buyer_stores.py",
+    "exchange/node/test_market_snapshots.py",
+    "exchange/node/test_tasks.py",
+    "faults/",
+    "formats/test_changed_seller.py",
+    "formats/test_cluster.py",
+    "store/",
+    "system/",
+)
+CLUSTER_FIXTURES = {"cluster", "node", "nodes", "replica_set", "start_node"}
+STATISTICAL_PATHS = (
+    "audit/test_verdict.py",
+    "calibration/",
+    "cheating/",
+    "simulation/",
+    "valuation/",
+)
 
 
 def get_relative_path(item):
     return item.path.relative_to(TESTS_DIRECTORY).as_posix()
+
+
+def get_tier(item):
+    path = get_relative_path(item)
+    if path.startswith(CLUSTER_PATHS) or CLUSTER_FIXTURES & set(item.fixturenames):
+        return "cluster"
+    if "mongodb" in item.name.partition("[")[2]:
+        return "cluster"
+    return "statistical" if path.startswith(STATISTICAL_PATHS) else "unit"
 
 
 def get_start_rank(item):
@@ -37,4 +66,5 @@ def pytest_collection_modifyitems(items):
     for item in items:
         path = get_relative_path(item)
         is_serial = is_small_machine and path.startswith(REPLICATED_PATHS)
+        item.add_marker(get_tier(item))
         item.add_marker(pytest.mark.xdist_group("replicated" if is_serial else path))
