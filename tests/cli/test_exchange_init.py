@@ -203,3 +203,12 @@ def test_short_operator_key_is_refused_for_the_first_node(tmp_path, key_length):
 
     assert "at least 32 characters" in result.stderr
     assert list(tmp_path.rglob("config.toml")) == []
+
+
+def test_option_that_an_existing_node_would_ignore_is_refused(initialize_node, tmp_path):
+    store_option = ("--store", tmp_path / "store" / "client" / "store.toml")
+
+    assert initialize_node("node-0", *store_option, "--api-port", 9443).returncode == 0
+    for option, value in (("--api-port", 8443), ("--workers", 2), ("--listen-host", "other")):
+        result = initialize_node("node-0", *store_option, option, value)
+        assert f"{option} does not change" in result.stderr

@@ -107,6 +107,10 @@ def test_only_the_validation_set_needs_the_group_column(train):
     assert [(dataset.width, dataset.groups) for dataset in datasets] == [(3, None), (3, ["1", "2"])]
 
 
+def test_groups_ignore_letter_case():
+    assert read_datasets(FRAME, FRAME.assign(group=["North", "north"]))[1].groups == ["North"] * 2
+
+
 def test_validation_set_without_the_group_column_is_refused():
     with pytest.raises(LatticeError, match="validation: found no group column named 'skin'"):
         read_datasets(FRAME, FRAME, group_column="skin")
@@ -160,7 +164,8 @@ def test_labels_are_text_only_if_their_source_stores_strings(tmp_path, labels, i
     arrays = frame[["0", "1"]].to_numpy(), np.array(labels)
 
     flags = [
-        read_task_datasets(x, x, lambda: None)[2] for x in (frame, arrays, parquet_path, csv_path)
+        read_task_datasets(x, x, lambda: None)[2].has_text_labels
+        for x in (frame, arrays, parquet_path, csv_path)
     ]
 
     assert flags == [is_text, is_text, is_text, False]

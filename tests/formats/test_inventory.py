@@ -52,6 +52,9 @@ RAW_DECODER_COUNTS = {
     # A signed document and a delivered model: `test_unknown_versions.py`.
     "cli.buyer": 1,
     "models.export": 1,
+    # Class names in the metadata of a user's file, which other tools write.
+    "datasets.arrow_sources": 1,
+    "datasets.class_lists": 1,
     # The HTTP API: this file.
     "client.messages": 1,
     "client.quote_stream": 1,

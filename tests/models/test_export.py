@@ -8,6 +8,8 @@ import numpy as np
 import pandas as pd
 import pytest
 from scipy.special import softmax
+from sklearn.linear_model import LogisticRegression
+from sklearn.neural_network import MLPClassifier
 
 from lattice_exchange.client import load_estimator
 from lattice_exchange.models import export
@@ -86,9 +88,6 @@ def test_estimator_predicts_fractional_labels_as_floats_unless_they_are_text(
     assert estimator.classes_.tolist() == sorted(labels)
     expected_labels = np.array(labels)[probabilities.argmax(axis=1)]
     assert estimator.predict(features).tolist() == expected_labels.tolist()
-    assert estimator.score(features, expected_labels) == 1.0
-    assert estimator.score(features, np.array(class_names)[probabilities.argmax(axis=1)]) == 1.0
-    assert estimator.score(features, np.array(labels)[probabilities.argmin(axis=1)]) == 0.0
 
 
 @pytest.mark.parametrize("hidden_units", [0, 16])
@@ -96,17 +95,37 @@ def test_estimator_predicts_fractional_labels_as_floats_unless_they_are_text(
 def test_estimator_matches_reordered_columns(hidden_units, schema_names):
     model_file, features, probabilities = build_model(hidden_units, ("0", "1", "2"))
     model = dataclasses.replace(export.decode_model(model_file), feature_names=schema_names)
-    columns = [name.upper() for name in schema_names] or [f"f{i}" for i in range(INPUT_WIDTH)]
+    columns = list(schema_names) or [f"f{i}" for i in range(INPUT_WIDTH)]
     frame = pd.DataFrame(features, columns=columns).iloc[:, ::-1]
 
     estimator = pickle.loads(pickle.dumps(load_estimator(export.encode_model(model))))
 
-    assert tuple(getattr(estimator, "feature_names_in_", ())) == schema_names
-    for rows in (frame, features):
+    assert estimator.feature_names_in_.tolist() == columns
+    for rows in (frame, frame.assign(age=61), features):
         np.testing.assert_allclose(estimator.predict_proba(rows), probabilities, atol=1e-9)
         assert estimator.score(rows, probabilities.argmax(axis=1)) == 1.0
-    with pytest.raises(LatticeError, match="schema"):
+    with pytest.raises(ValueError, match=f"columns are missing.*{columns[0]}"):
         estimator.predict(frame.rename(columns={columns[0]: "age"}))
+
+
+@pytest.mark.parametrize("hidden_units", [0, 16])
+def test_estimator_is_a_plain_scikit_learn_object(hidden_units):
+    estimator = load_estimator(build_model(hidden_units, ("0", "1", "2"))[0])
+
+    assert b"lattice_exchange" not in pickle.dumps(estimator)
+    assert type(estimator[-1]) is (MLPClassifier if hidden_units else LogisticRegression)
+
+
+def test_feature_names_argument_matches_columns_as_an_upload_does():
+    model_file, features, probabilities = build_model(0, ("0", "1", "2"))
+    frame = pd.DataFrame(features).add_prefix("emb_").sort_index(axis=1)
+
+    estimator = load_estimator(model_file, feature_names=frame.columns)
+
+    for rows in (frame, features):
+        np.testing.assert_allclose(estimator.predict_proba(rows), probabilities, atol=1e-9)
+    with pytest.raises(LatticeError, match="the schema names no features"):
+        load_estimator(model_file, feature_names=list("abcdefghijkl"))
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@ import pandas as pd
 import pytest
 
 from lattice_exchange.datasets.reader import read_table
+from lattice_exchange.datasets.table import Table
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation import sites
@@ -170,7 +171,7 @@ def test_overlapping_sellers_share_no_row_with_buyers_or_the_reference_set(tmp_p
         seller_count=9, seller_rows=2_000, add_label_errors=True, **PARTITION_SIZES
     )
 
-    manifest = partition_market(tmp_path, features, labels, spec)
+    manifest = partition_market(tmp_path, Table(features, labels), spec)
 
     sellers = read_row_indices(tmp_path.glob("sellers/*.npz"))
     others = read_row_indices([*tmp_path.glob("buyers/*/*.npz"), tmp_path / "reference.npz"])
@@ -181,6 +182,6 @@ def test_overlapping_sellers_share_no_row_with_buyers_or_the_reference_set(tmp_p
 
 def test_partition_of_a_small_table_is_refused_before_writing(tmp_path):
     with pytest.raises(LatticeError, match="the table has 3000 rows"):
-        partition_market(tmp_path, *create_numbered_rows()[:2], PartitionSpec())
+        partition_market(tmp_path, Table(*create_numbered_rows()[:2]), PartitionSpec())
 
     assert not list(tmp_path.iterdir())

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import httpx
 import numpy as np
+import pandas as pd
 import pytest
 from playwright.sync_api import sync_playwright
 
@@ -174,6 +175,37 @@ def test_label_type_follows_the_latest_upload_and_changes_no_id(cluster, client)
     assert labels == ([0, 1], ["0", "1"], [0, 1])
 
 
+def read_buyer_frame(cluster, split):
+    with np.load(cluster.market.get_buyer_path("b0000", split)) as table:
+        frame = pd.DataFrame(table["features"].astype(float)).assign(label=table["labels"])
+    return frame.rename(columns=lambda name: name if name == "label" else f"emb_{name + 1:02}")
+
+
+def test_estimator_selects_the_uploaded_columns_by_name(cluster, client):
+    train, validation = (read_buyer_frame(cluster, split) for split in ("train", "validation"))
+    task = client.create_task(train=train, validation=validation, name="named columns")
+
+    payment = client.settle_quote(client.request_quote(task, ["s0000"], ignore_purchases=True))
+
+    estimator = client.fetch_estimator(payment)
+    expected = estimator.predict_proba(validation.drop(columns="label").to_numpy())
+    np.testing.assert_allclose(estimator.predict_proba(validation.iloc[:, ::-1]), expected)
+
+
+def test_exchange_refuses_a_validation_set_that_repeats_training_rows(cluster, client):
+    train, validation = (read_buyer_frame(cluster, split) for split in ("train", "validation"))
+
+    with pytest.raises(InputError, match=f"40 of the {len(validation) + 40} validation rows"):
+        client.create_task(train=train, validation=pd.concat([validation, train[:40]]))
+
+
+def test_arguments_of_another_model_kind_or_role_are_refused(cluster, client, operator):
+    with pytest.raises(InputError, match="hidden_units is 64"):
+        create_buyer_task(cluster, client, model=ModelSpec(hidden_units=64))
+    with pytest.raises(InputError, match="keep_seller_key"):
+        operator.admit_party("new-buyer", "buyer", keep_seller_key=True)
+
+
 def test_mlp_ranking_offers_the_gain_of_the_quote(cluster, client):
     task = create_buyer_task(cluster, client, model=ModelSpec("mlp", 16))
     sellers = client.rank_sellers(task).sellers
@@ -262,7 +294,7 @@ def test_upload_errors_name_only_what_the_form_and_the_schema_have(cluster, page
         texts.append(submit_form(page, "Create task"))
 
     assert "4 accepted labels" in texts[0]
-    assert "could both be the label: remove one." in texts[1]
+    assert 'could both be the label: rename one, or name it in "Excluded columns".' in texts[1]
 
 
 def test_oversized_upload_keeps_the_form(cluster, page):

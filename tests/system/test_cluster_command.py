@@ -200,6 +200,25 @@ def test_other_replica_count_is_refused(cluster):
     assert "replica_count=3" in process.stderr
 
 
+@pytest.mark.parametrize("option", [("--nodes", 1), ("--workers", 2), ("--deposit-cents", 5)])
+def test_option_that_a_restart_cannot_apply_is_refused(cluster, option):
+    paths = ("--market", cluster.market.root, "--state", cluster.state_directory)
+
+    process = run_lattice("cluster", "up", *paths, *option, check=False)
+
+    assert process.returncode == 1
+    assert option[0] in process.stderr
+
+
+def test_restart_applies_the_task_quota(cluster):
+    cluster.start("--nodes", 2, "--workers", 1, "--tasks-per-day", 777)
+
+    state = cluster.read_state()
+    connection = {"api_key": state["operator_api_key"], "ca_file": state["ca_file"]}
+    with OperatorClient(state["api_urls"], **connection) as operator:
+        assert operator.get_settings().default_quota.tasks_per_day == 777
+
+
 def test_down_leaves_no_process_even_if_one_is_paused(cluster):
     os.kill(cluster.read_pids()["s0000"], signal.SIGSTOP)
     assert cluster.list_processes()

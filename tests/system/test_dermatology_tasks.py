@@ -6,6 +6,8 @@ import httpx
 import numpy as np
 import pytest
 from sklearn.linear_model import LogisticRegression
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
 
 from lattice_exchange import LatticeError, ModelSpec
 from lattice_exchange.protocol.specs import OperatingPoint
@@ -71,7 +73,7 @@ def test_sensitivity_of_label_groups_is_quoted_and_delivered(client, tables):
     task = client.create_task(
         train=(train[0], np.where(train[1], "Malignant", "Benign")),
         validation=tables["buyers/b0000/validation"],
-        model=LogisticRegression(class_weight="balanced"),
+        model=make_pipeline(StandardScaler(), LogisticRegression(class_weight="balanced")),
         label_groups=LABEL_GROUPS,
         **SENSITIVITY,
     )

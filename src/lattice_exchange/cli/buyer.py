@@ -16,7 +16,12 @@ from lattice_exchange.cli.connection import (
     connect_client,
     store_connection_options,
 )
-from lattice_exchange.cli.file_options import ExcludedColumnsOption
+from lattice_exchange.cli.file_options import (
+    ExcludedColumnsOption,
+    GroupColumnOption,
+    LabelColumnOption,
+)
+from lattice_exchange.cli.option_checks import is_option_given
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import Client, Quote, verify_quote, verify_receipt
 from lattice_exchange.datasets.label_groups import parse_label_groups
@@ -83,8 +88,8 @@ def create_task(
     specificity: Annotated[float | None, typer.Option(help="For sensitivity, such as 0.9.")] = None,
     weighting: Weighting = "pooled",
     name: str = "",
-    label_column: Annotated[str | None, typer.Option(help="Default: inferred.")] = None,
-    group_column: Annotated[str | None, typer.Option(help="Report gains by this column.")] = None,
+    label_column: LabelColumnOption = None,
+    group_column: GroupColumnOption = None,
     excluded_columns: ExcludedColumnsOption = None,
     builds_on: Annotated[
         str | None, typer.Option(help="ID of an earlier task whose purchases this one shares.")
@@ -93,6 +98,8 @@ def create_task(
     as_json: JsonOption = False,
 ) -> None:
     """Upload a training set, a validation set and a model specification."""
+    if model != "mlp" and is_option_given(context, "hidden_units"):
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "--hidden-units needs --model mlp")
     with show_progress("Uploading the task"):
         task = connect_client(context, Client).create_task(
             train=train,

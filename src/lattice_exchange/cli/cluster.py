@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from lattice_exchange.cli.option_checks import is_option_given
 from lattice_exchange.cli.output import JsonOption, print_fields, print_result, show_progress
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster import (
@@ -14,10 +15,11 @@ from lattice_exchange.simulation.cluster import (
     LocalCluster,
     processes,
     read_state,
+    restart_options,
     stop_cluster,
 )
 from lattice_exchange.simulation.cluster.options import DEFAULT_DEPOSIT_CENTS, LOCAL_TASKS_PER_DAY
-from lattice_exchange.simulation.cluster.state import STATE_FILE_NAME
+from lattice_exchange.simulation.cluster.state import STATE_FILE_NAME, read_own_state
 
 app = typer.Typer()
 
@@ -28,6 +30,7 @@ StateOption = Annotated[
 
 @app.command("up")
 def start_cluster(
+    context: typer.Context,
     market_directory: Annotated[Path, typer.Option("--market", help="A market directory.")],
     state_directory: StateOption,
     node_count: Annotated[
@@ -63,9 +66,18 @@ def start_cluster(
         tasks_per_day=tasks_per_day,
         wait_for_pilots=wait_for_pilots,
     )
+    if is_restart := (state_directory / STATE_FILE_NAME).exists():
+        restart_options.require_applicable_counts(
+            read_own_state(state_directory.resolve()), options
+        )
     cluster = LocalCluster(market_directory, state_directory, options)
     with show_progress("Enrolling sellers") as update_progress:
         statuses = cluster.start(update_progress)
+    with cluster.create_operator_client() as operator:
+        if is_restart and is_option_given(context, "tasks_per_day"):
+            restart_options.update_task_quota(operator, tasks_per_day)
+        if is_restart and is_option_given(context, "deposit_cents"):
+            restart_options.apply_initial_deposit(operator, cluster.state, deposit_cents)
     unlisted = {
         status.seller_id: status.connection_problem or status.reason or "it offers no listing"
         for status in statuses

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from lattice_exchange.cli.option_checks import is_option_given
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.main import run_node
@@ -25,6 +26,7 @@ app = typer.Typer()
 
 @app.command("init")
 def initialize_node(
+    context: typer.Context,
     node_id: str,
     directory: Annotated[
         Path, typer.Option(help="Receives the market's keys/ and the node's own directory.")
@@ -48,7 +50,9 @@ def initialize_node(
     embedded_store = SqliteConfig(str(directory / "lattice.sqlite3"))
     store = load_store_config(store_file) if store_file else embedded_store
     _require_same_store(directory / "nodes", store)
-    settings = _read_settings(directory / "nodes" / node_id / CONFIG_FILE_NAME, host, store)
+    config_file = directory / "nodes" / node_id / CONFIG_FILE_NAME
+    if settings := _read_settings(config_file, host, store):
+        _require_same_options(context, config_file)
     node_config_files = list(directory.glob(f"nodes/*/{CONFIG_FILE_NAME}"))
     keys = MarketKeys.load_or_create(directory / "keys", node_config_files)
     endpoint = NodeEndpoint(host, api_port, gateway_port, listen_host or host)
@@ -97,6 +101,18 @@ def _require_same_store(nodes_directory: Path, store: StoreConfig) -> None:
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST,
                 f"{config_file} uses another store; pass that one with --store, or edit the file",
+            )
+
+
+def _require_same_options(context: typer.Context, config_file: Path) -> None:
+    """Refuse an option that differs from the configuration that an existing node keeps."""
+    config = load_config(config_file)
+    for name in ("listen_host", "api_port", "gateway_port", "worker_count"):
+        if is_option_given(context, name) and context.params[name] != getattr(config, name):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"{config_file} has {name}={getattr(config, name)!r}, which `{name}` does not "
+                "change: edit the file",
             )
 
 

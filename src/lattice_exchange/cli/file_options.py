@@ -8,3 +8,11 @@ ExcludedColumnsOption = Annotated[
     list[str] | None,
     typer.Option("--exclude-column", help="A numeric column that is not a feature. Repeat."),
 ]
+LabelColumnOption = Annotated[str | None, typer.Option(help="Default: found by its usual names.")]
+GroupColumnOption = Annotated[
+    str | None, typer.Option(help="The subgroups of a validation set, for gains by subgroup.")
+]
+ClassNamesOption = Annotated[
+    list[str] | None,
+    typer.Option("--class", help="Repeat for each of the market's classes. Default: the labels."),
+]

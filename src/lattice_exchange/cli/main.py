@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import typer
 
+from lattice_exchange.cli.option_checks import CheckedCommand
 from lattice_exchange.cli.output import print_error
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -41,6 +42,8 @@ def build_app(invoked_group_name: str | None) -> typer.Typer:
     for name, group in COMMAND_GROUPS.items():
         is_invoked = name == invoked_group_name
         commands = import_module(f"{__package__}.{name}").app if is_invoked else typer.Typer()
+        for command in commands.registered_commands:
+            command.cls = CheckedCommand
         app.add_typer(commands, name=name, help=group.summary, no_args_is_help=True)
     return app
 

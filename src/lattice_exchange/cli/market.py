@@ -5,6 +5,12 @@ from typing import Annotated
 
 import typer
 
+from lattice_exchange.cli.file_options import (
+    ClassNamesOption,
+    ExcludedColumnsOption,
+    GroupColumnOption,
+    LabelColumnOption,
+)
 from lattice_exchange.cli.output import JsonOption, print_result, show_progress
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.datasets.table import ColumnNames
@@ -29,8 +35,12 @@ def run_generate(
     family: Annotated[str, typer.Option(help=f"One of {', '.join(FAMILIES)}.")] = MarketSpec.family,
     seed: SeedOption = MarketSpec.seed,
     seller_count: SellerCountOption = MarketSpec.seller_count,
-    min_rows: Annotated[int, typer.Option(help="Smallest seller.")] = MarketSpec.min_seller_rows,
-    max_rows: Annotated[int, typer.Option(help="Largest seller.")] = MarketSpec.max_seller_rows,
+    min_seller_rows: Annotated[
+        int, typer.Option("--min-rows", help="Smallest seller.")
+    ] = MarketSpec.min_seller_rows,
+    max_seller_rows: Annotated[
+        int, typer.Option("--max-rows", help="Largest seller.")
+    ] = MarketSpec.max_seller_rows,
     seller_rows: Annotated[
         list[int] | None, typer.Option(help="Exact size of the next seller; repeatable.")
     ] = None,
@@ -46,8 +56,8 @@ def run_generate(
         family=family,
         seed=seed,
         seller_count=seller_count,
-        min_seller_rows=min_rows,
-        max_seller_rows=max_rows,
+        min_seller_rows=min_seller_rows,
+        max_seller_rows=max_seller_rows,
         seller_row_counts=tuple(seller_rows or ()),
         buyer_count=buyer_count,
         validation_rows=validation_rows,
@@ -78,8 +88,17 @@ def run_partition(
     validation_rows: ValidationRowsOption = PartitionSpec.validation_rows,
     reference_rows: ReferenceRowsOption = PartitionSpec.reference_rows,
     label_errors: Annotated[bool, typer.Option(help="Corrupt some sellers' labels.")] = False,
-    label_column: Annotated[str | None, typer.Option(help="Default: label.")] = None,
+    class_names: ClassNamesOption = None,
+    label_column: LabelColumnOption = None,
+    group_column: GroupColumnOption = None,
+    patient_column: Annotated[
+        str | None, typer.Option(help="A patient stays in one file. Default: by its usual names.")
+    ] = None,
+    record_column: Annotated[
+        str | None, typer.Option(help="Default: record_id, if present.")
+    ] = None,
     site_column: Annotated[str | None, typer.Option(help="Default: site, if present.")] = None,
+    excluded_columns: ExcludedColumnsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Split a feature file into a reference set, buyers and sellers."""
@@ -92,12 +111,19 @@ def run_partition(
         validation_rows=validation_rows,
         reference_rows=reference_rows,
         add_label_errors=label_errors,
+        class_names=tuple(class_names or ()),
+    )
+    columns = ColumnNames(
+        label=label_column,
+        group=group_column,
+        patient=patient_column,
+        site=site_column,
+        record=record_column or "record_id",
+        optional_roles=() if record_column else ("record",),
+        excluded=tuple(excluded_columns or ()),
     )
     with show_progress("Partitioning"):
-        table = read_table(path, columns=ColumnNames(label=label_column, site=site_column))
-        manifest = partition_market(
-            output_directory, table.features, table.labels, spec, row_sites=table.sites
-        )
+        manifest = partition_market(output_directory, read_table(path, columns=columns), spec)
     _print_summary(output_directory, manifest, as_json)
 
 

@@ -13,7 +13,11 @@ from lattice_exchange.cli.connection import (
     connect_client,
     store_connection_options,
 )
-from lattice_exchange.cli.file_options import ExcludedColumnsOption
+from lattice_exchange.cli.file_options import (
+    ClassNamesOption,
+    ExcludedColumnsOption,
+    LabelColumnOption,
+)
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.protocol.api_operator import PartyStatus, SettingsUpdate
@@ -33,12 +37,11 @@ def publish_schema(
     reference: Annotated[Path, typer.Argument(help="The public reference set.")],
     encoder: Annotated[str, typer.Option(help="The model that computes the features.")],
     encoder_version: str = "1",
-    class_names: Annotated[
-        list[str] | None, typer.Option("--class", help="Repeat. Default: the reference's labels.")
-    ] = None,
+    class_names: ClassNamesOption = None,
     max_dimension: Annotated[
         int | None, typer.Option(help="Columns of the sketch, up to 256.")
     ] = None,
+    label_column: LabelColumnOption = None,
     excluded_columns: ExcludedColumnsOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -50,6 +53,7 @@ def publish_schema(
             encoder=encoder,
             encoder_version=encoder_version,
             max_dimension=max_dimension,
+            label_column=label_column,
             excluded_columns=excluded_columns or (),
         )
     print_result(schema, as_json=as_json)

@@ -78,7 +78,7 @@ class Client(AccountHolderClient):
         Args:
             train: `(features, labels)`, a data frame, or the path of a feature file.
             validation: Like `train`. A tuple may have a third array of subgroup names.
-            model: A `ModelSpec`, or a scikit-learn estimator. Defaults to logistic regression.
+            model: A `ModelSpec`, or a scikit-learn pipeline. Defaults to logistic regression.
             metric: What a gain is measured in.
             weighting: `pooled` counts all rows equally; `optimized` also weights each source.
             name: A label for the buyer's own use.
@@ -94,7 +94,7 @@ class Client(AccountHolderClient):
         """
         with classify_errors():
             named_groups = None if label_groups is None else format_label_groups(label_groups)
-            train_set, validation_set, has_text_labels = read_task_datasets(
+            train_set, validation_set, spelling = read_task_datasets(
                 train, validation, self.get_schema, label_column, group_column, excluded_columns
             )
         if model is None:
@@ -113,7 +113,9 @@ class Client(AccountHolderClient):
             positive_label=None if positive_label is None else str(positive_label),
             specificity=specificity,
         )
-        query = {"has_text_labels": "true"} if has_text_labels else {}
+        query = {"has_text_labels": "true"} if spelling.has_text_labels else {}
+        if spelling.feature_name_pattern:
+            query["feature_name_pattern"] = spelling.feature_name_pattern
         return self._transport.call_route(api_routes.CREATE_TASK, request, query=query)
 
     def get_task(self, task_id: str) -> Task:
@@ -343,12 +345,13 @@ class Client(AccountHolderClient):
             raise InputError(ErrorCode.INVALID_FILE, f"path {str(path)!r}: {error}") from None
         return delivery
 
-    def fetch_estimator(self, payment: Payment | str) -> Any:
-        """Wait for delivery, and return the model as a fitted scikit-learn estimator."""
+    def fetch_estimator(
+        self, payment: Payment | str, *, feature_names: Iterable[str] | None = None
+    ) -> Any:
+        """Wait for delivery, and return the model as `load_estimator` does."""
         payment_id = self.wait_for_delivery(payment).payment_id
-        return load_estimator(
-            self._transport.call_route(api_routes.GET_MODEL, payment_id=payment_id)
-        )
+        content = self._transport.call_route(api_routes.GET_MODEL, payment_id=payment_id)
+        return load_estimator(content, feature_names=feature_names)
 
     def _verify_quote(self, signed: SignedDocument) -> Quote:
         return verify_quote(signed, self.get_public_key())

@@ -1,36 +1,104 @@
 """Conversions from and to scikit-learn estimators. scikit-learn is imported on first use."""
 
+import inspect
 import math
-from collections.abc import Iterable
+import operator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from lattice_exchange.client.errors import InputError
+from lattice_exchange.client.errors import InputError, classify_errors
 from lattice_exchange.models.export import decode_model
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.specs import ModelSpec
 
 _AUTO_BATCH_SIZE = 200  # MLPClassifier's value of batch_size="auto".
 
+_Check = Callable[[Any], bool]
 
-def load_estimator(source: bytes | str | Path) -> Any:
-    """Return a fitted `LogisticRegression` or `MLPClassifier` for a model file.
 
-    It takes arrays in the schema's order, and data frames with their feature columns in any order.
-    Its `classes_` are sorted, as scikit-learn's metrics expect. They are strings if the uploaded
-    labels were. Otherwise they are integers if every class name is an integer, booleans for `True`
-    and `False`, and else the names.
+def _accept_any_value(*names: str) -> dict[str, tuple[str, _Check]]:
+    return dict.fromkeys(names, ("any value", lambda _: True))
+
+
+def _accept_values(*values: object) -> tuple[str, _Check]:
+    return " or ".join(map(repr, values)), lambda value: value in values
+
+
+# For each parameter, the values that describe the training in docs/estimates.md. A parameter that
+# is not listed, such as one of a later scikit-learn, must have its default value.
+SUPPORTED_PARAMETERS: dict[str, dict[str, tuple[str, _Check]]] = {
+    "Pipeline": _accept_any_value("steps", "memory", "transform_input", "verbose"),
+    "StandardScaler": {
+        "with_mean": _accept_values(True),
+        "with_std": _accept_values(True),
+        **_accept_any_value("copy"),
+    },
+    "LogisticRegression": {
+        "C": ("a finite, positive number", lambda value: 0 < value < math.inf),
+        "class_weight": _accept_values(None, "balanced"),
+        "penalty": _accept_values("l2"),
+        "l1_ratio": _accept_values(0, None),
+        "fit_intercept": _accept_values(True),
+        # liblinear penalizes the intercept. The other solvers find the same minimum.
+        "solver": _accept_values("lbfgs", "newton-cg", "newton-cholesky", "sag", "saga"),
+        "dual": _accept_values(False),
+        # The exchange trains to convergence, so only an earlier stop gives another model.
+        "max_iter": ("at least 100", lambda value: value >= 100),
+        "tol": ("at most 0.0001", lambda value: value <= 1e-4),
+        # These do not change the minimum.
+        **_accept_any_value("intercept_scaling", "n_jobs", "random_state", "verbose", "warm_start"),
+    },
+    "MLPClassifier": {
+        "hidden_layer_sizes": ("one layer", lambda value: len(_list_layer_sizes(value)) == 1),
+        "activation": _accept_values("relu"),
+        "alpha": ("a finite, positive number", lambda value: 0 < value < math.inf),
+        "solver": _accept_values("adam"),
+        # scikit-learn's default stands for the exchange's schedule, which has the last value.
+        "batch_size": _accept_values("auto", _AUTO_BATCH_SIZE, 256),
+        "learning_rate_init": _accept_values(0.001, 0.003),
+        "beta_1": _accept_values(0.9),
+        "beta_2": _accept_values(0.999),
+        "epsilon": _accept_values(1e-8),
+        "shuffle": _accept_values(True),
+        "warm_start": _accept_values(False),
+        "early_stopping": _accept_values(False),
+        "max_iter": ("at least 200", lambda value: value >= 200),
+        "n_iter_no_change": ("at least 10", lambda value: value >= 10),
+        "tol": ("at most 0.0001", lambda value: value <= 1e-4),
+        # Only another solver or early stopping reads these.
+        **_accept_any_value("learning_rate", "power_t", "momentum", "nesterovs_momentum"),
+        **_accept_any_value("max_fun", "validation_fraction"),
+        # A quote is for the mean over seeds.
+        **_accept_any_value("random_state", "verbose"),
+    },
+}
+
+
+def load_estimator(
+    source: bytes | str | Path, *, feature_names: Iterable[str] | None = None
+) -> Any:
+    """Return a model file as a fitted scikit-learn `Pipeline`, which needs no part of this package.
+
+    Its last step is a `LogisticRegression` or an `MLPClassifier`. It takes arrays in the schema's
+    order, and selects the columns of a data frame by name. Its `classes_` are sorted, as
+    scikit-learn's metrics expect. They are strings if the uploaded labels were. Otherwise they are
+    numbers if every class name is one, booleans for `True` and `False`, and else the names.
+
+    Args:
+        source: The file's content or path.
+        feature_names: The feature columns of your data frames, in any order. Defaults to the task's
+            numbered columns, or else the schema's names, or else `f0`, `f1` and so on.
     """
     from lattice_exchange.client.fitted_estimators import build_estimator
 
-    return build_estimator(decode_model(source))
+    with classify_errors():
+        return build_estimator(decode_model(source), feature_names)
 
 
 def build_model_spec(estimator: Any, *, train_row_count: int) -> ModelSpec:
-    """Describe a `LogisticRegression` or `MLPClassifier`, alone or after a `StandardScaler`.
-
-    Only the architecture and the penalty carry over. The exchange always standardizes features
-    and chooses the optimizer.
+    """Describe a pipeline of a `StandardScaler` and a `LogisticRegression` or `MLPClassifier`.
 
     Args:
         estimator: Fitted or not.
@@ -40,48 +108,67 @@ def build_model_spec(estimator: Any, *, train_row_count: int) -> ModelSpec:
     Raises:
         InputError: The exchange would value a different model than `estimator`.
     """
-    type_name = type(estimator).__name__
-    if type_name == "Pipeline":
-        *preprocessors, (_, classifier) = estimator.steps
-        step_names = [type(step).__name__ for _, step in preprocessors]
-        _require_support(step_names in ([], ["StandardScaler"]), f"the pipeline steps {step_names}")
-        return build_model_spec(classifier, train_row_count=train_row_count)
-    if type_name == "LogisticRegression":
-        return _build_logistic_spec(estimator.get_params())
-    _require_support(type_name == "MLPClassifier", f"the type {type_name}")
-    return _build_mlp_spec(estimator.get_params(), train_row_count)
-
-
-def _build_logistic_spec(parameters: dict[str, Any]) -> ModelSpec:
-    penalty = parameters.get("penalty", "l2")
-    _require_support(penalty in ("l2", "deprecated"), f"{penalty=}")
-    _require_support(not parameters.get("l1_ratio"), f"l1_ratio={parameters.get('l1_ratio')}")
-    class_weight = parameters["class_weight"]
-    _require_support(class_weight in (None, "balanced"), "a class_weight other than 'balanced'")
-    _require_support(parameters["fit_intercept"], "fit_intercept=False")
-    _require_support(0 < parameters["C"] < math.inf, f"C={parameters['C']}")
-    return ModelSpec(
-        kind="logistic_regression", l2_penalty=float(1 / parameters["C"]), class_weight=class_weight
-    )
-
-
-def _build_mlp_spec(parameters: dict[str, Any], train_row_count: int) -> ModelSpec:
-    sizes = parameters["hidden_layer_sizes"]
-    layer_sizes = list(sizes) if isinstance(sizes, Iterable) else [sizes]
-    _require_support(len(layer_sizes) == 1, f"hidden_layer_sizes={sizes}")
-    _require_support(parameters["activation"] == "relu", f"activation={parameters['activation']!r}")
-    _require_support(parameters["alpha"] > 0, f"alpha={parameters['alpha']}")
-    batch_size = train_row_count if parameters["solver"] == "lbfgs" else parameters["batch_size"]
-    batch_size = _AUTO_BATCH_SIZE if batch_size == "auto" else batch_size
-    batch_count = max(1.0, train_row_count / max(batch_size, 1))
-    l2_penalty = float(parameters["alpha"] * batch_count)
-    return ModelSpec(kind="mlp", hidden_units=int(layer_sizes[0]), l2_penalty=l2_penalty)
-
-
-def _require_support(is_supported: bool, description: str) -> None:
-    if not is_supported:
-        raise InputError(
-            ErrorCode.INVALID_REQUEST,
-            f"model does not support {description}; expected a ModelSpec, an L2-penalized "
-            "LogisticRegression or an MLPClassifier with one ReLU layer",
+    *scalers, classifier = list(_iterate_steps(estimator)) or [estimator]
+    type_name = _get_type_name(classifier)
+    if type_name not in ("LogisticRegression", "MLPClassifier"):
+        raise _build_error(
+            f"the type {type_name} is not supported; expected a ModelSpec, or a pipeline of a "
+            "StandardScaler and a LogisticRegression or an MLPClassifier"
         )
+    for step_name in map(_get_type_name, scalers):
+        if step_name != "StandardScaler":
+            raise _build_error(f"the step {step_name} is not supported; expected a StandardScaler")
+    for step in (classifier, *scalers):
+        _validate_parameters(step)
+    if not scalers:
+        raise _build_error(
+            f"the exchange standardizes features, and this {type_name} does not: pass "
+            "make_pipeline(StandardScaler(), estimator)"
+        )
+    with classify_errors():
+        if type_name == "MLPClassifier":
+            return _build_mlp_spec(classifier, train_row_count)
+        return ModelSpec(l2_penalty=float(1 / classifier.C), class_weight=classifier.class_weight)
+
+
+def _iterate_steps(estimator: Any) -> Iterator[Any]:
+    """Yield the steps of nested pipelines, without those that are switched off."""
+    if _get_type_name(estimator) != "Pipeline":
+        yield estimator
+        return
+    _validate_parameters(estimator)
+    for _, step in estimator.steps:
+        if step not in (None, "passthrough"):
+            yield from _iterate_steps(step)
+
+
+def _get_type_name(estimator: object) -> str:
+    """Qualify a type outside scikit-learn, such as a subclass, which may train differently."""
+    module, name = type(estimator).__module__, type(estimator).__name__
+    return name if module.startswith(("sklearn.", "builtins")) else f"{module}.{name}"
+
+
+def _validate_parameters(estimator: Any) -> None:
+    type_name = _get_type_name(estimator)
+    for name, parameter in inspect.signature(type(estimator)).parameters.items():
+        value, default = getattr(estimator, name), parameter.default
+        expected, check = SUPPORTED_PARAMETERS[type_name].get(name, _accept_values(default))
+        with suppress(TypeError, ValueError):
+            if check(value) or value == default:
+                continue
+        raise _build_error(f"{type_name}({name}={value!r}) is not supported; expected {expected}")
+
+
+def _list_layer_sizes(sizes: Any) -> list[int]:
+    return list(map(operator.index, sizes if isinstance(sizes, Iterable) else [sizes]))
+
+
+def _build_mlp_spec(classifier: Any, train_row_count: int) -> ModelSpec:
+    (hidden_units,) = _list_layer_sizes(classifier.hidden_layer_sizes)
+    batch_size = _AUTO_BATCH_SIZE if classifier.batch_size == "auto" else classifier.batch_size
+    l2_penalty = float(classifier.alpha * max(1.0, train_row_count / batch_size))
+    return ModelSpec(kind="mlp", hidden_units=hidden_units, l2_penalty=l2_penalty)
+
+
+def _build_error(cause: str) -> InputError:
+    return InputError(ErrorCode.INVALID_REQUEST, f"model: {cause}")

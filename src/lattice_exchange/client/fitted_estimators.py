@@ -1,52 +1,46 @@
-"""Delivered models as scikit-learn estimators that match a data frame's columns as uploads do.
+"""Delivered models as plain scikit-learn objects, which pickle and convert without this package."""
 
-scikit-learn ignores column names if an estimator has none, and refuses another order if it has.
-"""
-
-import copy
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from sklearn import linear_model, metrics, neural_network
+from sklearn.compose import ColumnTransformer
+from sklearn.linear_model import LogisticRegression
+from sklearn.neural_network import MLPClassifier
+from sklearn.pipeline import Pipeline
 
-from lattice_exchange.client.errors import classify_errors
-from lattice_exchange.datasets.feature_order import find_column_names, find_feature_order
+from lattice_exchange.datasets.feature_order import expand_name_pattern, find_feature_order
 from lattice_exchange.models.export import ExportedModel
 
-
-class _FractionalLabelMixin:
-    """scikit-learn's metrics refuse labels such as 0.5, which they take for a regression's."""
-
-    def score(self: Any, X: Any, y: Any, sample_weight: Any = None) -> float:  # noqa: N803
-        predictions = self.predict(X)
-        if self.classes_.dtype.kind == "f":
-            y, predictions = np.asarray(y, float).astype(str), predictions.astype(str)
-        return float(metrics.accuracy_score(y, predictions, sample_weight=sample_weight))
+_DEFAULT_NAME_PATTERN = "f{0}"
 
 
-class LogisticRegression(_FractionalLabelMixin, linear_model.LogisticRegression):  # type: ignore[misc]
-    """A delivered linear model. Its other prediction methods call `decision_function`."""
-
-    def decision_function(self, X: Any) -> Any:  # noqa: N803
-        return linear_model.LogisticRegression.decision_function(*_align_columns(self, X))
-
-
-class MLPClassifier(_FractionalLabelMixin, neural_network.MLPClassifier):  # type: ignore[misc]
-    """A delivered network."""
-
-    def predict(self, X: Any) -> Any:  # noqa: N803
-        return self.classes_[self.predict_proba(X).argmax(axis=1)]
-
-    def predict_proba(self, X: Any) -> Any:  # noqa: N803
-        return neural_network.MLPClassifier.predict_proba(*_align_columns(self, X))
+def build_estimator(model: ExportedModel, feature_names: Iterable[str] | None = None) -> Pipeline:
+    """Return the fitted pipeline that computes `model`. See `load_estimator`."""
+    width = len(model.layers[0][0])
+    names: Sequence[str] = model.feature_names or expand_name_pattern(_DEFAULT_NAME_PATTERN, width)
+    if feature_names is not None:
+        names = list(map(str, feature_names))
+        names = [names[index] for index in find_feature_order(names, width, model.feature_names)]
+    steps = [("columns", _build_column_selector(names)), ("classifier", _build_classifier(model))]
+    return Pipeline(steps)
 
 
-def build_estimator(model: ExportedModel) -> LogisticRegression | MLPClassifier:
-    """Return the fitted estimator that computes `model`."""
+def _build_column_selector(names: Sequence[str]) -> ColumnTransformer:
+    """Select a data frame's columns by name, and an array's by index.
+
+    A classifier alone warns about each array if it has names, and ignores a frame's if it has none.
+    """
+    selector = ColumnTransformer([("features", "passthrough", list(range(len(names))))])
+    selector.set_output(transform="default").fit(np.zeros((1, len(names))))
+    selector.feature_names_in_ = np.array(names, dtype=object)
+    return selector
+
+
+def _build_classifier(model: ExportedModel) -> LogisticRegression | MLPClassifier:
     names = model.class_names
     labels = np.array(names) if model.has_text_labels else _convert_labels(names)
     order = np.argsort(labels)
@@ -61,24 +55,13 @@ def build_estimator(model: ExportedModel) -> LogisticRegression | MLPClassifier:
         hidden_weights, hidden_biases = model.layers[0]
         estimator = MLPClassifier(hidden_layer_sizes=(len(hidden_biases),))
         # One step creates the rest of the fitted state, part of which is private.
-        targets = order if labels.dtype.kind == "f" else labels
+        # It refuses labels such as 0.5. Those are set afterwards.
+        targets = order.astype(float) if labels.dtype.kind == "f" else labels
         estimator.partial_fit(np.zeros((len(order), len(hidden_weights))), targets, classes=targets)
+        estimator._label_binarizer.classes_ = labels[order]
         estimator.coefs_, estimator.intercepts_ = [hidden_weights, weights], [hidden_biases, biases]
     estimator.classes_, estimator.n_features_in_ = labels[order], len(model.layers[0][0])
-    if model.feature_names:
-        estimator.feature_names_in_ = np.array(model.feature_names, dtype=object)
     return estimator
-
-
-def _align_columns(estimator: Any, features: Any) -> tuple[Any, Any]:
-    """Return a copy of `estimator` without feature names, and `features` in the schema's order."""
-    unnamed = copy.copy(estimator)
-    schema_names = list(vars(unnamed).pop("feature_names_in_", ()))
-    if (names := find_column_names(features)) is None:
-        return unnamed, features
-    with classify_errors():
-        order = find_feature_order(names, unnamed.n_features_in_, schema_names)
-    return unnamed, np.asarray(features)[:, order]
 
 
 def _convert_labels(class_names: Sequence[str]) -> NDArray[Any]:

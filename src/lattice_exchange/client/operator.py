@@ -1,14 +1,18 @@
 """The operator's SDK: the schema, parties, funds, settings and audits."""
 
 import secrets
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal
 
 import numpy as np
 
 from lattice_exchange.client.base import BaseClient
 from lattice_exchange.client.errors import classify_errors
-from lattice_exchange.datasets.labels import infer_class_names
+from lattice_exchange.datasets.labels import (
+    format_label,
+    infer_class_names,
+    require_no_placeholder_class,
+)
 from lattice_exchange.datasets.uploads import DataSource, read_reference_dataset
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import RequestBody, SchemaInfo
@@ -30,6 +34,7 @@ from lattice_exchange.protocol.api_operator import (
 )
 from lattice_exchange.protocol.api_payments import Account, Payment, StatementEntry
 from lattice_exchange.protocol.api_routes import ResponseT, Route
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 class OperatorClient(BaseClient):
@@ -43,14 +48,25 @@ class OperatorClient(BaseClient):
         encoder: str = "unspecified",
         encoder_version: str = "1",
         max_dimension: int | None = None,
+        label_column: str | None = None,
         excluded_columns: Iterable[str] = (),
     ) -> SchemaInfo:
         """Fit the public transform on `reference`, whose labels are the default classes."""
         with classify_errors():
-            dataset, feature_names = read_reference_dataset(reference, excluded_columns)
-        class_names = class_names or infer_class_names(np.asarray(dataset.labels))
+            dataset, feature_names = read_reference_dataset(
+                reference, excluded_columns, label_column
+            )
+            if class_names is None:
+                class_names = infer_class_names(np.asarray(dataset.labels))
+                require_no_placeholder_class(class_names)
+            elif isinstance(class_names, str | Mapping):
+                raise LatticeError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"class_names must be a list of labels, got {type(class_names).__name__}",
+                )
+        names = [str(name) if isinstance(name, str) else format_label(name) for name in class_names]
         request = SchemaRequest(
-            dataset, list(class_names), encoder, encoder_version, max_dimension, feature_names
+            dataset, names, encoder, encoder_version, max_dimension, feature_names
         )
         return self._transport.call_route(api_routes.PUBLISH_SCHEMA, request)
 

@@ -1,26 +1,31 @@
 """Named columns in Arrow memory: Parquet files, data frames and parsed CSV text."""
 
-import re
-from collections.abc import Iterator, Sequence
-from pathlib import Path
-from typing import Any, Literal
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from lattice_exchange.datasets import limits
+from lattice_exchange.datasets import limits, number_text
 from lattice_exchange.datasets.columns import (
     find_role_indices,
+    format_names,
     list_feature_indices,
+    list_ignored_indices,
 )
-from lattice_exchange.datasets.feature_order import list_feature_names, sort_feature_indices
+from lattice_exchange.datasets.feature_order import (
+    list_feature_names,
+    list_feature_sources,
+    sort_feature_indices,
+)
+from lattice_exchange.datasets.number_text import DecimalSeparator
 from lattice_exchange.datasets.table import (
     ID_ROLES,
-    MISSING_VALUE_SPELLINGS,
     ColumnNames,
+    ColumnUsage,
     RawBlock,
     Role,
     build_file_error,
@@ -28,13 +33,14 @@ from lattice_exchange.datasets.table import (
 from lattice_exchange.protocol.api import MAX_INPUT_WIDTH
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-DecimalSeparator = Literal[".", ","]
-
 MAX_COLUMN_COUNT = MAX_INPUT_WIDTH + 256
-_PARQUET_BUFFER_BYTES = 2**14
-_NUMBER_PATTERN = r"(?i)^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|nan|inf|infinity)$"
-# A list or an array in one cell, as a data frame writes it to CSV.
-VECTOR_TEXT_PATTERN = r"^\[\s*[+-]?\d[\d\s.,eE+-]*\]$"
+_LIST_TYPES = (
+    pa.ListType,
+    pa.LargeListType,
+    pa.FixedSizeListType,
+    pa.ListViewType,
+    pa.LargeListViewType,
+)
 _NUMERIC_TYPE_CHECKS = (
     pa.types.is_floating,
     pa.types.is_integer,
@@ -57,6 +63,9 @@ class BatchConverter:
         self._feature_indices: list[int] = []
         self._feature_names: tuple[str, ...] = ()
         self._has_vector_text = False
+        self._usage = ColumnUsage()
+        # Ignored columns that have had no value yet, so that they may still be numeric.
+        self._undecided_indices: list[int] = []
         self._row_count = 0
 
     def convert_batch(self, batch: pa.RecordBatch, progress: tuple[int, int]) -> RawBlock:
@@ -66,7 +75,7 @@ class BatchConverter:
             self._feature_indices = self._select_features(arrays)
         feature_arrays = [arrays[index] for index in self._feature_indices]
         if self._has_vector_text:
-            feature_arrays = list(map(_split_vector_text, feature_arrays))
+            feature_arrays = list(map(self._split_vectors, feature_arrays, self._feature_indices))
         if all(pa.types.is_string(array.type) for array in feature_arrays):
             features = self._parse_numbers(feature_arrays, self._feature_indices)
             widths = [1] * len(feature_arrays)
@@ -76,13 +85,18 @@ class BatchConverter:
         if self._row_count == 0:
             names = [self._names[index] for index in self._feature_indices]
             self._feature_names = list_feature_names(names, widths)
+            self._usage = replace(self._usage, feature_sources=list_feature_sources(names, widths))
+            self._check_scalars_beside_vectors(arrays, sum(widths))
+        self._check_ignored_columns(arrays)
         categories = {
             role: _convert_category(arrays[index], role)
             for role, index in self._role_indices.items()
         }
         self._row_count += batch.num_rows
         is_decimal = pa.types.is_decimal(arrays[self._role_indices["label"]].type)
-        return RawBlock(features, categories, progress, self._feature_names, is_decimal)
+        return RawBlock(
+            features, categories, progress, self._feature_names, is_decimal, self._usage
+        )
 
     def list_metadata_indices(self) -> list[int]:
         """Return the indices of the columns that the first batch did not select as features."""
@@ -91,26 +105,75 @@ class BatchConverter:
     def _select_features(self, arrays: Sequence[pa.Array]) -> list[int]:
         candidates = list_feature_indices(self._names, self._role_indices, self._columns)
         # Beside a column of vectors, scalar columns are metadata.
-        indices = [index for index in candidates if _is_vector(arrays[index].type)]
+        indices = [index for index in candidates if _has_vectors(arrays[index])]
         if not indices:
-            indices = [index for index in candidates if _is_vector_text(arrays[index])]
+            indices = [index for index in candidates if number_text.is_vector_text(arrays[index])]
             self._has_vector_text = bool(indices)
-        indices = indices or [index for index in candidates if self._has_numbers(arrays[index])]
         if not indices:
-            raise build_file_error("found no numeric feature column")
+            indices = [index for index in candidates if self._has_numbers(arrays[index])]
+            self._undecided_indices = sorted(set(candidates).difference(indices))
+        ignored_names = tuple(
+            self._names[index]
+            for index in list_ignored_indices(
+                self._names, indices, self._role_indices, self._columns
+            )
+            if self._names[index] or not _is_empty(arrays[index])
+        )
+        self._usage = ColumnUsage(tuple(self._names), ignored_names=ignored_names)
+        if not indices:
+            self._check_ignored_columns(arrays)
+            message = "found no numeric feature column"
+            message += f" among {format_names(ignored_names)}" if ignored_names else ""
+            raise build_file_error("; ".join([message, *self._usage.problems[:1]]))
         return sort_feature_indices(self._names, indices)
 
     def _has_numbers(self, array: pa.Array) -> bool:
         """Return False for dates and for text in which no value is a number, such as notes."""
-        if pa.types.is_dictionary(array.type):
-            array = array.dictionary
-        if not _is_text(array.type):
-            return any(is_type(array.type) for is_type in _NUMERIC_TYPE_CHECKS)
-        # The first value nearly always decides, and Arrow's calls are slow on 6,000 columns.
-        if len(array) and re.match(_NUMBER_PATTERN, array[0].as_py() or "", re.ASCII):
-            return True
-        is_number = pc.match_substring_regex(self._clean_text(array), _NUMBER_PATTERN)
-        return bool(pc.any(is_number).as_py())
+        if _is_text((values := _get_distinct_values(array)).type):
+            return number_text.has_number(values, self._decimal_separator)
+        return _is_numeric(values.type)
+
+    def _check_ignored_columns(self, arrays: Sequence[pa.Array]) -> None:
+        """Record each ignored column whose first values look like numbers."""
+        indices = self._undecided_indices
+        self._undecided_indices = [index for index in indices if _is_empty(arrays[index])]
+        for index in sorted(set(indices).difference(self._undecided_indices)):
+            values = _get_distinct_values(arrays[index])
+            if _has_nested_numbers(values.type) or pa.types.is_duration(values.type):
+                self._add_problem(index, f"has the type {values.type}: convert it to numbers")
+            elif _is_text(values.type) and number_text.has_formatted_numbers(values):
+                self._add_problem(
+                    index,
+                    "is empty in data row 1, but has numbers further down: fill it"
+                    if self._row_count
+                    else "looks numeric, but has a thousands separator, a unit or other text: "
+                    "write it as plain numbers",
+                )
+
+    def _check_scalars_beside_vectors(self, arrays: Sequence[pa.Array], width: int) -> None:
+        """Record a short vector, such as a bounding box, that may have displaced the features."""
+        candidates = list_feature_indices(self._names, self._role_indices, self._columns)
+        other_indices = set(candidates).difference(self._feature_indices)
+        if (count := sum(self._has_numbers(arrays[index]) for index in other_indices)) > width:
+            self._add_problem(
+                self._feature_indices[0],
+                f"has vectors, so {count} other numeric columns would be ignored: remove it",
+            )
+
+    def _add_problem(self, index: int, description: str) -> None:
+        problem = f"column {self._names[index]!r} {description}"
+        self._usage = replace(self._usage, problems=(*self._usage.problems, problem))
+
+    def _split_vectors(self, text: pa.Array, index: int) -> pa.Array:
+        try:
+            return number_text.split_vector_text(text)
+        except pa.ArrowInvalid:
+            row_number = self._row_count + number_text.find_invalid_vector(text) + 1
+            raise build_file_error(
+                f"the vector column {self._names[index]!r} of data row {row_number} is empty, is "
+                "abbreviated with '...' or is not a list of numbers: save the vectors with "
+                "tolist(), or use Parquet"
+            ) from None
 
     def _convert_column(self, array: pa.Array, index: int) -> NDArray[Any]:
         if pa.types.is_dictionary(array.type):
@@ -119,6 +182,7 @@ class BatchConverter:
             return self._parse_numbers([array], [index])
         row_count, name = len(array), self._names[index]
         if _is_vector(array.type):
+            array = _remove_batch_dimension(array, name)
             lengths = pc.list_value_length(array).fill_null(0).to_numpy()
             if (is_different := lengths != lengths[0]).any():
                 raise LatticeError(
@@ -132,76 +196,22 @@ class BatchConverter:
 
     def _parse_numbers(self, arrays: Sequence[pa.Array], indices: Sequence[int]) -> NDArray[Any]:
         """Parse all columns in one pass: a call for each column is slow on wide tables."""
-        text = self._clean_text(pa.concat_arrays(arrays))
+        text = number_text.clean_numbers(pa.concat_arrays(arrays), self._decimal_separator)
         try:
-            values = text.cast(pa.float64()).to_numpy(zero_copy_only=False)
+            values = text.cast(pa.float64())
         except pa.ArrowInvalid:
-            is_number = pc.match_substring_regex(text, _NUMBER_PATTERN)
-            column_index, row_index = divmod(pc.index(is_number, False).as_py(), len(arrays[0]))
-            raise build_file_error(
-                f"column {self._names[indices[column_index]]!r} of data row "
-                f"{self._row_count + row_index + 1} is not a number with the decimal separator "
-                f"{self._decimal_separator!r} and no thousands separator"
-            ) from None
-        return np.asarray(values.reshape(len(arrays), -1).T)
-
-    def _clean_text(self, text: pa.Array) -> pa.Array:
-        text = pc.utf8_trim_whitespace(text)
-        if not pc.all(pc.string_is_ascii(text)).as_py():
-            text = pc.replace_substring(text, "\N{MINUS SIGN}", "-")
-        if self._decimal_separator == ",":
-            # A point would be a thousands separator, which must fail to parse.
-            text = pc.replace_substring(pc.replace_substring(text, ".", "_"), ",", ".")
-        return pc.if_else(pc.is_in(text, pa.array([*MISSING_VALUE_SPELLINGS, "None"])), None, text)
-
-
-def read_parquet_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
-    """Yield the rows of a Parquet file, after checking the sizes that its footer declares."""
-    try:
-        metadata = pq.read_metadata(path)
-        row_count = metadata.num_rows
-        limits.require_at_most("the row count", row_count, limits.MAX_ROW_COUNT)
-        limits.require_at_most("the column count", metadata.num_columns, MAX_COLUMN_COUNT)
-        value_count, decoded_bytes = _measure_parquet(metadata)
-        limits.require_plausible_compression(decoded_bytes, path.stat().st_size)
-        # Text stays dictionary-encoded, so one long value is not copied into every row.
-        text_paths = [item.path for item in metadata.schema if item.physical_type == "BYTE_ARRAY"]
-        # A bounded buffer reads page by page, instead of loading each column of a row group.
-        options = {"pre_buffer": False, "buffer_size": _PARQUET_BUFFER_BYTES}
-        with pq.ParquetFile(
-            path, read_dictionary=text_paths, page_checksum_verification=True, **options
-        ) as file:
-            converter = BatchConverter(file.schema_arrow.names, columns)
-            batch_size = limits.get_block_row_count(value_count // max(row_count, 1))
-            completed_count = 0
-            for batch in file.iter_batches(batch_size, use_threads=False):
-                if batch.num_rows:
-                    completed_count += batch.num_rows
-                    yield converter.convert_batch(batch, (completed_count, row_count))
-    except (pa.ArrowException, OSError, UnicodeError):
-        raise build_file_error(
-            "the Parquet file is truncated or corrupt, or has a column of an unsupported type"
-        ) from None
-
-
-def read_frame_blocks(frame: Any, columns: ColumnNames) -> Iterator[RawBlock]:
-    """Yield the rows of a pandas data frame, or of any object that exports an Arrow stream."""
-    try:
-        if hasattr(frame, "iloc"):
-            names = [str(name) for name in frame.columns]
-            table = pa.table([_convert_series(series) for _, series in frame.items()], names)
-        else:
-            table = pa.table(frame)
-        converter = BatchConverter(table.column_names, columns)
-        completed_count = 0
-        for batch in table.to_batches(limits.get_block_row_count(table.num_columns)):
-            if batch.num_rows:
-                completed_count += batch.num_rows
-                yield converter.convert_batch(batch, (completed_count, table.num_rows))
-    except pa.ArrowException:
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST, "the data frame has a column of an unsupported type"
-        ) from None
+            text = number_text.remove_group_separators(text)
+            is_number = pc.match_substring_regex(text, number_text.NUMBER_PATTERN)
+            if (value_index := pc.index(is_number, False).as_py()) >= 0:
+                column_index, row_index = divmod(value_index, len(arrays[0]))
+                raise build_file_error(
+                    f"column {self._names[indices[column_index]]!r} of data row "
+                    f"{self._row_count + row_index + 1} is not a number with the decimal separator "
+                    f"{self._decimal_separator!r} and no thousands separator: correct it, or name "
+                    "the column in `excluded_columns`"
+                ) from None
+            values = text.cast(pa.float64())
+        return np.asarray(values.to_numpy(zero_copy_only=False).reshape(len(arrays), -1).T)
 
 
 def decode_dictionaries(values: Any) -> Any:
@@ -213,23 +223,6 @@ def decode_dictionaries(values: Any) -> Any:
     if isinstance(values, pa.DictionaryArray):
         return _convert_to_plain_type(values).dictionary_decode()
     return values
-
-
-def _convert_series(series: Any) -> pa.Array:
-    try:
-        return pa.array(series, from_pandas=True)
-    except pa.ArrowException:  # An object column that mixes numbers and text.
-        return pa.array(series.astype("string"), from_pandas=True)
-
-
-def _measure_parquet(metadata: pq.FileMetaData) -> tuple[int, int]:
-    """Return the number of values, and a lower bound on their decoded size in bytes."""
-    value_count = decoded_bytes = 0
-    for group in map(metadata.row_group, range(metadata.num_row_groups)):
-        for chunk in map(group.column, range(group.num_columns)):
-            value_count += chunk.num_values
-            decoded_bytes += max(4 * chunk.num_values, chunk.total_uncompressed_size)
-    return value_count, decoded_bytes
 
 
 def _convert_to_plain_type(array: pa.Array) -> pa.Array:
@@ -246,7 +239,7 @@ def _convert_to_plain_type(array: pa.Array) -> pa.Array:
 
 
 def _convert_category(array: pa.Array, role: Role) -> NDArray[Any]:
-    if pa.types.is_nested(array.type):
+    if pa.types.is_nested(_get_distinct_values(array).type):
         raise build_file_error(f"the {role} column must hold one number or text in each row")
     if pa.types.is_dictionary(array.type):
         array = _decode_dictionary(array, role)
@@ -267,22 +260,47 @@ def _decode_dictionary(array: pa.DictionaryArray, description: str) -> pa.Array:
     return array.dictionary_decode()
 
 
-def _is_vector_text(array: pa.Array) -> bool:
-    first_value = array[0].as_py()
-    return isinstance(first_value, str) and bool(re.match(VECTOR_TEXT_PATTERN, first_value.strip()))
+def _remove_batch_dimension(array: pa.Array, name: str) -> pa.Array:
+    """Convert cells of shape (1, width), as a model returns them for one image, to vectors."""
+    while _is_vector(array.type.value_type):
+        if not pc.all(pc.equal(pc.list_value_length(array).fill_null(0), 1)).as_py():
+            raise build_file_error(
+                f"column {name!r} has a cell that is empty or holds several vectors: flatten it, "
+                "or name it in `excluded_columns`"
+            )
+        array = array.flatten()
+    return array
 
 
-def _split_vector_text(text: pa.Array) -> pa.Array:
-    """Convert cells such as `[0.5, 1]` or `[0.5 1]` to lists of numbers."""
-    spaced_text = pc.replace_substring(text.cast(pa.string()), ",", " ")
-    words = pc.utf8_split_whitespace(pc.utf8_trim(spaced_text, "[] \t\r\n"))
-    try:
-        return words.cast(pa.list_(pa.float64()))
-    except pa.ArrowInvalid:
-        raise build_file_error(
-            "a cell of the vector column is empty, is abbreviated with '...' or is not a list of "
-            "numbers: save the vectors with tolist(), or use Parquet"
-        ) from None
+def _get_distinct_values(array: pa.Array) -> pa.Array:
+    """Return the dictionary of an encoded `array`, which decoding could expand without limit."""
+    return array.dictionary if pa.types.is_dictionary(array.type) else array
+
+
+def _is_empty(array: pa.Array) -> bool:
+    values = _get_distinct_values(array)
+    if _is_text(values.type):
+        values = number_text.clean_numbers(values, ".")
+    return bool(values.null_count == len(values))
+
+
+def _is_numeric(data_type: pa.DataType) -> bool:
+    return any(is_type(data_type) for is_type in _NUMERIC_TYPE_CHECKS)
+
+
+def _has_nested_numbers(data_type: pa.DataType) -> bool:
+    child_types = [data_type.field(index).type for index in range(data_type.num_fields)]
+    return any(_is_numeric(child) or _has_nested_numbers(child) for child in child_types)
+
+
+def _has_vectors(array: pa.Array) -> bool:
+    """Return whether the first cell of `array` is one vector, with or without a batch dimension."""
+    if not _is_vector(array.type):
+        return False
+    if not _is_vector(array.type.value_type):
+        return True
+    vectors = array[:1].flatten()
+    return len(vectors) == 1 and _has_vectors(vectors)
 
 
 def _is_text(data_type: pa.DataType) -> bool:
@@ -290,5 +308,6 @@ def _is_text(data_type: pa.DataType) -> bool:
 
 
 def _is_vector(data_type: pa.DataType) -> bool:
-    is_list = isinstance(data_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
-    return is_list and bool(pa.types.is_primitive(data_type.value_type))
+    if not isinstance(data_type, _LIST_TYPES):
+        return False
+    return _is_numeric(data_type.value_type) or _is_vector(data_type.value_type)

@@ -207,7 +207,7 @@ def _read_sample(path: Path) -> tuple[str, str]:
     # The sample can end inside a character. The parser refuses invalid text in any data row.
     sample = content.decode(encoding, "replace").removeprefix("\N{BYTE ORDER MARK}")
     if "\0" in sample:
-        raise build_file_error("the file is not NPZ, NPY, Parquet or CSV text")
+        raise build_file_error("the file is not NPZ, NPY, Parquet or CSV text: it has a NUL byte")
     return encoding, sample
 
 

@@ -7,13 +7,14 @@ import re
 import statistics
 from dataclasses import dataclass, replace
 
-from lattice_exchange.datasets.arrow_tables import VECTOR_TEXT_PATTERN, DecimalSeparator
 from lattice_exchange.datasets.columns import (
     describe_missing_column,
     find_role_indices,
+    format_names,
     is_label_name,
     list_feature_indices,
 )
+from lattice_exchange.datasets.number_text import VECTOR_TEXT_PATTERN, DecimalSeparator
 from lattice_exchange.datasets.table import ColumnNames, build_file_error
 
 MAX_LINE_BYTES = 2**22
@@ -87,7 +88,8 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
                 problems.append(
                     f"line {line_counts[index]} names a label column, but line "
                     f"{line_counts[data_indices[0]]} is not a row of numbers: remove any row "
-                    "between the header and the data"
+                    "between the header and the data, or write the features among "
+                    f"{format_names(names)} as plain numbers or as lists such as [0.5, 1]"
                 )
                 continue
             data_rows = [cells for cells in data_rows if cells[0] != "#"]
@@ -229,8 +231,9 @@ def _find_decimal_separator(
 ) -> DecimalSeparator:
     indices = list_feature_indices(names, find_role_indices(names, columns), columns)
     cells = [row[index] for row in rows if len(row) == len(names) for index in indices]
-    with_comma = [cell for cell in cells if "," in cell and _NUMBER_PATTERN.fullmatch(cell)]
-    with_point = [cell for cell in cells if "." in cell]
+    # In a number with both separators, the last is the decimal separator.
+    with_comma = [x for x in cells if x.rfind(",") > x.rfind(".") and _NUMBER_PATTERN.fullmatch(x)]
+    with_point = [x for x in cells if x.rfind(".") > x.rfind(",")]
     has_decimal_commas = bool(with_comma) and len(with_comma) >= len(with_point) / 2
     # Spreadsheets that separate fields with semicolons also group thousands with points.
     candidates = with_comma if has_decimal_commas else with_point if delimiter == ";" else []

@@ -8,11 +8,17 @@ import re
 from collections import Counter
 from collections.abc import Sequence
 
-from lattice_exchange.datasets.columns import normalize_name
-from lattice_exchange.datasets.table import Table, build_file_error
+from lattice_exchange.datasets.columns import format_names, list_included_indices, normalize_name
+from lattice_exchange.datasets.table import (
+    ColumnNames,
+    ColumnUsage,
+    RawBlock,
+    Table,
+    build_file_error,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-_MAX_NAMED_COLUMN_COUNT = 20
+_MAX_PATTERN_LENGTH = 100
 
 
 def sort_feature_indices(names: Sequence[str], indices: Sequence[int]) -> list[int]:
@@ -29,6 +35,23 @@ def list_feature_names(names: Sequence[str], widths: Sequence[int]) -> tuple[str
         name if width == 1 else f"{name}[{index}]"
         for name, width in zip(names, widths, strict=True)
         for index in range(width)
+    )
+
+
+def list_feature_sources(names: Sequence[str], widths: Sequence[int]) -> tuple[str, ...]:
+    """Return the column of each feature, for the columns `names` of `widths` features each."""
+    return tuple(name for name, width in zip(names, widths, strict=True) for _ in range(width))
+
+
+def select_named_features(block: RawBlock, names: Sequence[str], columns: ColumnNames) -> RawBlock:
+    """Sort the features of `block`, which have the given `names`, and remove the excluded ones."""
+    order = sort_feature_indices(names, list_included_indices(names, columns))
+    sources = tuple(names[index] for index in order)
+    return dataclasses.replace(
+        block,
+        features=block.features[:, order],
+        feature_names=list_feature_names(sources, [1] * len(sources)),
+        usage=ColumnUsage(tuple(names), sources),
     )
 
 
@@ -88,9 +111,11 @@ def require_feature_count(
         return
     message = f"expected {input_width} features, got {len(names)}"
     if len(names) > input_width:
-        extra_names = _list_extra_names(names, input_width, schema_names)[:_MAX_NAMED_COLUMN_COUNT]
-        subject = ", ".join(map(repr, extra_names)) or "any other numeric column"
-        message += f": remove {subject}, or use --exclude-column (excluded_columns)"
+        extra_names = _list_extra_names(names, input_width, schema_names)
+        subject = format_names(extra_names) or "any other numeric column"
+        message += f": remove {subject}, or use `excluded_columns`"
+    elif names and (missing_names := _list_extra_names(schema_names, input_width, names)):
+        message += f": found no column for {format_names(missing_names)}"
     raise LatticeError(ErrorCode.WRONG_WIDTH, message)
 
 
@@ -117,6 +142,36 @@ def _parse_column_numbers(names: Sequence[str]) -> list[int]:
         return []
     numbers = list(map(int, varying_parts[0]))
     return numbers if len(set(numbers)) == len(numbers) else []
+
+
+def find_name_pattern(names: Sequence[str]) -> str:
+    """Return a pattern such as `emb_{01}` that expands to `names`, or "" if there is none."""
+    first_name = names[0] if len(names) > 1 and len(names[0]) < _MAX_PATTERN_LENGTH else ""
+    patterns = (
+        f"{first_name[: match.start()]}{{{match[0]}}}{first_name[match.end() :]}"
+        for match in re.finditer(r"[0-9]{1,9}", first_name)
+    )
+    return next((x for x in patterns if expand_name_pattern(x, len(names)) == tuple(names)), "")
+
+
+def expand_name_pattern(pattern: str, width: int) -> tuple[str, ...]:
+    """Return `width` names that count up from the number in the braces of `pattern`."""
+    if (match := re.fullmatch(r"(.*)\{([0-9]{1,9})\}(.*)", pattern)) is None:
+        return ()
+    prefix, number, suffix = match.groups()
+    return tuple(f"{prefix}{int(number) + i:0{len(number)}}{suffix}" for i in range(width))
+
+
+def validate_name_pattern(pattern: str) -> None:
+    """Refuse an untrusted `pattern` that is neither empty nor a result of `find_name_pattern`."""
+    if pattern and not (
+        len(pattern) <= _MAX_PATTERN_LENGTH + 1 and expand_name_pattern(pattern, 1)
+    ):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            "feature_name_pattern must be the first column's name with its number in braces, "
+            f"such as emb_{{0}}, and that name must have under {_MAX_PATTERN_LENGTH} characters",
+        )
 
 
 def find_column_names(features: object) -> list[str] | None:

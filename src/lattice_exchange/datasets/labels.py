@@ -11,6 +11,10 @@ from numpy.typing import NDArray
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
+# Excluding this name ignores a source's class list, whichever array or metadata key holds it.
+CLASS_LIST_NAME = "class_names"
+# Each of these can name a class, or mark a row that has none.
+_PLACEHOLDER_LABELS = ("none", "unknown", "missing", "undefined", "unlabeled", "unlabelled")
 _INTEGER_PATTERN = re.compile(r"([+-]?\d{1,18})(?:[.,]0*)?")
 # As numpy.savetxt writes every value. The exponent's sign tells it from a hexadecimal identifier.
 _EXPONENT_PATTERN = re.compile(r"[+-]?\d(\.\d+)?[eE]\+[01]\d")
@@ -41,6 +45,23 @@ def infer_class_names(labels: NDArray[Any]) -> tuple[str, ...]:
     return tuple(names[key] for key in keys)
 
 
+def require_no_placeholder_class(class_names: Sequence[str]) -> None:
+    """Refuse inferred `class_names` of which one may be the mark of a missing label."""
+    keys = set(map(normalize_label, class_names))
+    placeholders = set(_PLACEHOLDER_LABELS)
+    if "+" not in keys:
+        placeholders.add("-")
+    if {"0", "1"} <= keys and "-2" not in keys:
+        placeholders.update(filter(re.compile(r"-(1|100|9+)").fullmatch, keys))
+    for name in class_names:
+        if normalize_label(name) in placeholders:
+            raise LatticeError(
+                ErrorCode.UNKNOWN_LABEL,
+                f"the label {name!r} may mark rows without a class: remove those rows, or list "
+                "every class in `class_names`",
+            )
+
+
 def encode_labels(
     labels: NDArray[Any], class_names: Sequence[str], *, first_row_index: int = 0
 ) -> NDArray[np.int64]:
@@ -60,9 +81,14 @@ def encode_labels(
     indices = np.array(lookup, dtype=np.int64)[inverse]
     if (indices < 0).any():
         row_number = first_row_index + int(np.argmax(indices < 0)) + 1
-        raise LatticeError(
-            ErrorCode.UNKNOWN_LABEL,
+        message = (
             f"the label of data row {row_number} is not one of the {len(class_names)} accepted "
-            f"labels: {', '.join(class_names[:_LISTED_CLASS_COUNT])}",
+            f"labels: {', '.join(class_names[:_LISTED_CLASS_COUNT])}"
         )
+        if (indices < 0).all() and all(map(str.isdecimal, index_by_key)):
+            message += (
+                "; to keep the integer labels of a file that also lists class names, name "
+                f"{CLASS_LIST_NAME!r} in `excluded_columns`"
+            )
+        raise LatticeError(ErrorCode.UNKNOWN_LABEL, message)
     return indices

@@ -1,6 +1,7 @@
 """Streaming readers for NPY and NPZ files. Nothing is ever unpickled."""
 
 import math
+import re
 import shutil
 import tempfile
 import tokenize
@@ -16,21 +17,29 @@ from numpy.typing import NDArray
 
 from lattice_exchange.datasets import limits
 from lattice_exchange.datasets.columns import (
-    find_feature_array,
     find_role_indices,
     list_feature_indices,
+    list_ignored_indices,
 )
-from lattice_exchange.datasets.feature_order import list_feature_names, sort_feature_indices
+from lattice_exchange.datasets.feature_order import (
+    list_feature_names,
+    list_feature_sources,
+    sort_feature_indices,
+)
+from lattice_exchange.datasets.named_arrays import NamedArrays
 from lattice_exchange.datasets.table import (
     ColumnNames,
+    ColumnUsage,
     RawBlock,
     build_file_error,
     validate_shapes,
 )
 from lattice_exchange.protocol.api import MAX_INPUT_WIDTH
+from lattice_exchange.protocol.errors import LatticeError
 
 _MAX_HEADER_BYTES = 2**20
 _MAX_ITEM_BYTES = 16 * MAX_INPUT_WIDTH
+_NUMBER_PATTERN = re.compile(r"\W*\d[\d.,]*([eE][+-]?\d+)?\W*")
 
 
 class _ArrayStream:
@@ -59,15 +68,16 @@ class _ArrayStream:
         """Return rows `start` to `stop`. Each call must begin where the previous one ended."""
         width, row_count = math.prod(self.shape[1:]), stop - start
         if not self._is_column_major:
-            return self._read_values(row_count * width).reshape(row_count, *self.shape[1:])
+            return self.read_values(row_count * width).reshape(row_count, *self.shape[1:])
         columns = []
         for column_index in range(width):
             value_index = column_index * self.shape[0] + start
             self._file.seek(self._data_offset + value_index * self.dtype.itemsize)
-            columns.append(self._read_values(row_count))
+            columns.append(self.read_values(row_count))
         return np.stack(columns, axis=1)
 
-    def _read_values(self, count: int) -> NDArray[Any]:
+    def read_values(self, count: int) -> NDArray[Any]:
+        """Return the next `count` values, in the order of the file."""
         return np.frombuffer(self._file.read(count * self.dtype.itemsize), self.dtype, count)
 
 
@@ -104,12 +114,10 @@ def _read_archive(
         raise build_file_error("the file is a ZIP archive without arrays: use NPZ, CSV or Parquet")
     if names == ["arr_0", "arr_1"]:
         names = ["features", "labels"]
-    feature_index = find_feature_array(names)
-    role_indices = find_role_indices(names, columns)
-    used_members = [members[index] for index in (feature_index, *role_indices.values())]
+    layout, file_bytes = NamedArrays(names, columns), Path(str(archive.filename)).stat().st_size
+    used_indices = (layout.feature_index, *layout.role_indices.values())
     limits.require_plausible_compression(
-        sum(member.file_size for member in used_members),
-        Path(str(archive.filename)).stat().st_size,
+        sum(members[i].file_size for i in used_indices), file_bytes
     )
 
     def open_array(index: int) -> _ArrayStream:
@@ -120,18 +128,30 @@ def _read_archive(
         file = stack.enter_context(archive.open(member))
         return _ArrayStream(file, member.file_size, names[index], stack)
 
-    features = open_array(feature_index)
-    categories = {role: open_array(index) for role, index in role_indices.items()}
+    def load_array(index: int) -> Any:
+        limits.require_plausible_compression(members[index].file_size, file_bytes)
+        try:
+            array = open_array(index)
+        except LatticeError as error:
+            raise build_file_error(f"{error.message}, or name it in `excluded_columns`") from None
+        values = array.read_values(math.prod(array.shape))
+        return values if array.shape else values[0]
+
+    features = open_array(layout.feature_index)
+    categories = {role: open_array(index) for role, index in layout.role_indices.items()}
     validate_shapes(features.shape, {role: array.shape for role, array in categories.items()})
     row_count, width = features.shape
     category_bytes = sum(array.dtype.itemsize for array in categories.values())
     row_bytes = width * max(4, features.dtype.itemsize) + category_bytes
-    for start, stop in _list_ranges(row_count, row_bytes):
-        yield RawBlock(
+    blocks = (
+        RawBlock(
             features.read_rows(start, stop),
             {role: array.read_rows(start, stop) for role, array in categories.items()},
             (stop, row_count),
         )
+        for start, stop in _list_ranges(row_count, row_bytes)
+    )
+    return layout.annotate_blocks(blocks, load_array)
 
 
 def _list_ranges(row_count: int, row_bytes: int) -> list[tuple[int, int]]:
@@ -157,24 +177,41 @@ def _split_fields(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int,
     names = rows.dtype.names or ()
     role_indices = find_role_indices(names, columns)
     categories = {role: rows[names[index]] for role, index in role_indices.items()}
-    numeric_indices = [
-        index
-        for index in list_feature_indices(names, role_indices, columns)
-        if rows.dtype[index].base.kind in "biuf"
-    ]
+    candidates = list_feature_indices(names, role_indices, columns)
     # Beside a field of vectors, scalar fields are metadata.
-    numeric_indices = [i for i in numeric_indices if rows.dtype[i].shape] or numeric_indices
+    candidates = [index for index in candidates if rows.dtype[index].shape] or candidates
+    numeric_indices = [index for index in candidates if rows.dtype[index].base.kind in "biuf"]
     field_names = [names[index] for index in sort_feature_indices(names, numeric_indices)]
     fields = [rows[name].reshape(len(rows), -1) for name in field_names]
     features = np.hstack(fields) if fields else np.empty((len(rows), 0))
     validate_shapes(features.shape, {role: values.shape for role, values in categories.items()})
-    feature_names = list_feature_names(field_names, [field.shape[1] for field in fields])
-    return RawBlock(features, categories, progress, feature_names)
+    widths = [field.shape[1] for field in fields]
+    ignored_indices = list_ignored_indices(names, numeric_indices, role_indices, columns)
+    problems = tuple(
+        f"field {names[index]!r} has numbers of dtype {rows.dtype[index].base}: convert it with "
+        "astype(float)"
+        for index in candidates
+        if _has_unreadable_numbers(rows[names[index]])
+    )
+    sources = list_feature_sources(field_names, widths)
+    usage = ColumnUsage(names, sources, tuple(names[index] for index in ignored_indices), problems)
+    feature_names = list_feature_names(field_names, widths)
+    return RawBlock(features, categories, progress, feature_names, usage=usage)
+
+
+def _has_unreadable_numbers(values: NDArray[Any]) -> bool:
+    if values.dtype.kind not in "SU":
+        return values.dtype.kind in "cm"
+    text = np.strings.decode(values, "latin1") if values.dtype.kind == "S" else values
+    return 2 * sum(bool(_NUMBER_PATTERN.fullmatch(item)) for item in text.flat) > text.size
 
 
 def _split_matrix(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int, int]) -> RawBlock:
-    if columns.list_required_roles():
-        raise build_file_error("a plain NPY matrix has no column names: use NPZ, CSV or Parquet")
+    if roles := columns.list_required_roles():
+        raise build_file_error(
+            f"a plain NPY matrix has no column names: omit `{roles[0]}_column`, or use NPZ, CSV "
+            "or Parquet"
+        )
     labels = rows[:, -1]
     if rows.shape[1] < 2 or rows.dtype.kind not in "iuf" or (labels != np.trunc(labels)).any():
         raise build_file_error(

@@ -9,13 +9,15 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from lattice_exchange.datasets import limits
+from lattice_exchange.datasets import column_checks, limits
+from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.feature_order import require_feature_count
 from lattice_exchange.datasets.memory_arrays import read_array_blocks, read_mapping_blocks
 from lattice_exchange.datasets.numpy_files import read_npy_blocks, read_npz_blocks
 from lattice_exchange.datasets.table import (
     ColumnNames,
     RawBlock,
+    Role,
     Table,
     build_file_error,
     validate_block,
@@ -33,7 +35,11 @@ _REFUSED_SIGNATURES = {
 def read_table(
     source: object, *, columns: ColumnNames = _USUAL_COLUMNS, expected_width: int | None = None
 ) -> Table:
-    """Read all of `source` into memory. See `stream_table` for the arguments and errors."""
+    """Read all of `source` into memory. See `stream_table` for the arguments and errors.
+
+    Without `expected_width`, nothing would reveal a lost feature. So an ignored column that looks
+    numeric is refused, and the other ignored columns are logged.
+    """
     blocks = []
     value_count = 0
     for block in stream_table(source, columns=columns, expected_width=expected_width):
@@ -42,6 +48,9 @@ def read_table(
             "the feature value count", value_count, limits.MAX_LOADED_VALUE_COUNT
         )
         blocks.append(block)
+    if expected_width is None:
+        column_checks.require_unambiguous_features(blocks[-1].usage)
+        column_checks.log_ignored_columns(blocks[-1].usage)
     return Table(
         features=np.concatenate([block.features for block in blocks]),
         labels=np.concatenate([block.labels for block in blocks]),
@@ -76,10 +85,13 @@ def stream_table(
             were yielded. The message contains no record values.
     """
     row_count = 0
+    class_lists: Mapping[Role, ClassList] = {}
     try:
         for raw_block in _read_raw_blocks(source, columns):
-            if row_count == 0 and raw_block.feature_names and expected_width is not None:
-                require_feature_count(raw_block.feature_names, expected_width)
+            if row_count == 0:
+                _validate_columns(raw_block, columns, expected_width)
+                class_lists = _resolve_class_lists(raw_block.class_lists, source, columns)
+            raw_block = replace(raw_block, class_lists=class_lists)
             block = validate_block(raw_block, row_count, expected_width)
             row_count, expected_width = row_count + len(block.labels), block.features.shape[1]
             yield block
@@ -98,20 +110,50 @@ def stream_table(
         raise LatticeError(ErrorCode.EMPTY_DATASET, "the table has no data rows")
 
 
+def has_separate_labels(source: object) -> bool:
+    """Return whether the labels of `source` are an array without a name."""
+    return isinstance(source, tuple | list | Table)
+
+
+def _validate_columns(block: RawBlock, columns: ColumnNames, expected_width: int | None) -> None:
+    if not columns.has_optional_exclusions:
+        column_checks.require_excluded_columns(columns.excluded, block.usage.names)
+    if expected_width is not None:
+        column_checks.require_enough_features(block.usage, block.features.shape[1], expected_width)
+        if block.feature_names:
+            require_feature_count(block.feature_names, expected_width)
+
+
+def _resolve_class_lists(
+    class_lists: Mapping[Role, ClassList], source: object, columns: ColumnNames
+) -> Mapping[Role, ClassList]:
+    """Read `source` once more if only all of its labels show whether they are indices."""
+    if "label" not in class_lists or not class_lists["label"].is_ambiguous:
+        return class_lists
+    labels: set[object] = set()
+    row_count = 0
+    for block in _read_raw_blocks(source, columns):
+        labels.update(
+            validate_block(replace(block, class_lists={}), row_count, None).labels.tolist()
+        )
+        row_count += len(block.features)
+    return {**class_lists, "label": class_lists["label"].resolve_ambiguity(labels)}
+
+
 def _read_raw_blocks(source: object, columns: ColumnNames) -> Iterator[RawBlock]:
     if isinstance(source, str | os.PathLike):
         return _read_file_blocks(Path(source).expanduser(), columns)
     if isinstance(source, Table):
         optional = (source.groups, source.patients, source.sites, source.record_ids)
-        blocks = read_array_blocks(source.features, source.labels, *optional)
+        blocks = read_array_blocks(source.features, source.labels, *optional, columns=columns)
         names, is_untyped = source.feature_names, not source.has_text_labels
         return (replace(x, feature_names=names, has_untyped_labels=is_untyped) for x in blocks)
     if isinstance(source, tuple | list) and len(source) in (2, 3):
-        return read_array_blocks(*source, excluded_names=columns.excluded)
+        return read_array_blocks(*source, columns=columns)
     if isinstance(source, Mapping):
         return read_mapping_blocks(source, columns)
     if hasattr(source, "columns") and hasattr(source, "__arrow_c_stream__"):
-        from lattice_exchange.datasets.arrow_tables import read_frame_blocks
+        from lattice_exchange.datasets.arrow_sources import read_frame_blocks
 
         return read_frame_blocks(source, columns)
     raise LatticeError(
@@ -133,7 +175,7 @@ def _read_file_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
     if signature.startswith(b"\x93NUMPY"):
         return read_npy_blocks(path, columns)
     # Arrow takes 40 MiB, which an idle seller and a buyer with arrays should not pay.
-    from lattice_exchange.datasets.arrow_tables import read_parquet_blocks
+    from lattice_exchange.datasets.arrow_sources import read_parquet_blocks
     from lattice_exchange.datasets.csv_files import read_csv_blocks
 
     if signature.startswith(b"PAR1"):

@@ -2,13 +2,14 @@
 
 import re
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Any, Literal, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
+from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.limits import (
     MAX_LABEL_LENGTH,
     MAX_ROW_COUNT,
@@ -24,22 +25,26 @@ ROLES: tuple[Role, ...] = get_args(Role)
 ID_ROLES: tuple[Role, ...] = ("patient", "record")
 MISSING_CATEGORY = "(missing)"
 MISSING_VALUE_SPELLINGS = ("", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "<NA>")
-_MISSING_LABELS = (*MISSING_VALUE_SPELLINGS, "nan", "NaN", "#DIV/0!", "#REF!", "#VALUE!")
-# These can name a class. As an ID, each would unite all the rows that lack one.
-_ID_PLACEHOLDERS = ("none", "unknown", "missing", "-", "?", ".", "#NAME?", "#NUM!", "#NULL!")
-_MISSING_IDS = [
+_SPREADSHEET_ERRORS = ("#DIV/0!", "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#NULL!")
+_NULL_SPELLINGS = ("NaN", "-nan", "NaT", "N.A.", "#NA", "(null)", "<null>", "?", ".")
+_LETTER_CASES = (str, str.lower, str.upper, str.capitalize)
+_MISSING_LABELS = [
     spell(text)
-    for text in (*_MISSING_LABELS, MISSING_CATEGORY, *_ID_PLACEHOLDERS)
-    for spell in (str, str.lower, str.upper, str.capitalize)
+    for text in (*MISSING_VALUE_SPELLINGS, *_NULL_SPELLINGS, *_SPREADSHEET_ERRORS, MISSING_CATEGORY)
+    for spell in _LETTER_CASES
 ]
+# These can name a class. As an ID, each would unite all the rows that lack one.
+_ID_PLACEHOLDERS = ("none", "unknown", "missing", "undefined", "-", "--")
+_MISSING_IDS = [*_MISSING_LABELS, *(spell(x) for x in _ID_PLACEHOLDERS for spell in _LETTER_CASES)]
 _EXPONENT_FORM_PATTERN = re.compile(r"[+-]?\d(?:[.,](\d+))?[eE]\+(\d{1,3})")
 _UNSIGNED_EXPONENT_FORM_PATTERN = re.compile(r"\d[.,](\d+)[eE](\d{1,3})")
 # A float64 holds every integer of up to 15 digits, and a spreadsheet prints up to 11 in full.
 _MAX_EXACT_EXPONENT = 14
 _MAX_UNROUNDED_EXPONENT = 10
-# "NA" can name a region, so only these spellings count for a group or a site.
-_MISSING_CATEGORIES = ("", "nan", "NaN", "<NA>")
+# "NA" can name a region, so it does not count for a group or a site.
+_MISSING_CATEGORIES = [text for text in _MISSING_LABELS if text.upper() != "NA"]
 _NUMERIC_KINDS = "biuf"
+_TIME_TYPES = frozenset([np.datetime64, np.timedelta64])
 
 
 @dataclass(frozen=True)
@@ -47,7 +52,8 @@ class ColumnNames:
     """Names of the columns (or NPZ arrays) that are not features. None finds the usual names.
 
     A named column must exist, unless its role is in `optional_roles`. `record` has no usual name.
-    `excluded` names other numeric columns, such as an age, which a table may or may not have.
+    `excluded` names other numeric columns, such as an age. They must exist too, unless
+    `has_optional_exclusions` is set.
     """
 
     label: str | None = None
@@ -57,10 +63,28 @@ class ColumnNames:
     record: str | None = None
     optional_roles: tuple[Role, ...] = ()
     excluded: tuple[str, ...] = ()
+    has_optional_exclusions: bool = False
 
     def list_required_roles(self) -> list[Role]:
         """Return the roles whose named column must exist."""
         return [role for role in ROLES if getattr(self, role) and role not in self.optional_roles]
+
+
+@dataclass(frozen=True)
+class ColumnUsage:
+    """How the columns (or arrays) of a source were read. A source without names has none.
+
+    Attributes:
+        names: Every name that `ColumnNames.excluded` may have.
+        feature_sources: The column of each feature.
+        ignored_names: The columns that are no feature, label or ID, and that no caller has named.
+        problems: For each ignored column that may be a feature, its cause and its remedy.
+    """
+
+    names: tuple[str, ...] = ()
+    feature_sources: tuple[str, ...] = ()
+    ignored_names: tuple[str, ...] = ()
+    problems: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -89,6 +113,7 @@ class Table:
     first_row_index: int = 0
     feature_names: tuple[str, ...] = ()
     has_text_labels: bool = False
+    usage: ColumnUsage = ColumnUsage()
 
 
 @dataclass(frozen=True)
@@ -98,6 +123,7 @@ class RawBlock:
     Attributes:
         progress: The completed and the total amount of the source, in rows or bytes.
         has_untyped_labels: A string label may stand for a number or a boolean, as in a CSV file.
+        class_lists: The names of a role's integer values. Only those of the first block are used.
     """
 
     features: NDArray[Any]
@@ -105,6 +131,8 @@ class RawBlock:
     progress: tuple[int, int]
     feature_names: tuple[str, ...] = ()
     has_untyped_labels: bool = False
+    usage: ColumnUsage = ColumnUsage()
+    class_lists: Mapping[Role, ClassList] = field(default_factory=dict)
 
 
 def build_file_error(message: str) -> LatticeError:
@@ -148,8 +176,11 @@ def validate_block(block: RawBlock, first_row_index: int, expected_width: int | 
         role: _convert_categories(values.reshape(-1), role, first_row_index)
         for role, values in block.categories.items()
     }
+    for role, class_list in block.class_lists.items():
+        names = class_list.decode_indices(categories[role], role, first_row_index)
+        categories[role] = _convert_categories(names, role, first_row_index)
     return Table(
-        features=_convert_features(block.features, first_row_index),
+        features=_convert_features(block.features, block.usage.feature_sources, first_row_index),
         labels=categories["label"],
         groups=categories.get("group"),
         patients=categories.get("patient"),
@@ -159,29 +190,51 @@ def validate_block(block: RawBlock, first_row_index: int, expected_width: int | 
         feature_names=block.feature_names,
         has_text_labels=not block.has_untyped_labels
         and all(isinstance(label, str | bytes) for label in block.categories["label"].flat),
+        usage=block.usage,
     )
 
 
-def _convert_features(values: NDArray[Any], first_row_index: int) -> NDArray[np.float32]:
-    type_error = LatticeError(
-        ErrorCode.INVALID_REQUEST, f"features must be real numbers, got dtype {values.dtype.str}"
-    )
+def _convert_features(
+    values: NDArray[Any], column_names: Sequence[str], first_row_index: int
+) -> NDArray[np.float32]:
+    def describe_value(flat_index: int, problem: str) -> str:
+        row_index, index = divmod(flat_index, values.shape[1])
+        message = f"feature {index + 1} of data row {first_row_index + row_index + 1} is {problem}"
+        if column_names:
+            message += f": correct column {column_names[index]!r}, or name it in `excluded_columns`"
+        return message
+
     if values.dtype.kind not in _NUMERIC_KINDS + "O":
-        raise type_error
-    try:
-        with np.errstate(over="ignore"):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"features must be real numbers, got dtype {values.dtype.str}",
+        )
+    with np.errstate(over="ignore"):
+        try:
+            if values.dtype.kind == "O" and _TIME_TYPES.intersection(map(type, values.flat)):
+                raise TypeError  # NumPy would convert NaT to a finite number.
             features = np.ascontiguousarray(values, dtype=np.float32)
-    except (TypeError, ValueError, OverflowError):
-        raise type_error from None
+        except (TypeError, ValueError, OverflowError):
+            index = next((i for i, value in enumerate(values.flat) if not _is_number(value)), 0)
+            problem = describe_value(index, "missing or not a number")
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, f"features must be real numbers, but {problem}"
+            ) from None
     is_finite = np.isfinite(features)
     if not is_finite.all():
-        row_index, column_index = np.unravel_index(is_finite.argmin(), features.shape)
+        problem = "empty, NaN, infinite or beyond the range of float32"
         raise LatticeError(
-            ErrorCode.NON_FINITE_VALUE,
-            f"feature {column_index + 1} of data row {first_row_index + row_index + 1} is empty, "
-            "NaN, infinite or beyond the range of float32",
+            ErrorCode.NON_FINITE_VALUE, describe_value(int(is_finite.argmin()), problem)
         )
     return features
+
+
+def _is_number(value: Any) -> bool:
+    try:
+        float(value)
+    except (TypeError, ValueError, OverflowError):
+        return False
+    return type(value) not in _TIME_TYPES
 
 
 def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) -> NDArray[Any]:
@@ -265,6 +318,8 @@ def _refuse_rounded_ids(indices: Sequence[int], role: Role, first_row_index: int
 
 
 def _normalize_item(item: object) -> object:
+    if item is np.ma.masked:
+        return ""
     if isinstance(item, Decimal) and item.is_zero():  # With ten decimal places, it prints "0E-10".
         return f"{item:f}"
     return item.decode() if isinstance(item, bytes) else item

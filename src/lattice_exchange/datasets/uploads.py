@@ -7,12 +7,18 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from lattice_exchange.datasets.feature_order import align_features
+from lattice_exchange.datasets.column_checks import (
+    require_enough_features,
+    require_excluded_columns,
+)
+from lattice_exchange.datasets.feature_order import align_features, find_name_pattern
+from lattice_exchange.datasets.labels import normalize_label
 from lattice_exchange.datasets.limits import MAX_LOADED_VALUE_COUNT, require_at_most
-from lattice_exchange.datasets.reader import read_table, stream_table
+from lattice_exchange.datasets.reader import has_separate_labels, read_table, stream_table
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.api import MAX_ROW_COUNT, Dataset, SchemaInfo, encode_dataset
-from lattice_exchange.protocol.errors import prefix_errors
+from lattice_exchange.protocol.api_quotes import TaskSpelling
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 
 DataSource: TypeAlias = Any
 """Anything that `read_table` accepts."""
@@ -26,24 +32,33 @@ def read_task_datasets(
     group_column: str | None = None,
     excluded_columns: Iterable[str] = (),
     max_value_count: int = MAX_LOADED_VALUE_COUNT,
-) -> tuple[Dataset, Dataset, bool]:
+) -> tuple[Dataset, Dataset, TaskSpelling]:
     """Read a task's two tables. Only `validation` needs `group_column`, and keeps its groups.
 
-    `get_schema` is called at most once, and only if a table names its features. Both tables
-    together may have `max_value_count` feature values. Four bytes of text count as one.
+    `label_column` and each of `excluded_columns` must apply to at least one of the tables.
+    `get_schema` is called at most once, and only if a table names its features or has other
+    columns. Both tables together may have `max_value_count` feature values. Four bytes of text
+    count as one.
 
     Returns:
-        The two datasets, and whether both sources store their labels as strings.
+        The two datasets, and how their sources spell labels and features.
     """
     get_cached_schema = cache(get_schema)
-    value_count, has_text_labels = 0, True
+    value_count, has_text_labels, name_pattern = 0, True, ""
+    column_names: set[str] = set()
+    has_label_column = not (has_separate_labels(train) and has_separate_labels(validation))
 
     def read_dataset(source: DataSource, columns: ColumnNames, *, has_groups: bool) -> Dataset:
         """Check the limits after each block, because a small file can decode to a huge table."""
-        nonlocal value_count, has_text_labels
+        nonlocal value_count, has_text_labels, name_pattern
         features, labels = [], []
         groups: list[str] = []
+        if has_label_column and has_separate_labels(source):
+            columns = replace(columns, label=None)
         for block in stream_table(source, columns=columns):
+            if block.first_row_index == 0:
+                column_names.update(block.usage.names)
+                name_pattern = name_pattern or find_name_pattern(block.usage.feature_sources)
             new_labels = block.labels.astype(str).tolist()
             new_groups = (
                 [] if block.groups is None or not has_groups else block.groups.astype(str).tolist()
@@ -55,29 +70,51 @@ def read_task_datasets(
             value_count += block.features.size + text_bytes // 4
             require_at_most("the row count", len(labels), MAX_ROW_COUNT)
             require_at_most("the task's feature value count so far", value_count, max_value_count)
-            if block.feature_names:
+            if block.feature_names or block.usage.ignored_names:
                 schema = get_cached_schema()
+                require_enough_features(block.usage, block.features.shape[1], schema.input_width)
                 block = align_features(block, schema.input_width, schema.feature_names)
             features.append(block.features)
-        return encode_dataset(np.concatenate(features), labels, groups or None)
+        return encode_dataset(np.concatenate(features), labels, _unify_spellings(groups) or None)
 
-    columns = ColumnNames(label_column, group_column, excluded=_list_names(excluded_columns))
+    columns = _build_column_names(label_column, group_column, excluded_columns)
+    columns = replace(columns, has_optional_exclusions=True)
     with prefix_errors("train"):
         train_columns = replace(columns, optional_roles=("group",))
         train_dataset = read_dataset(train, train_columns, has_groups=False)
     with prefix_errors("validation"):
         validation_dataset = read_dataset(validation, columns, has_groups=True)
-    return train_dataset, validation_dataset, has_text_labels
+    require_excluded_columns(columns.excluded, column_names)
+    has_train_groups = isinstance(train, tuple | list) and len(train) == 3 and train[2] is not None
+    if has_train_groups and validation_dataset.groups is None:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            "train has a third array of groups, but gains by group need it in validation",
+        )
+    return train_dataset, validation_dataset, TaskSpelling(has_text_labels, name_pattern)
 
 
 def read_reference_dataset(
-    reference: DataSource, excluded_columns: Iterable[str] = ()
+    reference: DataSource, excluded_columns: Iterable[str] = (), label_column: str | None = None
 ) -> tuple[Dataset, tuple[str, ...]]:
     """Return a market's reference set, and the names of its features if it has any."""
     with prefix_errors("reference"):
-        table = read_table(reference, columns=ColumnNames(excluded=_list_names(excluded_columns)))
+        columns = _build_column_names(label_column, None, excluded_columns)
+        table = read_table(reference, columns=columns)
         return encode_dataset(table.features, table.labels), table.feature_names
 
 
-def _list_names(names: Iterable[str]) -> tuple[str, ...]:
-    return (names,) if isinstance(names, str) else tuple(names)
+def _unify_spellings(groups: list[str]) -> list[str]:
+    """Return `groups` with "North" and "north" as one group, spelled like its first row."""
+    spellings: dict[str, str] = {}
+    names = {x: spellings.setdefault(normalize_label(x), x) for x in dict.fromkeys(groups)}
+    return [names[group] for group in groups]
+
+
+def _build_column_names(label: object, group: object, excluded: Iterable[object]) -> ColumnNames:
+    """Convert the names to text, since a data frame's may be integers."""
+    return ColumnNames(
+        label=None if label is None else str(label),
+        group=None if group is None else str(group),
+        excluded=(excluded,) if isinstance(excluded, str) else tuple(map(str, excluded)),
+    )

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Callable, Sequence
-from typing import Annotated, ClassVar, Literal
+from typing import Annotated, ClassVar, Literal, NamedTuple
 
 import msgspec
 
@@ -76,6 +76,13 @@ def derive_task_id(encoded_request: bytes) -> str:
     return f"task_{hashlib.sha256(encoded_request).hexdigest()[:32]}"
 
 
+class TaskSpelling(NamedTuple):
+    """The fields of `Task` that describe its latest upload, which `task_id` does not cover."""
+
+    has_text_labels: bool = False
+    feature_name_pattern: str = ""
+
+
 class Task(msgspec.Struct, frozen=True):
     """A stored task. It can be quoted until `expires_at`, which a purchase sets to null.
 
@@ -85,6 +92,8 @@ class Task(msgspec.Struct, frozen=True):
         label_groups: Sorted by name, with every class listed.
         has_text_labels: The latest upload's labels are strings, even if they spell numbers or
             booleans. It is not part of `task_id`.
+        feature_name_pattern: That upload's first numbered column, with the number in braces, such
+            as `emb_{0}`. The delivered model has these names. It is not part of `task_id` either.
     """
 
     task_id: str
@@ -104,6 +113,11 @@ class Task(msgspec.Struct, frozen=True):
     specificity: float | None = None
     format_version: int = 1
     has_text_labels: bool = False
+    feature_name_pattern: str = ""
+
+    def get_spelling(self) -> TaskSpelling:
+        """Return how the latest upload spelled its labels and features."""
+        return TaskSpelling(self.has_text_labels, self.feature_name_pattern)
 
     def get_label_names(self, class_names: Sequence[str]) -> tuple[str, ...]:
         """Return what the task's model predicts: its groups, or the schema's `class_names`."""

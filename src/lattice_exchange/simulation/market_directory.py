@@ -113,7 +113,7 @@ def require_range(name: str, value: int, minimum: int, maximum: int) -> None:
     """Refuse a market parameter outside [minimum, maximum]."""
     if not minimum <= value <= maximum:
         raise LatticeError(
-            ErrorCode.INVALID_REQUEST, f"{name} must be in [{minimum}, {maximum}], got {value}"
+            ErrorCode.INVALID_REQUEST, f"`{name}` must be in [{minimum}, {maximum}], got {value}"
         )
 
 
@@ -125,6 +125,7 @@ def write_table(
     dtype: DTypeLike,
     groups: NDArray[Any] | None = None,
     patients: NDArray[Any] | None = None,
+    record_ids: NDArray[Any] | None = None,
 ) -> None:
     """Stream (features, labels) `blocks` into an NPZ file that appears atomically.
 
@@ -140,7 +141,12 @@ def write_table(
             for features, labels in blocks:
                 member.write(np.ascontiguousarray(features, dtype).data.cast("B"))
                 label_blocks.append(labels)
-        columns = {"labels": np.concatenate(label_blocks), "groups": groups, "patients": patients}
+        columns = {
+            "labels": np.concatenate(label_blocks),
+            "groups": groups,
+            "patients": patients,
+            "record_id": record_ids,
+        }
         for name, values in columns.items():
             if values is not None:
                 with _open_member(archive, name) as member:

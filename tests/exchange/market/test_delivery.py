@@ -43,7 +43,8 @@ from tests.exchange.market.harness import (
     wait_until,
 )
 
-FEATURES, LABELS = generate_records(1_000, dimension=DIMENSION)
+ALL_FEATURES, ALL_LABELS = generate_records(2_004, dimension=DIMENSION)
+FEATURES, LABELS = ALL_FEATURES[4:1_004], ALL_LABELS[4:1_004]
 # The sketches say nothing about these labels, so only a job can learn them.
 _RESIDUALS = FEATURES[:, 0] - np.array([FEATURES[x == LABELS, 0].mean() for x in (0, 1)])[LABELS]
 JOB_LABELS = (np.median(_RESIDUALS[:4]) < _RESIDUALS).astype(int)
@@ -70,7 +71,10 @@ def withhold_reference_set_from_free_models(monkeypatch):
 
 
 async def create_task(market, labels=LABELS, **options):
-    train, validation = encode_dataset(FEATURES[:4], labels[:4]), encode_dataset(FEATURES, labels)
+    train, validation = (
+        encode_dataset(ALL_FEATURES[:4], labels[:4]),
+        encode_dataset(FEATURES, labels),
+    )
     request = TaskRequest(train, validation, **options)
     return (await market.nodes[0].tasks.create_task(BUYER_ID, request)).task_id
 
@@ -164,7 +168,7 @@ async def test_reissue_before_delivery_does_not_change_the_model(market):
     build_allowed.set()
 
     _, estimator = await wait_for_delivery(market, payment)
-    np.testing.assert_array_equal(estimator.coefs_[0], expected_estimator.coefs_[0])
+    np.testing.assert_array_equal(estimator[-1].coefs_[0], expected_estimator[-1].coefs_[0])
 
 
 @run_with_market()
@@ -192,8 +196,8 @@ async def test_undelivered_gain_is_refunded_by_a_balanced_entry(market):
 @run_with_market()
 async def test_model_that_loses_to_the_free_alternative_is_replaced_and_refunded(market):
     # The buyer has many rows, with the opposite labels to the seller's.
-    rows = encode_dataset(FEATURES, 1 - LABELS)
-    task = await market.nodes[0].tasks.create_task(BUYER_ID, TaskRequest(rows, rows))
+    datasets = [encode_dataset(rows, 1 - LABELS) for rows in (ALL_FEATURES[-1_000:], FEATURES)]
+    task = await market.nodes[0].tasks.create_task(BUYER_ID, TaskRequest(*datasets))
 
     payment = await market.pay_quote([await market.add_listed_seller()], task_id=task.task_id)
     delivery, estimator = await wait_for_delivery(market, payment)

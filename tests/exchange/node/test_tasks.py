@@ -15,14 +15,15 @@ from lattice_exchange.exchange.wiring import open_node
 from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
-from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.api_quotes import TaskRequest, derive_task_id, encode_task_request
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.config import SqliteConfig
 
 LABELS = np.arange(400) % 2
 ROWS = encode_dataset(np.random.default_rng(0).normal(LABELS[:, None], size=(400, 8)), LABELS)
-REQUEST = TaskRequest(ROWS, ROWS)
+VALIDATION_FEATURES = np.random.default_rng(2).normal(LABELS[:, None], size=(400, 8))
+REQUEST = TaskRequest(ROWS, encode_dataset(VALIDATION_FEATURES, LABELS))
 
 
 @asynccontextmanager
@@ -60,7 +61,10 @@ def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_pat
             task = await node.tasks.create_task("buyer", REQUEST)
             return task.validation_row_count, job_names
 
-    assert asyncio.run(cancel_and_retry()) == (400, ["fit_model"] * 4 + ["write_task"])
+    assert asyncio.run(cancel_and_retry()) == (
+        400,
+        ["validate_upload", *["fit_model"] * 4, "write_task"],
+    )
 
 
 def test_only_a_buyers_tasks_with_equal_training_share_networks_and_no_result_changes(tmp_path):
@@ -95,6 +99,22 @@ def test_only_a_buyers_tasks_with_equal_training_share_networks_and_no_result_ch
     is_trained, tasks = zip(*asyncio.run(create_tasks()), strict=True)
     assert is_trained == (True, False, True, True, True)
     np.testing.assert_equal(tasks[1], tasks[2])
+
+
+def test_stored_task_is_prepared_although_a_new_one_would_be_refused(tmp_path):
+    request = TaskRequest(ROWS, ROWS)
+
+    async def prepare_stored_task():
+        async with open_node_with_buyer(tmp_path) as node:
+            with pytest.raises(LatticeError, match="400 of the 400 validation rows"):
+                await node.tasks.create_task("buyer", request)
+            encoded_request = encode_task_request(request)
+            task = await node.tasks.create_task("buyer", REQUEST)
+            task = replace(task, task_id=derive_task_id(encoded_request))
+            await node.tasks._task_store.save_task(task, encoded_request)
+            return load_task(await node.tasks.get_task_file("buyer", task.task_id))
+
+    assert len(asyncio.run(prepare_stored_task()).validation_inputs) == 400
 
 
 def test_expired_task_is_not_quoted_until_it_is_retained_but_can_be_audited(tmp_path):

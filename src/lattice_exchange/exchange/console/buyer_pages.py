@@ -19,7 +19,11 @@ from lattice_exchange.exchange.console.context import (
 )
 from lattice_exchange.exchange.console.forms import parse_amount_cents
 from lattice_exchange.exchange.console.quote_states import read_quote_states
-from lattice_exchange.exchange.console.uploads import count_dataset_bytes, parse_uploads
+from lattice_exchange.exchange.console.uploads import (
+    COLUMN_FIELD_NAMES,
+    count_dataset_bytes,
+    parse_uploads,
+)
 from lattice_exchange.exchange.http.buyer_routes import admit_buyer_request
 from lattice_exchange.exchange.http.middleware import UploadBudget
 from lattice_exchange.protocol import api_routes
@@ -268,19 +272,17 @@ async def _submit_task(page: PageContext) -> Task:
     label_groups = parse_label_groups(str(page.form.get("label_groups", "")).splitlines())
     files = await _read_upload(page, "train"), await _read_upload(page, "validation")
     schema = await page.call_api(api_routes.GET_SCHEMA)
-    excluded_columns = str(page.form.get("excluded_columns", "")).split(",")
+    column_fields = {name: str(page.form.get(name, "")) for name in COLUMN_FIELD_NAMES}
     max_bytes = page.call.services.config.max_upload_bytes
     async with admit_buyer_request(page.call) as buyer_id:
-        train, validation, has_text_labels = await page.call.services.workers.run_for_buyer(
-            buyer_id, None, parse_uploads, *files, schema, excluded_columns, max_bytes
+        train, validation, spelling = await page.call.services.workers.run_for_buyer(
+            buyer_id, None, parse_uploads, *files, schema, column_fields, max_bytes
         )
     page.reserve_decoded_bytes(count_dataset_bytes(train) + count_dataset_bytes(validation))
     request = page.convert_form(
         TaskRequest, model=model, train=train, validation=validation, label_groups=label_groups
     )
-    return await page.call_api(
-        api_routes.CREATE_TASK, data=request, has_text_labels=has_text_labels
-    )
+    return await page.call_api(api_routes.CREATE_TASK, data=request, **spelling._asdict())
 
 
 async def _read_upload(page: PageContext, parameter: str) -> bytes:

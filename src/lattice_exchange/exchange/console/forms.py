@@ -52,8 +52,7 @@ def parse_amount_cents(label: str, text: str) -> int | None:
 
 def label_error_message(message: str) -> str:
     """Replace the parameter names in an API error with the terms of the form and its files."""
-    message = message.replace("--exclude-column (excluded_columns)", '"Excluded columns"')
-    message = re.sub(r", or set the [\w ]+? column", "", message)  # The form has no such field.
+    message = re.sub(r"`(\w+_columns?)`", lambda match: f'"{_get_label(match[1])}"', message)
     message = re.sub(
         r"\b(group|label)s\[(\d{1,9})\]",
         lambda match: f"the {match[1]} of data row {int(match[2]) + 1}",

@@ -5,15 +5,18 @@ from pathlib import Path
 
 from lattice_exchange.datasets.uploads import read_task_datasets
 from lattice_exchange.protocol.api import Dataset, SchemaInfo
+from lattice_exchange.protocol.api_quotes import TaskSpelling
+
+COLUMN_FIELD_NAMES = ("label_column", "group_column", "excluded_columns")
 
 
 def parse_uploads(
     train_content: bytes,
     validation_content: bytes,
     schema: SchemaInfo,
-    excluded_columns: list[str],
+    column_fields: dict[str, str],
     max_feature_bytes: int,
-) -> tuple[Dataset, Dataset, bool]:
+) -> tuple[Dataset, Dataset, TaskSpelling]:
     """Read a task's two files. Formats are recognized by content, so their names are not used."""
     with tempfile.TemporaryDirectory() as directory:
         train_path, validation_path = Path(directory, "train"), Path(directory, "validation")
@@ -23,7 +26,11 @@ def parse_uploads(
             train_path,
             validation_path,
             lambda: schema,
-            excluded_columns=excluded_columns,
+            label_column=column_fields["label_column"].strip() or None,
+            group_column=column_fields["group_column"].strip() or None,
+            excluded_columns=filter(
+                None, map(str.strip, column_fields["excluded_columns"].split(","))
+            ),
             max_value_count=max_feature_bytes // 4,
         )
 

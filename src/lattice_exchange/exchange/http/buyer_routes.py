@@ -19,6 +19,7 @@ from lattice_exchange.protocol.api_quotes import (
     RankingRequest,
     Task,
     TaskRequest,
+    TaskSpelling,
     ValuationJob,
     ValuationJobRequest,
 )
@@ -28,14 +29,19 @@ from lattice_exchange.protocol.signatures import SignedDocument
 
 @implement_route(api_routes.CREATE_TASK)
 async def create_task(
-    call: ApiCall, data: Upload[TaskRequest], has_text_labels: bool = False
+    call: ApiCall,
+    data: Upload[TaskRequest],
+    has_text_labels: bool = False,
+    feature_name_pattern: str = "",
 ) -> Task:
     """Store a task and train its baseline. The same body returns the same task.
 
     `has_text_labels` states that labels such as `01` or `True` are strings.
+    `feature_name_pattern`, such as `emb_{0}`, names the inputs of the delivered model.
     """
     async with admit_buyer_request(call, is_upload=True) as buyer_id:
-        return await call.services.tasks.create_task(buyer_id, data, has_text_labels)
+        spelling = TaskSpelling(has_text_labels, feature_name_pattern)
+        return await call.services.tasks.create_task(buyer_id, data, spelling)
 
 
 @implement_route(api_routes.LIST_TASKS)

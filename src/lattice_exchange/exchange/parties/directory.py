@@ -195,6 +195,8 @@ class Directory:
 
         `create_secret` must give the same secrets to all calls that have one `request_hash`.
         """
+        if request.keep_seller_key and request.role != "seller":
+            raise LatticeError(ErrorCode.INVALID_REQUEST, "keep_seller_key needs the role 'seller'")
         api_key = create_secret("lxk")
         join_token = create_secret("lxj") if request.role == "seller" else None
 

@@ -68,7 +68,7 @@ class ModelBuilder:
             model_file = await asyncio.to_thread(encode_model, model)
         encoded_request = await self.tasks.get_request(task)
         model_file = await asyncio.to_thread(
-            apply_label_spellings, model_file, label_names, encoded_request, task.has_text_labels
+            apply_label_spellings, model_file, label_names, encoded_request, task.get_spelling()
         )
         free_gain = terms.quote.free_gain
         if source == "free_alternative" or not terms.quote.lines:

@@ -1,20 +1,21 @@
-"""Names a delivered model's outputs as its buyer spelled the labels."""
+"""Names a delivered model's inputs and outputs as its buyer spelled them."""
 
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import replace
 
+from lattice_exchange.datasets.feature_order import expand_name_pattern
 from lattice_exchange.datasets.labels import normalize_label
-from lattice_exchange.models.export import decode_model, encode_model
-from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.models.export import ExportedModel, decode_model, encode_model
+from lattice_exchange.protocol.api_quotes import TaskRequest, TaskSpelling
 from lattice_exchange.protocol.formats import decode_record
 
 
 def apply_label_spellings(
-    model_file: bytes, label_names: Sequence[str], encoded_request: bytes, has_text_labels: bool
+    model_file: bytes, label_names: Sequence[str], encoded_request: bytes, spelling: TaskSpelling
 ) -> bytes:
-    """Return `model_file` with the most frequent uploaded spelling of each of `label_names`."""
+    """Return `model_file` with the uploaded feature names, and each label's commonest spelling."""
     request = decode_record(encoded_request, TaskRequest)
+    has_text_labels, name_pattern = spelling
     spellings: dict[str, str] = {}
     for label, _ in Counter([*request.train.labels, *request.validation.labels]).most_common():
         # The text "3.0" of a CSV file is a number, which the estimator must return as one.
@@ -25,6 +26,8 @@ def apply_label_spellings(
     model = decode_model(model_file)
     # Rows that name only the schema's classes say nothing about the type of the groups' names.
     is_text = has_text_labels and any(normalize_label(name) in spellings for name in label_names)
-    if (model.class_names, model.has_text_labels) == (class_names, is_text):
+    names = expand_name_pattern(name_pattern, len(model.layers[0][0])) or model.feature_names
+    changes = {"class_names": class_names, "feature_names": names, "has_text_labels": is_text}
+    if all(getattr(model, name) == value for name, value in changes.items()):
         return model_file
-    return encode_model(replace(model, class_names=class_names, has_text_labels=is_text))
+    return encode_model(ExportedModel(class_names, model.layers, names, is_text))

@@ -8,7 +8,7 @@ import msgspec
 from lattice_exchange.exchange.market.worker_state import (
     load_shared_object,
 )
-from lattice_exchange.exchange.tasks.task_validation import decode_task
+from lattice_exchange.exchange.tasks.task_validation import decode_task, validate_new_task
 from lattice_exchange.exchange.workers.cache_files import FilePath, load_object, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
@@ -35,6 +35,11 @@ class TaskUpload:
 def decode_task_request(encoded_request: bytes) -> TaskRequest:
     """Return the request that a node encoded."""
     return msgspec.msgpack.decode(encoded_request, type=TaskRequest)
+
+
+def validate_upload(upload: TaskUpload) -> None:
+    """Refuse a new task before anything is trained on it."""
+    validate_new_task(upload.decode_request()[0])
 
 
 def fit_model(upload: TaskUpload, fit: TaskFit, networks_file: FilePath) -> None:

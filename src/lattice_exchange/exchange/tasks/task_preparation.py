@@ -12,7 +12,12 @@ from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
-from lattice_exchange.exchange.tasks.task_jobs import TaskUpload, fit_model, write_task
+from lattice_exchange.exchange.tasks.task_jobs import (
+    TaskUpload,
+    fit_model,
+    validate_upload,
+    write_task,
+)
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import TaskRequest
@@ -37,9 +42,12 @@ class TaskPreparer:
         )
 
     async def prepare_task(
-        self, buyer_id: str, request: TaskRequest, encoded_request: bytes
+        self, buyer_id: str, request: TaskRequest, encoded_request: bytes, *, is_new: bool = False
     ) -> tuple[CacheFile, list[str]]:
-        """Return the file of the `PreparedTask`, and the task's subgroup names."""
+        """Return the file of the `PreparedTask`, and the task's subgroup names.
+
+        Only a task that `is_new` must pass `validate_new_task`: a stored one may await a delivery.
+        """
         context_file = await self.market_cache.get_context_file()
         request_file, task_file, networks_file = map(
             self.cache_directory.allocate_file, ("request", "task", "networks")
@@ -47,6 +55,8 @@ class TaskPreparer:
         await asyncio.to_thread(save_object, PickleBuffer(encoded_request), request_file)
         schema = self.schemas.get_schema()
         upload = TaskUpload(request_file, context_file, schema.input_width, schema.class_names)
+        if is_new:
+            await self.workers.run_for_buyer(buyer_id, None, validate_upload, upload)
         key = await asyncio.to_thread(_derive_training_key, buyer_id, request)
         if trained_file := await self._find_networks(buyer_id, key):
             trained_files = [trained_file]

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import MutableMapping
 from dataclasses import dataclass
 
+from lattice_exchange.datasets.feature_order import validate_name_pattern
 from lattice_exchange.datasets.label_groups import resolve_label_groups
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
@@ -30,6 +31,7 @@ from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import (
     Task,
     TaskRequest,
+    TaskSpelling,
     derive_task_id,
     encode_task_request,
 )
@@ -37,6 +39,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_err
 from lattice_exchange.store.base import MarketClock
 
 _MAX_CACHED_BYTES = 4 * 2**30
+_DEFAULT_SPELLING = TaskSpelling()
 
 
 @dataclass(frozen=True)
@@ -81,21 +84,22 @@ class TaskService:
         self._creations: KeyedTasks[Task] = KeyedTasks("create_task")
 
     async def create_task(
-        self, buyer_id: str, request: TaskRequest, has_text_labels: bool = False
+        self, buyer_id: str, request: TaskRequest, spelling: TaskSpelling = _DEFAULT_SPELLING
     ) -> Task:
         """Validate, prepare and store a task. Repeating a request returns the stored task.
 
         The work outlives a caller that times out, and a retry joins it.
         """
+        validate_name_pattern(spelling.feature_name_pattern)
         encoded_request = encode_task_request(request)
         task_id = await asyncio.to_thread(derive_task_id, encoded_request)
         creation = self._creations.start_task(
             (buyer_id, task_id), self._store_task, buyer_id, task_id, request, encoded_request
         )
         task = await asyncio.shield(creation)
-        if task.has_text_labels == has_text_labels:
+        if task.get_spelling() == spelling:
             return task
-        return await self._task_store.update_label_type(buyer_id, task_id, has_text_labels)
+        return await self._task_store.update_spelling(buyer_id, task_id, spelling)
 
     async def get_task(self, buyer_id: str, task_id: str) -> Task:
         """Return the buyer's task, or raise `not_found`."""
@@ -138,7 +142,9 @@ class TaskService:
         await self._quota.check_quota(buyer_id, task_id)
         label_groups = await self._resolve_label_groups(request)
         earlier_id = await self._find_lineage_id(buyer_id, task_id, request, label_groups)
-        file, group_names = await self._preparer.prepare_task(buyer_id, request, encoded_request)
+        file, group_names = await self._preparer.prepare_task(
+            buyer_id, request, encoded_request, is_new=True
+        )
         await self._quota.charge_quota(buyer_id, task_id)
         lineage_id = await self._lineages.register_task(buyer_id, request, label_groups, earlier_id)
         created_at = self._clock()

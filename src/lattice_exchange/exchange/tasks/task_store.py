@@ -11,7 +11,7 @@ from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
 from lattice_exchange.protocol.api import Page
-from lattice_exchange.protocol.api_quotes import Task, TaskRequest
+from lattice_exchange.protocol.api_quotes import Task, TaskRequest, TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Put
@@ -90,8 +90,8 @@ class TaskStore:
                 stored.expires_at is None or (purge_at and not is_expired(stored, task.created_at))
             ):
                 return stored
-            if stored:  # Only `update_label_type` changes it.
-                task = msgspec.structs.replace(task, has_text_labels=stored.has_text_labels)
+            if stored:  # Only `update_spelling` changes it.
+                task = msgspec.structs.replace(task, **stored.get_spelling()._asdict())
             value = msgspec.msgpack.encode(task)
             if await store.write_documents(
                 [Put(key, value, purge_at), Put(history_key, value, purge_at)],
@@ -100,11 +100,11 @@ class TaskStore:
             ):
                 return task
 
-    async def update_label_type(self, buyer_id: str, task_id: str, has_text_labels: bool) -> Task:
-        """Set `has_text_labels` of a stored task, and return the task."""
+    async def update_spelling(self, buyer_id: str, task_id: str, spelling: TaskSpelling) -> Task:
+        """Set the `spelling` of a stored task, and return the task."""
         store, key = await self._get_store(buyer_id), build_task_key(buyer_id, task_id)
         while (document := await store.get_document(key)) is not None:
-            task = msgspec.structs.replace(document.decode(Task), has_text_labels=has_text_labels)
+            task = msgspec.structs.replace(document.decode(Task), **spelling._asdict())
             value = msgspec.msgpack.encode(task)
             puts = [Put(x, value, document.expires_at) for x in (key, _build_history_key(task))]
             if await store.write_documents(puts, [], expected_revisions={key: document.revision}):

@@ -9,11 +9,12 @@ import numpy as np
 from lattice_exchange.datasets.label_groups import resolve_label_groups
 from lattice_exchange.datasets.labels import format_label, normalize_label
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
+from lattice_exchange.exchange.tasks.row_overlap import require_distinct_rows
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.specs import OperatingPoint
+from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.valuation.types import TaskData
 
 MAX_GROUP_COUNT = 64
@@ -65,6 +66,16 @@ def decode_task(
         operating_point=_decode_operating_point(request, labels.names, validation[1]),
     )
     return data, group_names
+
+
+def validate_new_task(data: TaskData) -> None:
+    """Refuse a task that could be valued, but not as its buyer intends."""
+    if data.model.kind != "mlp" and data.model.hidden_units != ModelSpec().hidden_units:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"hidden_units is {data.model.hidden_units}, but only the model kind 'mlp' has any",
+        )
+    require_distinct_rows(data.train_features, data.validation_features)
 
 
 def _decode_operating_point(

@@ -7,8 +7,10 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.client import OperatorClient
+from lattice_exchange.datasets.labels import infer_class_names
+from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.protocol.api_operator import Quota, SellerStatus, SettingsUpdate
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import LatticeError, prefix_errors
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.records.ingestion import check_file
@@ -27,17 +29,17 @@ def admit_parties(
 
     def admit_buyer(buyer_id: str) -> str:
         api_key = operator.admit_party(buyer_id, "buyer").api_key
-        if options.deposit_cents:
-            operator.record_deposit(
-                buyer_id, options.deposit_cents, idempotency_key=f"initial-{buyer_id}"
-            )
+        record_initial_deposit(operator, buyer_id, options.deposit_cents)
         return api_key
 
     def admit_seller(seller_id: str) -> str:
         return operator.admit_party(seller_id, "seller", keep_seller_key=True).api_key
 
     if not (state.buyer_api_keys or state.seller_api_keys):
-        operator.publish_schema(market.reference_path)
+        # A market directory's reference set lists its classes, even one called "unknown".
+        with prefix_errors("reference"):
+            reference = read_table(market.reference_path)
+        operator.publish_schema(reference, class_names=infer_class_names(reference.labels))
         quota = Quota(tasks_per_day=options.tasks_per_day)
         operator.update_settings(SettingsUpdate(default_quota=quota))
     admitted_ids = {party.party_id for party in operator.list_parties()}
@@ -48,6 +50,12 @@ def admit_parties(
         seller_keys = dict(zip(seller_ids, pool.map(admit_seller, seller_ids), strict=True))
     state.buyer_api_keys |= buyer_keys
     state.seller_api_keys |= seller_keys
+
+
+def record_initial_deposit(operator: OperatorClient, buyer_id: str, amount_cents: int) -> None:
+    """Fund a buyer at most once. Another amount than the first raises `idempotency_conflict`."""
+    if amount_cents:
+        operator.record_deposit(buyer_id, amount_cents, idempotency_key=f"initial-{buyer_id}")
 
 
 def add_rejection_cause(state: ClusterState, status: SellerStatus) -> SellerStatus:

@@ -1,0 +1,105 @@
+"""Refuses a validation set that repeats training rows.
+
+The buyer's own model has memorized such rows, so its baseline is too high and every gain too low.
+See journal/input-checks.md for the choice of the two tests.
+"""
+
+import math
+
+import numpy as np
+import xxhash
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import KDTree
+
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_FALSE_REFUSAL_PROBABILITY = 1e-6
+# Collections hold a few images twice. This share raises a baseline by about one point at most.
+_MAX_COPIED_SHARE = 0.01
+# In typical deviations of a feature. It covers a copy in bfloat16 or with three decimal places.
+_MAX_COPY_DISTANCE = 0.05
+_PROJECTION_WIDTH = 8
+# Two independent rows are practically never equal in this many features of this many values.
+_MIN_CONTINUOUS_FEATURE_COUNT = 8
+_MIN_CONTINUOUS_VALUE_COUNT = 32
+_SAMPLE_ROW_COUNT = 1_000
+_BLOCK_ROW_COUNT = 2_048
+
+
+def require_distinct_rows(train: FloatArray, validation: FloatArray) -> None:
+    """Raise `invalid_request` if `validation` repeats more rows of `train` than chance explains."""
+    train_count = len(train)
+    hashes = [
+        xxhash.xxh3_64_intdigest(row.tobytes()) for rows in (train, validation) for row in rows
+    ]
+    _, first_indices, exact_ids = np.unique(
+        np.array(hashes, np.uint64), return_index=True, return_inverse=True
+    )
+    # The order of the hashes is random, and independent of the split.
+    sample = np.stack(
+        [
+            train[index] if index < train_count else validation[index - train_count]
+            for index in first_indices[:_SAMPLE_ROW_COUNT]
+        ]
+    )
+    copy_ids = _group_near_rows(_project_rows(train, validation, sample)[first_indices])[exact_ids]
+    validation_ids = np.unique(exact_ids[train_count:])
+    copied_count = np.isin(validation_ids, exact_ids[:train_count]).sum()
+    usual_count = _MAX_COPIED_SHARE * len(validation_ids)
+    if _is_overlap_significant(copy_ids, train_count) or (
+        copied_count > usual_count + 3 * math.sqrt(usual_count) and _has_continuous_features(sample)
+    ):
+        is_repeated = np.isin(copy_ids[train_count:], copy_ids[:train_count])
+        index = int(is_repeated.argmax())
+        train_index = int(np.argmax(copy_ids == copy_ids[train_count + index]))
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{is_repeated.sum()} of the {len(validation)} validation rows repeat a training row "
+            f"(data row {index + 1} repeats data row {train_index + 1}), which inflates the "
+            "baseline and hides gains: remove them, and split before any oversampling",
+        )
+
+
+def _project_rows(train: FloatArray, validation: FloatArray, sample: FloatArray) -> FloatArray:
+    """Return a few coordinates whose distances estimate the rows' RMS standardized differences."""
+    center = np.median(sample.astype(np.float64), axis=0)
+    deviations = [np.median(x[x > 0]) if x.any() else 1.0 for x in np.abs(sample - center).T]
+    directions = np.random.default_rng(0).standard_normal((len(center), _PROJECTION_WIDTH))
+    directions /= np.array(deviations)[:, None] * math.sqrt(directions.size)
+    return np.concatenate(
+        [
+            (rows[start : start + _BLOCK_ROW_COUNT] - center) @ directions
+            for rows in (train, validation)
+            for start in range(0, len(rows), _BLOCK_ROW_COUNT)
+        ]
+    )
+
+
+def _group_near_rows(points: FloatArray) -> IntArray:
+    """Return a group index for each point, which it shares with a very near nearest neighbor."""
+    # An approximate neighbor bounds the search time among densely packed points.
+    _, neighbors = KDTree(points).query(points, 2, eps=1, distance_upper_bound=_MAX_COPY_DISTANCE)
+    indices, ranks = np.nonzero(neighbors < len(points))
+    edges = (np.ones(len(indices), bool), (indices, neighbors[indices, ranks]))
+    graph = coo_array(edges, shape=(len(points), len(points)))
+    return np.asarray(connected_components(graph, directed=False)[1])
+
+
+def _is_overlap_significant(group_ids: IntArray, train_count: int) -> bool:
+    """Return whether more groups span both sets than after a random split, by Chernoff's bound."""
+    shared_count = len(np.intersect1d(group_ids[:train_count], group_ids[train_count:]))
+    sizes, group_counts = np.unique(np.bincount(group_ids), return_counts=True)
+    train_share = train_count / len(group_ids)
+    probabilities = np.maximum(1 - train_share**sizes - (1 - train_share) ** sizes, 0)
+    tilts = np.geomspace(0.01, 20, 64)
+    log_moments = np.log1p(np.outer(np.expm1(tilts), probabilities)) @ group_counts
+    return bool(min(log_moments - tilts * shared_count) < math.log(_FALSE_REFUSAL_PROBABILITY))
+
+
+def _has_continuous_features(sample: FloatArray) -> bool:
+    sorted_values = np.sort(sample, axis=0)
+    value_counts = 1 + np.count_nonzero(sorted_values[1:] != sorted_values[:-1], axis=0)
+    feature_count = np.count_nonzero(value_counts >= _MIN_CONTINUOUS_VALUE_COUNT)
+    return bool(feature_count >= _MIN_CONTINUOUS_FEATURE_COUNT)

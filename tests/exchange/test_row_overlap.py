@@ -1,0 +1,59 @@
+"""Copied validation rows are refused, and rows that are equal by chance are not."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.exchange.tasks.row_overlap import require_distinct_rows
+from lattice_exchange.protocol.errors import LatticeError
+
+HONEST_SAMPLERS = {
+    "normal": lambda rng, n: rng.normal(size=(n, 64)),
+    "one feature": lambda rng, n: rng.normal(size=(n, 1)).round(2),
+    "binary": lambda rng, n: rng.random((n, 10)) < 0.3,
+    "sparse counts": lambda rng, n: rng.poisson(0.02, (n, 96)),
+    "correlated bits": lambda rng, n: (
+        (rng.random((4, 64)) < 0.5)[rng.integers(4, size=n)] ^ (rng.random((n, 64)) < 0.02)
+    ),
+    "rank one": lambda rng, n: rng.normal(size=(n, 1)) * rng.normal(size=64),
+    "blank images": lambda rng, n: rng.normal(size=(n, 64)) * (rng.random((n, 1)) < 0.9),
+    "heavy tails": lambda rng, n: rng.normal(size=(n, 64)) * rng.lognormal(0, 3, (n, 1)),
+    "rare duplicates": lambda rng, n: rng.normal(size=(n, 64))[rng.permutation(n) % (n - n // 200)],
+    "constant": lambda rng, n: np.ones((n, 4)),
+}
+ROWS = np.random.default_rng(0).normal(size=(3_500, 64)).astype(np.float32)
+
+
+@pytest.mark.parametrize("train_count", [50, 1_000, 2_500])
+@pytest.mark.parametrize("name", HONEST_SAMPLERS)
+def test_rows_that_are_equal_by_chance_are_accepted(name, train_count):
+    rows = HONEST_SAMPLERS[name](np.random.default_rng(train_count), 3_000).astype(np.float32)
+
+    assert require_distinct_rows(rows[:train_count], rows[train_count:]) is None
+
+
+@pytest.mark.parametrize("copy_count", [15, 500])
+@pytest.mark.parametrize(
+    "convert_rows",
+    [np.copy, lambda rows: rows.round(2), lambda rows: rows.astype(np.float16)],
+    ids=["exact", "two decimals", "float16"],
+)
+def test_copies_are_refused_with_their_count(copy_count, convert_rows):
+    validation = convert_rows(ROWS[500 - copy_count :][:3_000]).astype(np.float32)
+    expected = rf"{copy_count} of the 3000 .*data row 1 repeats data row {501 - copy_count}\)"
+
+    with pytest.raises(LatticeError, match=expected):
+        require_distinct_rows(ROWS[:500], validation)
+
+
+def test_copies_of_binary_rows_are_refused():
+    rows = (ROWS > 0).astype(np.float32)
+
+    with pytest.raises(LatticeError, match="100 of the 3100 validation rows"):
+        require_distinct_rows(rows[:500], rows[400:])
+
+
+def test_oversampling_before_a_random_split_is_refused():
+    rows = np.random.default_rng(1).permutation(np.vstack([ROWS, *[ROWS[:100]] * 9]))
+
+    with pytest.raises(LatticeError, match="split before any oversampling"):
+        require_distinct_rows(rows[:2_000], rows[2_000:])
