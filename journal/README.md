@@ -48,6 +48,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Repeated and later purchases](repeat-purchases.md)
 - [Resuming within 5 s of losing the primary](replica-failover.md)
 - [Safe rejoin, and recovery with two replicas](replica-rejoin.md)
+- [Honoring or refusing every input](input-checks.md)
 - [The reserve](reserve.md)
 - [Scaling out to 4,000 sellers](scale-out.md)
 - [Listings as lists of segments](segments.md)
