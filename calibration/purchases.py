@@ -20,7 +20,7 @@ from lattice_exchange.simulation.ground_truth import LabelledRows, score_probabi
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.market.market import Market
-from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
+from lattice_exchange.valuation.pricing.offers import select_free_alternative
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.tasks.baseline import FreeModel, TrainedNetworks
 from lattice_exchange.valuation.tasks.free_alternative import list_task_fits, run_task_fits
@@ -59,7 +59,7 @@ class SimulatedTask:
     @cached_property
     def free_score(self) -> float:
         """That of a quote's free alternative."""
-        free = assess_entitlement(self.valuator.session).free_alternative
+        free = select_free_alternative(self.valuator.session.task, self._fuse_sellers(()))
         return self.score_purchase(()) if free.is_ensemble else self.tuned_score
 
     def deliver_model(self, seller_ids: Iterable[str]) -> tuple[Layer, ...]:

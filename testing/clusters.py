@@ -1,11 +1,14 @@
 """Small local clusters, and the steps that tests repeat on them."""
 
+import secrets
 import shutil
 
 import numpy as np
 import pandas as pd
 
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+from lattice_exchange.simulation.cluster.options import DEFAULT_DEPOSIT_CENTS
+from lattice_exchange.simulation.cluster.state import write_state
 from testing.cli import run_lattice
 from testing.markets import generate_test_market
 from testing.waiting import wait_until
@@ -20,6 +23,17 @@ def create_test_cluster(directory, *, seller_count, buyer_count=2, **options):
     return LocalCluster(market.root, directory / "state", ClusterOptions(**defaults | options))
 
 
+def admit_new_buyer(cluster):
+    """Admit and fund a buyer, which has no credit with any seller. Return its ID."""
+    buyer_id = f"buyer-{secrets.token_hex(4)}"
+    with cluster.create_operator_client() as operator:
+        api_key = operator.admit_party(buyer_id, "buyer").api_key
+        operator.record_deposit(buyer_id, DEFAULT_DEPOSIT_CENTS, idempotency_key=buyer_id)
+    cluster.state.buyer_api_keys[buyer_id] = api_key
+    write_state(cluster.state_directory, cluster.state)
+    return buyer_id
+
+
 def create_buyer_task(cluster, client, buyer_id="b0000", **options):
     """Create a task from the files of `buyer_id`."""
     files = {
@@ -29,7 +43,7 @@ def create_buyer_task(cluster, client, buyer_id="b0000", **options):
 
 
 def shift_training_set(features, seed):
-    """Add twice the sampling error of a bootstrap mean to each row, which gives another lineage."""
+    """Add twice the sampling error of a bootstrap mean to each row, which gives another task."""
     features = features.astype(np.float32)
     sample = np.random.default_rng(seed).choice(features, len(features))
     return features + 2 * (sample.mean(axis=0) - features.mean(axis=0))

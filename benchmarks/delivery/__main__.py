@@ -43,7 +43,7 @@ def run_purchases(cluster: LocalCluster, arguments: argparse.Namespace) -> list[
         while len(records) < arguments.purchase_count:
             client, task = generator.choice(tasks)
             mix = generator.choices(seller_ids, popularities, k=generator.randint(1, MAX_MIX_SIZE))
-            quote = client.request_quote(task, sorted(set(mix)), ignore_purchases=True)
+            quote = client.request_quote(task, sorted(set(mix)))
             if quote.lines:
                 lost_count = sum(record.has_lost_seller for record in records)
                 lose_seller = lost_count < len(records) // arguments.loss_interval

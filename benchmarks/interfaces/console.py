@@ -21,7 +21,6 @@ from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.store.config import load_store_config
 
 REPEAT_COUNT = 15
-CONCURRENT_PAYMENT_COUNT = 256
 LINE_COUNT = 3
 READ_TIMING = """() => {
     const [entry] = performance.getEntriesByType("navigation");
@@ -37,21 +36,22 @@ async def store_payments(cluster: LocalCluster, payment_count: int) -> None:
         listings = list((await ledger.get_catalogue()).listings.values())
 
         async def store_share(first_index: int) -> None:
-            for index in range(first_index, payment_count, CONCURRENT_PAYMENT_COUNT):
+            for index in range(first_index, payment_count, len(buyer_ids)):
                 sellers = [listings[(index + k) % len(listings)] for k in range(LINE_COUNT)]
                 payment = await ledger.hold_payment(
-                    buyer_id=buyer_ids[index % len(buyer_ids)],
+                    buyer_id=buyer_ids[first_index],
                     idempotency_key=str(index),
                     quote_id=f"quote_{index}",
                     quote_expires_at=time.time() + 3_600,
                     amount_cents=100 * LINE_COUNT,
                     lines=[PaymentLine(s.seller_id, s.commitment_id, 100) for s in sellers],
                     hold_seconds=600,
+                    credits=(await ledger.get_credit(buyer_ids[first_index])).cents_by_seller,
                 )
                 await ledger.settle_payment(payment.payment_id, [s.commitment_id for s in sellers])
                 await ledger.release_credits(payment.payment_id)
 
-        await asyncio.gather(*map(store_share, range(CONCURRENT_PAYMENT_COUNT)))
+        await asyncio.gather(*map(store_share, range(len(buyer_ids))))
 
 
 def time_pages(page: Page, paths: dict[str, str]) -> None:

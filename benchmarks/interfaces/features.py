@@ -106,7 +106,7 @@ def use_sdk(cluster: LocalCluster, name: str) -> Iterator[str]:
     yield "First quote, 2 sellers"
     client.rank_sellers(task)
     yield "Rank sellers"
-    quote = client.request_quote(task, max_seller_count=2, ignore_purchases=True)
+    quote = client.request_quote(task, max_seller_count=2)
     yield "Search"
     payment = client.settle_quote(quote)
     yield "Pay"
@@ -137,9 +137,7 @@ def use_http(cluster: LocalCluster, name: str) -> Iterator[str]:
     yield "First quote, 2 sellers"
     http.post(api_routes.RANK_SELLERS.path, json=task)
     yield "Rank sellers"
-    quote = http.post(
-        api_routes.CREATE_QUOTE.path, json=task | {"max_seller_count": 2, "ignore_purchases": True}
-    ).json()
+    quote = http.post(api_routes.CREATE_QUOTE.path, json=task | {"max_seller_count": 2}).json()
     yield "Search"
     body, query = {"quote": quote, "idempotency_key": name}, {"wait_seconds": 30}
     payment = {"status": "held"}
@@ -178,7 +176,7 @@ def use_command_line(cluster: LocalCluster, name: str) -> Iterator[str]:
     yield "First quote, 2 sellers"
     run_command("rank", task_id)
     yield "Rank sellers"
-    quote = run_command("quote", task_id, "--max-sellers", 2, "--ignore-purchases")
+    quote = run_command("quote", task_id, "--max-sellers", 2)
     yield "Search"
     payment = run_command("pay", quote["quote_id"])
     yield "Pay"

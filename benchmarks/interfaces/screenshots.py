@@ -63,7 +63,7 @@ def save_screenshots(cluster: LocalCluster, browser: Browser, directory: Path) -
         name="Lesion triage",
     )
     seller_ids = [seller.seller_id for seller in client.rank_sellers(task).sellers]
-    payment = client.settle_quote(client.request_quote(task, seller_ids[:1], ignore_purchases=True))
+    payment = client.settle_quote(client.request_quote(task, seller_ids[:1]))
     client.wait_for_delivery(payment)
     cluster.create_operator_client().update_party(seller_ids[4], paused=True)
     quote = client.request_quote(task, seller_ids[:5])

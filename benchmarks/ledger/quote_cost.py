@@ -61,7 +61,7 @@ async def run_node(
             await directory.refresh_state()
             (catalogue, changing_ids), _ = await asyncio.gather(
                 ledger.get_partial_catalogue(),
-                store.get_monotonic(f"ledger/lineage/{random.randrange(600)}"),
+                store.get_monotonic(f"ledger/credit/{random.randrange(600)}"),
             )
             await asyncio.sleep(VALUATION_SECONDS)
             await store.insert_immutable(put)

@@ -1,20 +1,26 @@
-"""Payments between Zipf-distributed buyers and sellers, submitted by one process."""
+"""Payments to Zipf-distributed sellers, submitted by one process."""
 
 import asyncio
 import contextlib
 import time
+from collections import Counter
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 import numpy as np
 
+from lattice_exchange.ledger.keys import PAYMENT_PREFIX
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.ledger.types import PaymentLine, PaymentStatus, build_buyer_account_id
+from lattice_exchange.ledger.types import (
+    Payment,
+    PaymentLine,
+    PaymentStatus,
+    build_buyer_account_id,
+)
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import StoreConfig, open_store
 
-BUYER_COUNT = 60
 SELLER_COUNT = 400
 ZIPF_EXPONENT = 1.1
 LINE_AMOUNT_CENTS = 125
@@ -47,12 +53,6 @@ async def prepare_market(config: StoreConfig) -> None:
                 ledger.publish_commitment(f"s{index}", f"{index:064x}")
                 for index in range(SELLER_COUNT)
             ],
-            *[
-                ledger.record_deposit(
-                    build_buyer_account_id(f"b{index}"), 10**12, idempotency_key=f"start-{index}"
-                )
-                for index in range(BUYER_COUNT)
-            ],
         )
 
 
@@ -61,7 +61,8 @@ async def check_ledger(config: StoreConfig, payment_ids: list[str]) -> None:
     store = await open_store(config)
     try:
         report = await verify_store(store)
-        settled_ids = {item.payment_id for item in await Ledger(store).list_undelivered_payments()}
+        payments = (x.decode(Payment) async for x in store.iterate_documents(PAYMENT_PREFIX))
+        settled_ids = {x.payment_id async for x in payments if x.status is PaymentStatus.SETTLED}
     finally:
         await store.close()
     if report.problems or settled_ids != set(payment_ids):
@@ -70,7 +71,10 @@ async def check_ledger(config: StoreConfig, payment_ids: list[str]) -> None:
 
 
 class PaymentClient:
-    """Holds and settles payments, repeating each step whose outcome is unknown."""
+    """Holds, settles and releases payments, repeating each step whose outcome is unknown.
+
+    Concurrent payments have different buyers, so none outdates another.
+    """
 
     def __init__(self, ledger: Ledger, seed: int, line_count: int) -> None:
         self.log = PaymentLog()
@@ -78,9 +82,9 @@ class PaymentClient:
         self._seed = seed
         self._line_count = line_count
         self._generator = np.random.default_rng(seed)
-        self._buyer_weights = _compute_zipf_weights(BUYER_COUNT)
         self._seller_weights = _compute_zipf_weights(SELLER_COUNT)
         self._quote_count = 0
+        self._idle_buyers: list[tuple[str, Counter[str]]] = []
 
     async def run_open_loop(self, rate: float, is_running) -> None:
         """Start payments at Poisson times. Latency counts from the scheduled time."""
@@ -102,19 +106,20 @@ class PaymentClient:
     async def _make_payment(self, start_time: float) -> None:
         self._quote_count += 1
         quote_id = f"quote-{self._seed}-{self._quote_count}"
-        buyer_index = self._generator.choice(BUYER_COUNT, p=self._buyer_weights)
         # The smallest exponential arrival times are a weighted sample without replacement.
         arrival_times = self._generator.exponential(size=SELLER_COUNT) / self._seller_weights
         seller_indexes = np.argpartition(arrival_times, self._line_count)[: self._line_count]
         lines = [PaymentLine(f"s{i}", f"{i:064x}", LINE_AMOUNT_CENTS) for i in seller_indexes]
+        buyer_id, credits = await self._take_buyer(quote_id)
         payment = await retry_until_known(
             lambda: self._ledger.hold_payment(
-                buyer_id=f"b{buyer_index}",
+                buyer_id=buyer_id,
                 idempotency_key=quote_id,
                 quote_id=quote_id,
                 quote_expires_at=time.time() + 600,
                 amount_cents=LINE_AMOUNT_CENTS * len(lines),
                 lines=lines,
+                credits=credits,
             )
         )
         commitment_ids = [line.commitment_id for line in lines]
@@ -126,6 +131,18 @@ class PaymentClient:
         self.log.payment_ids.append(payment.payment_id)
         self.log.start_times.append(start_time)
         self.log.end_times.append(time.monotonic())
+        await retry_until_known(lambda: self._ledger.release_credits(payment.payment_id))
+        self._idle_buyers.append((buyer_id, credits + Counter(payment.earned_cents)))
+
+    async def _take_buyer(self, new_buyer_id: str) -> tuple[str, Counter[str]]:
+        """Return a funded buyer without an open payment, and its credits."""
+        if self._idle_buyers:
+            return self._idle_buyers.pop()
+        account_id = build_buyer_account_id(new_buyer_id)
+        await retry_until_known(
+            lambda: self._ledger.record_deposit(account_id, 10**9, idempotency_key=new_buyer_id)
+        )
+        return new_buyer_id, Counter()
 
 
 async def retry_until_known(submit_command):

@@ -72,7 +72,7 @@ async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> boo
     """Print the summary of each period, and then the checks. Return whether all of them passed."""
     with closing(MarketClients(state, arguments.retry_seconds)) as clients:
         # The workload creates far more tasks than the default daily quota allows.
-        update = SettingsUpdate(default_quota=Quota(tasks_per_day=1_000_000))
+        update = SettingsUpdate(default_quota=Quota(1_000_000, free_deliveries_per_day=1_000_000))
         await asyncio.to_thread(clients.operator.update_settings, update)
         seller_ids = await list_sellers_by_popularity(clients)
         faults = SellerFaults(state, seller_ids, arguments.faulty_share)

@@ -65,9 +65,9 @@ class AnswerChecker:
         """Count an attempt to pay for `quote`."""
         self._purchase_counts[quote.buyer_id] += 1
 
-    def has_unpriced_purchase(self, quote: Quote) -> bool:
-        """Return whether the buyer tried another payment that `quote` does not account for."""
-        return self._purchase_counts[quote.buyer_id] > 1 + len(quote.known_payment_ids)
+    def has_other_purchase(self, quote: Quote) -> bool:
+        """Return whether the buyer tried another payment, which can outdate `quote`."""
+        return self._purchase_counts[quote.buyer_id] > 1
 
     def check_payment(self, quote: Quote, payment: Payment) -> None:
         """Check that the debit and the sum of the credits both equal the price of `quote`."""

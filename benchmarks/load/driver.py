@@ -279,7 +279,7 @@ class LoadDriver:
         try:
             payment = await asyncio.to_thread(client.settle_quote, quote)
         except LatticeError as error:
-            if error.code == "already_purchased" and self.checker.has_unpriced_purchase(quote):
+            if error.code == "quote_outdated" and self.checker.has_other_purchase(quote):
                 return ["purchase_repeated"]
             raise
         self.checker.check_payment(quote, payment)

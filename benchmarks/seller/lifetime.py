@@ -62,7 +62,7 @@ def draw_requests(
 def send_request(client: Client, task, request: Request) -> str:
     """Return the outcome of one valuation and of its purchase."""
     try:
-        quote = client.request_quote(task, request.seller_ids, ignore_purchases=True)
+        quote = client.request_quote(task, request.seller_ids)
         if not (request.is_bought and quote.lines):
             return f"{quote.status} quote"
         payment = client.settle_quote(quote)

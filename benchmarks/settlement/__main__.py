@@ -15,6 +15,7 @@ from benchmarks.settlement.slow_link import SlowLink, run_proxy
 from lattice_exchange.client import verify_receipt
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
+from testing.clusters import admit_new_buyer, create_buyer_task
 
 MAX_MIX_SIZE = 4
 PAYMENTS_PER_CLIENT = 6
@@ -33,16 +34,12 @@ def measure_cpu_seconds(cluster: LocalCluster) -> float:
 
 
 class PaymentLoad:
-    """Zipf buyers that buy mixes of Zipf sellers."""
+    """Buys mixes of Zipf sellers. Each purchase has a new buyer, so none outdates another."""
 
     def __init__(self, cluster: LocalCluster, stack: ExitStack, seed: int) -> None:
         self._cluster = cluster
         self._generator = random.Random(seed)
-        self._tasks = []
-        for buyer_id in cluster.market.list_buyer_ids():
-            client = stack.enter_context(cluster.create_client(buyer_id))
-            files = {s: cluster.market.get_buyer_path(buyer_id, s) for s in ("train", "validation")}
-            self._tasks.append((client, client.create_task(**files)))
+        self._stack = stack
         self.quote_seconds: list[float] = []
 
     def measure_payments(self, client_count: int) -> dict[str, str]:
@@ -75,11 +72,15 @@ class PaymentLoad:
 
     def _request_quote(self):
         seller_ids = self._cluster.market.list_seller_ids()
+        client = self._stack.enter_context(
+            self._cluster.create_client(admit_new_buyer(self._cluster))
+        )
+        (files_id,) = self._choose_skewed(self._cluster.market.list_buyer_ids(), 1)
+        task = create_buyer_task(self._cluster, client, files_id)
         while True:
-            ((client, task),) = self._choose_skewed(self._tasks, 1)
             mix = self._choose_skewed(seller_ids, self._generator.randint(1, MAX_MIX_SIZE))
             started_at = time.monotonic()
-            quote = client.request_quote(task, sorted(set(mix)), ignore_purchases=True)
+            quote = client.request_quote(task, sorted(set(mix)))
             self.quote_seconds.append(time.monotonic() - started_at)
             if quote.lines:
                 return client, quote

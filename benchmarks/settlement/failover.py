@@ -22,9 +22,7 @@ def measure_failover(cluster: LocalCluster, node_index: int, fault: signal.Signa
         cluster.create_client(BUYER_ID, api_urls=urls[node_index]) as paying_client,
         cluster.create_client(BUYER_ID, api_urls=urls[1 - node_index]) as observing_client,
     ):
-        quote = paying_client.request_quote(
-            paying_client.create_task(**files), max_seller_count=3, ignore_purchases=True
-        )
+        quote = paying_client.request_quote(paying_client.create_task(**files), max_seller_count=3)
         payment = paying_client.submit_payment(quote)
         cluster.signal_process(node_id, fault)
         started_at = time.monotonic()
@@ -32,6 +30,8 @@ def measure_failover(cluster: LocalCluster, node_index: int, fault: signal.Signa
             payment = observing_client.get_payment(payment, wait_seconds=10)
         elapsed_seconds = time.monotonic() - started_at
         cluster.signal_process(node_id, signal.SIGCONT)
+        if payment.status == "settled":
+            observing_client.wait_for_delivery(payment)  # The next payment has the same sellers.
     if payment.status != "settled":
         raise RuntimeError(f"expected a settlement, got void_reason={payment.void_reason}")
     return elapsed_seconds

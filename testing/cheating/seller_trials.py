@@ -116,7 +116,7 @@ def request_complete_quote(client: Client, task, seller_ids: list[str]) -> Quote
     deadline = time.monotonic() + AVAILABILITY_TIMEOUT_SECONDS
     while True:
         try:
-            return client.request_quote(task, seller_ids, require_all=True, ignore_purchases=True)
+            return client.request_quote(task, seller_ids, require_all=True)
         except LatticeError as error:
             if error.code != ErrorCode.SELLER_UNAVAILABLE or time.monotonic() > deadline:
                 raise

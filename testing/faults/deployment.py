@@ -21,7 +21,11 @@ from lattice_exchange.simulation.cluster.configuration import (
     REPLICA_DIRECTORY_NAME,
     provision_seller,
 )
-from lattice_exchange.simulation.cluster.options import LOCAL_TASKS_PER_DAY, get_core_count
+from lattice_exchange.simulation.cluster.options import (
+    LOCAL_FREE_DELIVERIES_PER_DAY,
+    LOCAL_TASKS_PER_DAY,
+    get_core_count,
+)
 from lattice_exchange.simulation.cluster.state import write_state
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.store.replication.config import ReplicaEndpoint
@@ -100,7 +104,8 @@ def open_market(cluster: LocalCluster) -> None:
     asyncio.run(initialize_replica_set(cluster.state_directory / REPLICA_DIRECTORY_NAME))
     with cluster.create_operator_client(retry_seconds=120.0) as operator:
         operator.publish_schema(market.reference_path)
-        operator.update_settings(SettingsUpdate(default_quota=Quota(LOCAL_TASKS_PER_DAY)))
+        quota = Quota(LOCAL_TASKS_PER_DAY, free_deliveries_per_day=LOCAL_FREE_DELIVERIES_PER_DAY)
+        operator.update_settings(SettingsUpdate(default_quota=quota))
         for buyer_id in market.list_buyer_ids():
             state.buyer_api_keys[buyer_id] = operator.admit_party(buyer_id, "buyer").api_key
         for seller_id in market.list_seller_ids():

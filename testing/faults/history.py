@@ -38,6 +38,7 @@ CallKind = Literal[
     "set_status",
     "pause_seller",
     "pause_settlement",
+    "set_tariff",
     "get_directory_version",
     "issue_key",
     "use_key",

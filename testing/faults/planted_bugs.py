@@ -15,6 +15,7 @@ from pymongo.write_concern import WriteConcern
 
 from lattice_exchange.exchange.http import payment_routes as endpoints
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
@@ -57,6 +58,23 @@ def skip_commitment_check() -> None:
         require_payable_lines(state, current_lines)
 
     patch.object(payment_rules, "_require_payable_lines", require_payable_sellers).start()
+
+
+def skip_credit_check() -> None:
+    """The ledger holds payments whose credits have changed."""
+    patch.object(payment_rules, "require_quoted_credits", lambda *_: None).start()
+
+
+def ignore_credit_in_prices() -> None:
+    """A quote states the buyer's credit, and still charges the list price."""
+    build_quote = QuoteService._build_quote
+
+    def build_list_quote(*arguments):
+        quote = build_quote(*arguments)
+        lines = [replace(line, amount_cents=line.list_cents) for line in quote.lines]
+        return replace(quote, lines=lines, price_cents=quote.list_price_cents)
+
+    patch.object(QuoteService, "_build_quote", build_list_quote).start()
 
 
 def serve_stale_reads() -> None:
@@ -155,6 +173,8 @@ BUGS = {
     "single_replica_acknowledgement": ("exchange", acknowledge_from_one_replica),
     "missing_idempotency_check": ("exchange", omit_idempotency_check),
     "skipped_commitment_check": ("exchange", skip_commitment_check),
+    "skipped_credit_check": ("exchange", skip_credit_check),
+    "ignored_credit": ("exchange", ignore_credit_in_prices),
     "stale_read": ("exchange", serve_stale_reads),
     "skipped_audit": ("exchange", skip_possession_audit),
     "cached_api_key": ("exchange", cache_api_keys),

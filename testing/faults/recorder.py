@@ -102,6 +102,12 @@ class Recorder:
             await self._send_change(call, api_routes.UPDATE_PARTY, update, party_id=party_id)
         return call
 
+    async def set_tariff(self, cents_per_point: int) -> Call:
+        """Set the price of a point."""
+        call = Call(kind="set_tariff", party_id="operator", amount_cents=cents_per_point)
+        await self._send_change(call, api_routes.UPDATE_SETTINGS, SettingsUpdate(cents_per_point))
+        return call
+
     async def issue_key(self, buyer_id: str) -> Call:
         """Admit a buyer, or replace its API key."""
         call, request = (

@@ -114,15 +114,10 @@ def format_quote(**changes):
 @pytest.mark.parametrize(
     ("reason", "changes", "expected_text"),
     [
-        ("no_gain", {"free_alternative": FreeAlternative(5.8, None, "p")}, "alternative's +5.8"),
+        ("no_gain", {"free_alternative": FreeAlternative(5.8)}, "alternative's +5.8"),
         ("no_gain", {"status": "partial"}, "No available seller adds gain"),
         (None, {"omitted_counts": {"duplicate": 2}}, "is a copy of an earlier table."),
         ("over_budget", {"cheapest_price_cents": 4_000}, "cheapest offer, which costs 40.00"),
-        (
-            "already_purchased",
-            {"omitted": [OmittedSeller("s1", "", "pay_1")]},
-            "purchased by pay_1",
-        ),
     ],
 )
 def test_quote_text_states_why_nothing_is_sold(reason, changes, expected_text):

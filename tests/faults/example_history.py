@@ -5,7 +5,7 @@ quote is then held and voided. Calls last one second, and are at least one secon
 """
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lattice_exchange.protocol.api_operator import OperatorAction
 from lattice_exchange.protocol.api_payments import (
@@ -33,6 +33,8 @@ def build_call(kind, start, party_id="b", *, code=None, **fields):
 
 def build_quote_call(start, quote_id, commitment_id="c1", price_cents=PRICE_CENTS, /, **fields):
     """Return a request for a quote of `s`. `fields` replace those of the quote."""
+    credit_cents = 30 if start > 50 else 0
+    list_cents = price_cents + credit_cents
     quote = Quote(
         quote_id=quote_id,
         buyer_id="b",
@@ -50,14 +52,20 @@ def build_quote_call(start, quote_id, commitment_id="c1", price_cents=PRICE_CENT
         surrogate_gain=10.0,
         reference_gain=0.0,
         price_cents=price_cents,
-        lines=[QuoteLine("s", commitment_id, 1.0, 1.0, price_cents)],
+        lines=[
+            QuoteLine("s", commitment_id, 1.0, 1.0, price_cents, 0, (), list_cents, credit_cents)
+        ],
         omitted=[],
         pilot_ids=[],
         class_gains={},
         group_gains={},
         learning_curve=[],
     )
-    signed = SIGNER.sign_document(replace(quote, **fields))
+    signed = SIGNER.sign_document(
+        Quote(
+            **asdict(quote) | {"list_price_cents": 0 if "lines" in fields else list_cents} | fields
+        )
+    )
     return build_call(
         "request_quote", start, quote_request=QuoteRequest("task", ["s"]), quote=signed
     )
@@ -122,7 +130,7 @@ def build_history():
         calls=[
             build_call("deposit", 0, **deposit),
             build_quote_call(10, "q1"),
-            build_quote_call(12, "q2"),
+            build_quote_call(56, "q2"),
             build_quote_call(14, "q3", "c1", 10),
             build_pay_call(20, "q1", "k1", payment=first_held),
             build_call("get_payment", 30, subject="p1", payment=first_held),

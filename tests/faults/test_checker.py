@@ -12,7 +12,7 @@ from lattice_exchange.protocol.api_operator import (
     SellerStatus,
 )
 from lattice_exchange.protocol.api_payments import Account
-from lattice_exchange.protocol.api_quotes import OmittedSeller, Task, ValuationJob
+from lattice_exchange.protocol.api_quotes import OmittedSeller, QuoteLine, Task, ValuationJob
 from lattice_exchange.protocol.specs import ModelSpec
 from testing.faults.checker import check_history
 from testing.faults.history import FaultRecord, HistoryWriter, read_history
@@ -152,7 +152,8 @@ LEGAL_CALLS = {
     ],
     "new key for a paid quote": [build_pay_call(90, "q2", "k3", payment=VOIDED)],
     "refusal while funds are short, and its repeat": [
-        build_pay_call(start, "q2", "k3", code="insufficient_funds") for start in (25, 90)
+        build_quote_call(16, "q4"),
+        *[build_pay_call(start, "q4", "k3", code="insufficient_funds") for start in (25, 90)],
     ],
     "withdrawal of pending credits is refused": [
         build_transfer_call("withdrawal", 42, "w", 1, "s", code="insufficient_funds")
@@ -427,6 +428,7 @@ def test_change_of_a_table_must_match_its_listing(command, changes, expected):
 def test_settlement_after_reissue_is_reported():
     history = build_history()
     history.calls = history.calls[:9] + [build_call("reissue", 25, "s", value="c2")]  # noqa: RUF005
+    del history.calls[2]  # The second quote follows the reissue.
     history.payments, history.statements["b"] = history.payments[:1], history.statements["b"][:4]
 
     [violation] = check_history(history)
@@ -593,29 +595,31 @@ def test_answer_without_majority_is_reported(faults, expected):
     assert list_broken_promises(replace(build_history(), faults=faults)) == expected
 
 
-@pytest.mark.parametrize(
-    ("fields", "expected"),
-    [
-        ({"lineage_id": "l"}, {"exactly_once"}),
-        ({"lineage_id": "l", "known_payment_ids": ["p1"]}, set()),
-        ({"lineage_id": "other"}, set()),
-    ],
-)
-def test_second_hold_for_a_purchased_seller_needs_a_quote_that_knew_the_first(fields, expected):
+def test_hold_for_a_quote_from_before_an_earlier_payment_is_reported():
     history = build_history()
-    history.calls[1] = build_quote_call(10, "q1", lineage_id="l")
-    history.calls[2] = build_quote_call(12, "q2", **fields)
+    history.calls[2] = build_quote_call(12, "q2")
+
+    assert list_broken_promises(history) == {"credit"}
+
+
+@pytest.mark.parametrize(
+    ("start", "expected"), [(16, {"linearizability"}), (24, set()), (90, set())]
+)
+def test_quote_outdated_needs_an_open_payment_or_another_credit(start, expected):
+    history = extend_history([build_pay_call(start, "q3", "k3", code="quote_outdated")])
 
     assert list_broken_promises(history) == expected
 
 
-@pytest.mark.parametrize(("start", "expected"), [(16, {"refusal"}), (24, set())])
-def test_already_purchased_needs_an_earlier_payment(start, expected):
-    history = extend_history([build_pay_call(start, "q3", "k3", code="already_purchased")])
-    history.calls[1] = build_quote_call(10, "q1", lineage_id="l")
-    history.calls[3] = build_quote_call(14, "q3", lineage_id="l")
+@pytest.mark.parametrize(
+    ("credit_cents", "price_cents", "expected"),
+    [(30, 20, set()), (30, 50, {"credit"}), (60, 0, {"linearizability"}), (7, 43, {"durability"})],
+)
+def test_quote_must_state_and_deduct_the_current_credit(credit_cents, price_cents, expected):
+    lines = [QuoteLine("s", "c1", 1.0, 1.0, price_cents, list_cents=50, credit_cents=credit_cents)]
+    call = build_quote_call(90, "q4", lines=lines, price_cents=price_cents, list_price_cents=50)
 
-    assert list_broken_promises(history) == expected
+    assert list_broken_promises(extend_history([call])) == expected
 
 
 def test_history_survives_file_round_trip(tmp_path):

@@ -18,6 +18,8 @@ BUG_WORKLOAD = dataclasses.replace(WORKLOAD, recovery_timeout_seconds=0.0)
 VIOLATION_PATTERNS = {
     "missing_idempotency_check": "exactly_once: .* is applied again",
     "skipped_commitment_check": "commitment: .* follows a reissue",
+    "skipped_credit_check": "credit: .* was held for an outdated quote",
+    "ignored_credit": "credit: the price does not follow",
     "stale_read": r"linearizability: get_account\(",
     "skipped_audit": "audit: .* credited",
     "cached_api_key": "api_key: .* with a replaced key",

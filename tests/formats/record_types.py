@@ -12,16 +12,15 @@ from lattice_exchange.exchange.gateway import consent, liveness, presence, roste
 from lattice_exchange.exchange.market import evidence, market_cache
 from lattice_exchange.exchange.parties import directory, transfer_log
 from lattice_exchange.exchange.quotes import valuation_jobs
-from lattice_exchange.exchange.settlement import lineage_migration
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
-from lattice_exchange.exchange.tasks import lineage_registry, task_quota
+from lattice_exchange.exchange.tasks import task_jobs, task_quota
 from lattice_exchange.exchange.training import reservations
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.migrations.store.runner import MigrationProgress
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_operator import NodeStatus
-from lattice_exchange.protocol.api_quotes import Task, TaskRequest
+from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store import base, blobs
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
@@ -43,24 +42,22 @@ DOCUMENT_TYPES = {
     "enrollment/*": Enrollment,
     "evidence/log/*": list[evidence._Entry],
     "evidence/pilot/*": PilotResult,
-    "joined-lineages/*": lineage_registry._JoinedLineages,
     "ledger/account/*": ledger_types.Account,
+    "ledger/activity/*": ledger_types.BuyerActivity,
     "ledger/buyer-history/*": list[tuple[int, str]],
     "ledger/catalogue/*": ledger_types.CatalogueRow,
+    "ledger/credit/*": ledger_types.BuyerCredit,
     "ledger/head": ledger_types.LedgerHead,
     "ledger/history/*": list[tuple[int, str]],
     "ledger/idempotency/*": Outcome,
     "ledger/journal/*": ledger_types.JournalEntry,
-    "ledger/lineage/*": ledger_types.Lineage,
     "ledger/listing/*": ledger_types.Listing,
     "ledger/payment/*": ledger_types.Payment,
     "ledger/retired/*": bool,
     "ledger/statement/*": list[tuple[int, ledger_types.StatementLine]],
     "ledger/transfer-owner/*": str,
-    "lineage-alias/*": lineage_registry._Assignment,
     "lost/*": None,
     "market/prior-sample": market_cache._PriorSample,
-    "migration/lineages": lineage_migration._MigrationCheckpoint,
     "migration/progress": MigrationProgress,
     "node/*": NodeStatus,
     "pilot/reservation/*": reservations._Reservation,
@@ -73,10 +70,8 @@ DOCUMENT_TYPES = {
     "schema/current": Schema,
     "seller-checkpoint/*": checkpoints._StoredCheckpoint,
     "task-history/*": Task,
-    "task-lineage/*": lineage_registry._Assignment,
     "task-quota/*": task_quota._QuotaUsage,
     "task/*": Task,
-    "training-sets/*": lineage_registry._TrainingSets,
     "update-usage/*": listings._UpdateUsage,
     "valuation/job/*": valuation_jobs._JobRecord,
 }
@@ -87,7 +82,7 @@ BLOB_TYPES = {
     "blob/evidence/version/*": SegmentVersion,
     "blob/purchased-model/*": None,
     "blob/schema/reference/*": Dataset,
-    "blob/task/*": TaskRequest,
+    "blob/task/*": task_jobs._StoredTaskRequest,
 }
 
 

@@ -24,7 +24,6 @@ from lattice_exchange.store.replication.provisioning import (
     provision_replica_set,
 )
 from testing.cli import run_lattice_json
-from testing.clusters import create_buyer_task
 from tests.formats.fixture import (
     BUYER_ID,
     SELLER_ID,
@@ -84,24 +83,17 @@ def cluster(request, paths, expectations):
         shutil.rmtree(replica.data_directory)
 
 
-def assert_repeats_are_refused(cluster, paths, buyer, payment, latest_payment):
-    """Quote the seller of the stored `payment` for its task, and for a new task of that lineage."""
+def assert_payment_became_credit(paths, buyer, payment):
     account = buyer.get_account()
-    stored_task = buyer.get_task(buyer.get_quote(payment.quote_id).task_id)
-    renamed_task = create_buyer_task(cluster, buyer, model=stored_task.model, name="renamed")
-    assert renamed_task.task_id != stored_task.task_id
-    for task in (stored_task, renamed_task):
-        quote = buyer.request_quote(task, seller_ids=[SELLER_ID])
-        assert (quote.price_cents, quote.no_sale_reason) == (0, "already_purchased")
-        assert quote.free_alternative.payment_id == latest_payment.payment_id
-        with pytest.raises(LatticeError, match="already_purchased") as raised:
-            buyer.settle_quote(quote, idempotency_key=task.task_id)
-        assert raised.value.payment_id == payment.payment_id
+    quote = buyer.request_quote(buyer.get_quote(payment.quote_id).task_id, [SELLER_ID])
+    credit_cents = payment.amount_cents - payment.refunded_cents
+    assert quote.credits == {SELLER_ID: credit_cents}
+    assert quote.price_cents == max(quote.list_price_cents - credit_cents, 0)
 
     # The earlier release issued this quote before `payment`, and nobody has paid it.
     paid_ids = {item.quote_id for item in buyer.iterate_payments()}
     open_quote = next(x for x in read_stored_quotes(paths) if x.quote_id not in paid_ids)
-    with pytest.raises(LatticeError, match="already_purchased"):
+    with pytest.raises(LatticeError, match="quote_outdated"):
         buyer.settle_quote(open_quote, idempotency_key="open quote")
     assert buyer.get_account() == account
 
@@ -131,7 +123,7 @@ def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
 
     with cluster.create_client(BUYER_ID) as buyer:
         settled_payments = [item for item in buyer.iterate_payments() if item.status == "settled"]
-        latest_payment, payment = settled_payments[0], settled_payments[-1]
+        payment = settled_payments[-1]
         old_quote = buyer.get_quote(payment.quote_id)
         probabilities = buyer.fetch_estimator(payment).predict_proba(expectations.features)
         np.testing.assert_allclose(probabilities, expectations.probabilities, rtol=1e-5)
@@ -139,12 +131,10 @@ def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
         with pytest.raises(LatticeError, match="idempotency_conflict"):
             buyer.settle_quote(old_quote, idempotency_key="refused")
 
-        assert_repeats_are_refused(cluster, paths, buyer, payment, latest_payment)
+        assert_payment_became_credit(paths, buyer, payment)
 
         # This values the stored task on the stored evidence, and audits the stored table.
-        quote = buyer.request_quote(
-            old_quote.task_id, seller_ids=[SELLER_ID], ignore_purchases=True
-        )
+        quote = buyer.request_quote(old_quote.task_id, seller_ids=[SELLER_ID])
         new_payment = buyer.settle_quote(quote, idempotency_key="after the upgrade")
         assert new_payment.status == "settled"
         assert buyer.wait_for_delivery(new_payment).realized_gain > 0

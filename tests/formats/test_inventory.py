@@ -83,14 +83,14 @@ RAW_DECODER_COUNTS = {
 # The records without a version that `decode_record` reads, and what has one in their place.
 ENCLOSED_TYPES = {
     "Account": "the ledger's head",
-    "Lineage": "the ledger's head",
+    "BuyerActivity": "the ledger's head",
+    "BuyerCredit": "the ledger's head",
     "Listing": "the ledger's head",
     "CatalogueRow": "the ledger's head",
     "Outcome": "the ledger's head",
     "Payment": "the ledger's head",
     "StatementLine": "the ledger's head",
     "SignedDocument": "its payload",
-    "TaskRequest": "its task",
     "_FileDigest": "its key, which has the fingerprint of the code",
 }
 

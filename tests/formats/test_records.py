@@ -16,6 +16,7 @@ from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.ledger.backup import read_backup
 from lattice_exchange.ledger.types import Listing
+from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.seller_messages import Checkpoint, Heartbeat
@@ -30,33 +31,37 @@ from testing.cli import run_lattice_json
 from tests.formats.fixture import SELLER_ID, assert_fields_preserved
 from tests.formats.record_types import BLOB_TYPES, DOCUMENT_TYPES, get_record_type
 
+# They described lineages, which credit has replaced.
+REMOVED_FIELDS = {
+    *("lineage_id", "builds_on", "ignore_purchases", "purchased_sellers"),
+    *("earlier_payment_ids", "known_payment_ids", "delivered_payment_ids"),
+    *("free_alternative.payment_id", "result.job_id", "result.label_groups"),
+}
 
-def append_new_defaults(stored, decoded):
-    """Return `stored`, with the default of each field that an array-like struct has gained."""
-    if isinstance(decoded, list | tuple):
-        return [append_new_defaults(*pair) for pair in zip(stored, decoded, strict=True)]
-    if not isinstance(decoded, msgspec.Struct):
+
+def omit_removed_fields(stored, prefix=""):
+    if not isinstance(stored, dict):
         return stored
-    fields = msgspec.structs.fields(decoded)
-    if isinstance(stored, list):
-        new_fields = fields[len(stored) :]
-        assert [field.name for field in new_fields] in ([], ["row_sample", "row_count"])
-        return [*stored, *(field.default for field in new_fields)]
-    values = {field.encode_name: getattr(decoded, field.name) for field in fields}
-    return {name: append_new_defaults(value, values.get(name)) for name, value in stored.items()}
+    return {
+        name: omit_removed_fields(value, f"{name}.")
+        for name, value in stored.items()
+        if f"{prefix}{name}" not in REMOVED_FIELDS
+    }
 
 
 def assert_record_preserved(encoded, record_type, location):
     record = decode_record(encoded, record_type)
     stored, current = map(msgspec.msgpack.decode, (encoded, msgspec.msgpack.encode(record)))
-    assert_fields_preserved(append_new_defaults(stored, record), current, location)
+    assert_fields_preserved(omit_removed_fields(stored), current, location)
 
 
-def read_sqlite_store(paths):
+def read_sqlite_store(paths, *, is_migrated=True):
     """Return the documents, and the content of the blobs, by key."""
 
     async def read_store():
         store = await SqliteStore.open(paths.sqlite_store)
+        if is_migrated:
+            await migrate_stores(store)
         stored = {document.key: document async for document in store.iterate_snapshot("")}
         blob_keys = [key for key in stored if key.startswith("blob/")]
         contents = {key: await get_blob(store, key.removeprefix("blob/")) for key in blob_keys}
@@ -87,7 +92,7 @@ def test_backup_verifies_and_holds_the_same_records(paths, expectations):
     report = run_lattice_json("ledger", "verify-backup", paths.backup)
 
     assert (report["journal_hash"], report["problems"]) == (expectations.journal_hash, [])
-    stored, _ = read_sqlite_store(paths)
+    stored, _ = read_sqlite_store(paths, is_migrated=False)
     assert asyncio.run(read_values()) == {key: document.value for key, document in stored.items()}
 
 
@@ -161,7 +166,9 @@ def test_quote_and_receipt_verify_offline(paths, expectations):
     assert (receipt.quote_id, receipt.amount_cents) == (quote.quote_id, quote.price_cents)
     for payload, record in [(signed.payload, quote), (payment.receipt.payload, receipt)]:
         current = msgspec.json.decode(msgspec.json.encode(record))
-        assert_fields_preserved(msgspec.json.decode(payload), current, type(record).__name__)
+        assert_fields_preserved(
+            omit_removed_fields(msgspec.json.decode(payload)), current, type(record).__name__
+        )
 
 
 def test_delivered_model_predicts_as_before(paths, expectations):

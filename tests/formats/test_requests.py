@@ -25,10 +25,10 @@ def test_task_keeps_its_id_unless_it_sets_a_newer_option():
 
 
 def test_quote_request_omits_a_newer_option_that_is_not_set():
-    body = _build_quote_request("task_1", ["s1"], None, None, False, (), False)
+    body = _build_quote_request("task_1", ["s1"], None, None, False, ())
 
     request = encode_request(api_routes.CREATE_QUOTE, body, {}, {})
 
     fields = json.loads(request.content)
     assert fields["seller_ids"] == ["s1"]
-    assert "ignore_purchases" not in fields
+    assert "budget_cents" not in fields

@@ -79,10 +79,7 @@ def record_purchases(cluster: LocalCluster, paths: FixturePaths) -> None:
     """Leave a delivered payment, a voided one, a stored refusal, an unsold quote and a job."""
     with cluster.create_client(BUYER_ID) as buyer, cluster.create_operator_client() as operator:
         task = create_buyer_task(cluster, buyer, model=ModelSpec(kind="logistic_regression"))
-        sold, _unsold, voided, refused = [
-            buyer.request_quote(task, seller_ids=[SELLER_ID], ignore_purchases=ignore_purchases)
-            for ignore_purchases in (False, False, True, True)
-        ]
+        sold, _unsold, refused = [buyer.request_quote(task, [SELLER_ID]) for _ in range(3)]
         buyer.wait_for_job(buyer.submit_quote_job(task, max_seller_count=1))
         payment = buyer.settle_quote(sold, idempotency_key="sold")
         buyer.wait_for_delivery(payment)
@@ -92,6 +89,7 @@ def record_purchases(cluster: LocalCluster, paths: FixturePaths) -> None:
         wait_until(lambda: operator.get_account(SELLER_ID).available_cents, "credits are released")
         operator.record_withdrawal(SELLER_ID, 1, idempotency_key="payout")
 
+        voided = buyer.request_quote(task, [SELLER_ID])
         cluster.stop_process(SELLER_ID)
         held = buyer.submit_payment(voided, idempotency_key="voided")
         for status in ("suspended", "active"):
@@ -104,7 +102,7 @@ def record_purchases(cluster: LocalCluster, paths: FixturePaths) -> None:
 
 
 def record_changes(cluster: LocalCluster, paths: FixturePaths) -> None:
-    """Leave an appended segment, an erasure, a buffered batch, and a lineage's second purchase."""
+    """Leave an appended segment, an erasure, a buffered batch, and a second purchase."""
 
     def run_seller_command(*arguments):
         run_lattice("seller", *arguments, "--config", paths.changed_seller_config)

@@ -21,7 +21,6 @@ from lattice_exchange.ledger.backup import (
     restore_buyer_store,
     write_backup,
 )
-from lattice_exchange.ledger.types import Lineage, LineageEntry, PurchaseScope
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.api_quotes import ModelSpec, Task
@@ -32,12 +31,11 @@ from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.cli import call_lattice
 from tests.ledger import test_service
-from tests.ledger.test_service import AUDITED_IDS, PAYMENT_ID, RawChanges, hold_payment
+from tests.ledger.test_service import RawChanges, hold_payment
 
 pytestmark = pytest.mark.anyio
 ledger = test_service.ledger
 
-LINEAGE_KEY = keys.build_lineage_key("b", "lineage")
 LOG_KEYS = [f"log/{number}" for number in range(1, 8)]
 TASK = Task(
     task_id="t",
@@ -51,7 +49,6 @@ TASK = Task(
     group_names=[],
     created_at=1.0,
     expires_at=4e9,
-    lineage_id="lineage",
 )
 
 
@@ -90,7 +87,7 @@ def write_node_config(directory):
 
 
 async def test_verification_finds_a_changed_byte_in_each_row(ledger, store, store_config):
-    await hold_payment(ledger, scope=PurchaseScope("task", "lineage"))
+    await hold_payment(ledger, task_id="task")
     await ledger.publish_commitment("x", "x2")
     await store.put_many([Put("blob/evidence/sketch/s", b"sketch"), Put("task/b/t", b"task")])
     await store.write_documents([Put("directory/log/1", b"Acme"), Put("consent/x", b"policy")])
@@ -136,34 +133,6 @@ async def test_damaged_document_replaces_no_backup_and_prevents_no_restore(tmp_p
     (tmp_path / "restored/east.sqlite3").unlink()
     expected_result = (1, problems) if store_name == "east" else (0, [])
     assert await run_ledger_command(*restore, "--buyer-store", "east") == expected_result
-
-
-@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
-@pytest.mark.parametrize(
-    ("entries", "is_consistent"),
-    [
-        ([LineageEntry(PAYMENT_ID, ("y",), True)], True),
-        ([LineageEntry(PAYMENT_ID, ("x", "y"), True)], True),  # As release 0.2.0 stored it.
-        ([LineageEntry(PAYMENT_ID, ("z",), True)], False),
-        ([LineageEntry(PAYMENT_ID, ("y",), False)], False),
-        ([LineageEntry(PAYMENT_ID, ("y",), True), LineageEntry("other", ("x",), True)], False),
-        (None, False),
-    ],
-)
-async def test_verification_compares_a_lineage_with_its_payments(
-    ledger, store, entries, is_consistent
-):
-    await hold_payment(ledger, scope=PurchaseScope("task", "lineage"))
-    await ledger.settle_payment(PAYMENT_ID, AUDITED_IDS)
-    await ledger.release_credits(PAYMENT_ID, {"x": 30})
-    changes = RowChanges(deletes=[LINEAGE_KEY])
-    if entries is not None:
-        changes = RowChanges(updates={LINEAGE_KEY: msgspec.msgpack.encode(Lineage(entries))})
-
-    await store.run_transaction(RawChanges(changes))
-
-    expected_problems = [] if is_consistent else [f"{LINEAGE_KEY} differs from its payments"]
-    assert (await verify_store(store)).problems == expected_problems
 
 
 @pytest.mark.parametrize("store_name", ["main", "east"])

@@ -42,7 +42,10 @@ QUOTES = {
     "q2": ("b", 200.0, (PaymentLine("y", "y0", 60), PaymentLine("x", "x0", 0))),
     "q3": ("b", 200.0, (PaymentLine("x", "x1", 20),)),
     "q4": ("a", NOW, (PaymentLine("x", "x0", 10),)),
+    "q5": ("a", 200.0, (PaymentLine("y", "y0", 60),)),
+    "q6": ("a", 200.0, (PaymentLine("x", "x0", 40),)),
 }
+QUOTED_CREDITS = {"q6": {"x": 30}}
 ALL_COMMITMENT_IDS = frozenset({"x0", "x1", "y0", "y1"})
 SETUP_COMMANDS = [
     TransferFunds(EntryKind.DEPOSIT, "buyer:a", 100, "setup"),
@@ -55,7 +58,16 @@ SETUP_COMMANDS = [
 def build_hold(quote_id, idempotency_key):
     buyer_id, expires_at, lines = QUOTES[quote_id]
     amount_cents = sum(line.amount_cents for line in lines)
-    return HoldPayment(buyer_id, idempotency_key, quote_id, expires_at, amount_cents, lines, 60.0)
+    return HoldPayment(
+        buyer_id,
+        idempotency_key,
+        quote_id,
+        expires_at,
+        amount_cents,
+        lines,
+        60.0,
+        credits=QUOTED_CREDITS.get(quote_id, {}),
+    )
 
 
 idempotency_keys = st.sampled_from(["k0", "k1", "k2", "k3"])
@@ -94,6 +106,7 @@ class EscrowModel:
         self.current, self.seen, self.delisted, self.suspended = {}, set(), set(), set()
         self.is_paused, self.pause_version, self.suspension_versions = False, 0, Counter()
         self.outcomes, self.holds, self.statuses, self.released = {}, {}, {}, set()
+        self.credits = Counter()
 
     def apply_command(self, command):
         handlers = {
@@ -179,6 +192,8 @@ class EscrowModel:
             (self.is_paused and "settlement_paused")
             or (command.quote_expires_at <= NOW and "quote_expired")
             or self.find_line_refusal(command.lines)
+            or self.find_debit_refusal(account_id, 0)
+            or (self.is_outdated(command) and "quote_outdated")
             or self.find_debit_refusal(account_id, command.amount_cents)
         )
         if not refusal:
@@ -186,6 +201,21 @@ class EscrowModel:
             self.held[account_id] += command.amount_cents
             self.holds[payment_id], self.statuses[payment_id] = command, "held"
         return refusal
+
+    def is_outdated(self, command):
+        open_ids = {
+            line.seller_id
+            for payment_id, hold in self.holds.items()
+            if hold.buyer_id == command.buyer_id
+            and self.statuses[payment_id] != "voided"
+            and payment_id not in self.released
+            for line in hold.lines
+        }
+        return any(
+            x.seller_id in open_ids
+            or self.credits[command.buyer_id, x.seller_id] != command.credits.get(x.seller_id, 0)
+            for x in command.lines
+        )
 
     def void_payment(self, command):
         if self.statuses[command.payment_id] == "held":
@@ -220,6 +250,7 @@ class EscrowModel:
         self.released.add(command.payment_id)
         self.available[f"buyer:{hold.buyer_id}"] += sum(command.refunds.values())
         for seller_id, cents in credits.items():
+            self.credits[hold.buyer_id, seller_id] += cents - command.refunds.get(seller_id, 0)
             self.locked[f"seller:{seller_id}"] -= cents
             self.available[f"seller:{seller_id}"] += cents - command.refunds.get(seller_id, 0)
         return "settled"

@@ -77,6 +77,13 @@ async def hold_payment(ledger, quote_id="quote", **overrides):
     return await ledger.hold_payment(quote_id=quote_id, **fields | overrides)
 
 
+async def list_new_sellers(ledger, seller_count):
+    """Return the lines of quotes that have no seller in common."""
+    seller_ids = [f"seller{index}" for index in range(seller_count)]
+    await asyncio.gather(*(ledger.publish_commitment(key, key) for key in seller_ids))
+    return [[PaymentLine(key, key, 100)] for key in seller_ids]
+
+
 async def assert_refused(call, expected_code):
     with pytest.raises(LatticeError) as raised:
         await call
@@ -127,7 +134,10 @@ async def test_concurrent_retries_through_two_nodes_debit_once(ledger, other_led
 
 
 async def test_two_nodes_cannot_overdraw_one_buyer(ledger, other_ledger):
-    attempts = [hold_payment((ledger, other_ledger)[i % 2], f"quote{i}") for i in range(30)]
+    attempts = [
+        hold_payment((ledger, other_ledger)[i % 2], f"quote{i}", lines=lines)
+        for i, lines in enumerate(await list_new_sellers(ledger, 30))
+    ]
     results = await asyncio.gather(*attempts, return_exceptions=True)
 
     refusals = [result.code for result in results if isinstance(result, LatticeError)]
@@ -157,7 +167,8 @@ async def test_payment_of_another_buyer_is_not_disclosed(ledger):
 
 async def test_only_overdue_holds_expire(ledger, other_store):
     await hold_payment(ledger, hold_seconds=10)
-    remaining = await hold_payment(ledger, "longer", hold_seconds=11)
+    (lines,) = await list_new_sellers(ledger, 1)
+    remaining = await hold_payment(ledger, "longer", lines=lines, hold_seconds=11)
 
     voided = await Ledger(other_store, clock=lambda: 10.0).void_expired_payments()
 
@@ -199,8 +210,11 @@ async def test_catalogue_follows_changes_of_another_node(ledger, other_ledger):
 
 @pytest.mark.parametrize("limit", [1, 3, 9])
 async def test_pages_cover_history_once(ledger, limit):
+    lines = await list_new_sellers(ledger, 9)
     for batch_index in range(3):
-        await asyncio.gather(*[hold_payment(ledger, f"quote{batch_index}{i}") for i in range(3)])
+        await asyncio.gather(
+            *[hold_payment(ledger, f"quote{batch_index}{i}", lines=lines.pop()) for i in range(3)]
+        )
 
     async def read_all_pages(read_page, *arguments):
         page = await read_page(*arguments, limit=limit)
@@ -211,13 +225,13 @@ async def test_pages_cover_history_once(ledger, limit):
         return items
 
     payments = await read_all_pages(ledger.list_payments, "b")
-    assert [payment.hold_sequence for payment in payments] == list(range(12, 3, -1))
+    assert [payment.hold_sequence for payment in payments] == list(range(21, 12, -1))
     assert await read_all_pages(ledger.list_payments) == payments
     assert await read_all_pages(ledger.list_payments, "other") == []
     lines = await read_all_pages(ledger.get_statement, BUYER)
     assert [line.available_cents for line in lines] == list(range(100, 1001, 100))
     entries = await read_all_pages(ledger.list_journal)
-    assert [entry.sequence for entry in entries] == list(range(12, 0, -1))
+    assert [entry.sequence for entry in entries] == list(range(21, 0, -1))
 
 
 async def test_node_stops_when_store_loses_confirmed_entry(ledger, store):

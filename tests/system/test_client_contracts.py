@@ -61,7 +61,7 @@ def task(cluster, client):
 
 @pytest.fixture
 def quote(client, task):
-    return client.request_quote(task, ["s0000"], ignore_purchases=True)
+    return client.request_quote(task, ["s0000"])
 
 
 @pytest.fixture
@@ -154,7 +154,7 @@ def test_estimator_predicts_the_spelling_of_the_uploaded_labels(cluster, client,
     label_groups = {str(label).lower(): [index] for index, label in enumerate(labels)}
     task = client.create_task(**tables, label_groups=label_groups)
 
-    payment = client.settle_quote(client.request_quote(task, ["s0000"], ignore_purchases=True))
+    payment = client.settle_quote(client.request_quote(task, ["s0000"]))
 
     assert client.fetch_estimator(payment).classes_.tolist() == labels
 
@@ -166,8 +166,8 @@ def test_label_type_follows_the_latest_upload_and_changes_no_id(cluster, client)
             with np.load(cluster.market.get_buyer_path("b0000", split)) as table:
                 tables[split] = table["features"], table["labels"].astype(label_type)
         task = client.create_task(**tables, name="label types")
-        payment = client.settle_quote(client.request_quote(task, ["s0000"], ignore_purchases=True))
-        return (task.task_id, task.lineage_id), client.fetch_estimator(payment).classes_.tolist()
+        payment = client.settle_quote(client.request_quote(task, ["s0000"]))
+        return task.task_id, client.fetch_estimator(payment).classes_.tolist()
 
     identifiers, labels = zip(*map(upload_labels, (int, str, int)), strict=True)
 
@@ -216,12 +216,12 @@ def test_mlp_ranking_offers_the_gain_of_the_quote(cluster, client):
 
 
 def test_quote_whose_sellers_were_bought_since_is_not_shown_as_open(client, task, page):
-    first_quote, paid_quote = (client.request_quote(task, ["s0000"]) for _ in range(2))
+    first_quote, paid_quote = (client.request_quote(task, ["s0001"]) for _ in range(2))
     client.wait_for_delivery(client.settle_quote(paid_quote))
 
     page.goto(f"/console/quotes/{first_quote.quote_id}")
 
-    assert "already purchased" in page.get_by_role("heading", level=1).inner_text()
+    assert "outdated" in page.get_by_role("heading", level=1).inner_text()
     assert page.get_by_role("button", name="Pay").count() == 0
 
 
@@ -237,7 +237,7 @@ def test_quote_is_blocked_only_while_its_sellers_are_in_escrow(cluster, client, 
 
     text = submit_form(page, "Pay")
 
-    assert "can be bought if that payment is voided" in text
+    assert "can be bought afterwards" in text
     assert "can no longer be bought" not in text
     operator.update_party("b0000", status="suspended")
     wait_until(lambda: operator.get_payment(payment.payment_id).status == "voided", "the void")
@@ -374,12 +374,11 @@ def test_reinstating_keeps_the_note_and_clears_earlier_failures(cluster, operato
 
 
 def test_new_quote_keeps_the_limits_of_a_search(cluster, client, task, page):
-    options = {"budget_cents": 90_000_050, "max_seller_count": 2, "ignore_purchases": True}
+    options = {"budget_cents": 90_000_050, "max_seller_count": 2}
     sdk_quote = client.request_quote(task, ["s0000"], **options)
     page.goto(f"/console/tasks/{task.task_id}")
     page.get_by_label("Budget").fill("900,000")
     page.get_by_label("s0000").check()
-    page.get_by_label("Ignore earlier purchases").check()
     submit_form(page, "Search for the best mix")
     reissue_commitment(cluster, "s0000")
     submit_form(page, "Pay")
@@ -391,7 +390,6 @@ def test_new_quote_keeps_the_limits_of_a_search(cluster, client, task, page):
     page.get_by_role("link", name="Request a new quote").click()
     assert page.get_by_label("Budget").input_value() == "900,000.50"
     assert page.get_by_label("Most sellers").input_value() == "2"
-    assert page.get_by_label("Ignore earlier purchases").is_checked()
 
 
 def test_ranking_keeps_the_budget_in_the_form(task, page):
@@ -428,7 +426,7 @@ def test_spent_epsilon_does_not_fall_when_a_batch_is_erased(cluster, page):
 def test_held_payment_survives_a_shutdown_and_its_void_outlives_the_quote(
     cluster, client, operator, task, monkeypatch
 ):
-    quote = client.request_quote(task, ["s0002"], ignore_purchases=True)
+    quote = client.request_quote(task, ["s0002"])
     cluster.stop_process("s0002")
     payment = client.submit_payment(quote, "voided")
     context = create_anonymous_context(cluster.state.ca_file)

@@ -73,7 +73,7 @@ def admit_clinic(cluster, seller_id):
 def find_quote(client, task):
     """Return a quote for the clinic's records, or None if the exchange does not offer them."""
     try:
-        return client.request_quote(task, [SELLER_ID], ignore_purchases=True)
+        return client.request_quote(task, [SELLER_ID])
     except LatticeError as error:
         if error.code not in ("seller_unavailable", "unknown_seller"):
             raise

@@ -167,7 +167,7 @@ def test_up_restarts_only_what_is_not_running(cluster, client, task):
 
 
 def test_killing_every_process_loses_no_payment(cluster, client, task):
-    payment = client.settle_quote(client.request_quote(task, SELLER_IDS, ignore_purchases=True))
+    payment = client.settle_quote(client.request_quote(task, SELLER_IDS))
     sellers = [(seller.seller_id, seller.commitment_id) for seller in client.list_sellers()]
     cluster.kill_processes(cluster.read_pids())
 

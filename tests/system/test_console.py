@@ -69,7 +69,7 @@ def page(cluster, browser):
 def purchase(cluster):
     with cluster.create_client("b0000") as client:
         task = create_buyer_task(cluster, client, name="Purchased")
-        payment = client.settle_quote(client.request_quote(task, ["s0000"], ignore_purchases=True))
+        payment = client.settle_quote(client.request_quote(task, ["s0000"]))
         client.wait_for_delivery(payment)
     return task, payment
 
@@ -232,7 +232,7 @@ def test_refused_payment_names_the_seller_and_offers_a_new_quote(cluster, page):
     expect(page.get_by_label("s0000")).to_be_checked()
 
 
-def test_repeat_is_refused_and_a_new_task_builds_on_the_purchase(cluster, page):
+def test_outdated_quote_is_refused_and_its_replacement_is_free(cluster, page):
     cluster.start()
     with cluster.create_client("b0001") as client:
         train_path = cluster.market.get_buyer_path("b0000", "train")
@@ -240,23 +240,17 @@ def test_repeat_is_refused_and_a_new_task_builds_on_the_purchase(cluster, page):
         paid, repeated = (client.request_quote(task, ["s0001"]) for _ in range(2))
         sign_in(page, cluster.state.buyer_api_keys["b0001"])
         page.goto(f"/console/quotes/{repeated.quote_id}")
-        payment_id = client.wait_for_delivery(client.settle_quote(paid)).payment_id
+        client.wait_for_delivery(client.settle_quote(paid))
 
     page.get_by_role("button", name="Pay").click()
-    expect(page.get_by_role("alert")).to_contain_text(f"{payment_id} already purchased")
+    expect(page.get_by_role("alert")).to_contain_text("has changed from 0.00")
 
-    page.goto("/console/tasks/new")
-    page.get_by_label("Training set").set_input_files(cluster.market.reference_path)
-    page.get_by_label("Validation set").set_input_files(train_path.with_stem("validation"))
-    page.get_by_label("Build on the purchases of").select_option(label="First")
-    page.get_by_role("button", name="Create task").click()
-    page.get_by_label("s0001").check()
+    page.get_by_role("link", name="Request a new quote").click()
     page.get_by_role("button", name="Quote the selected sellers").click()
-    expect(page.get_by_role("main")).to_contain_text(f"already purchased by {payment_id}")
+    expect(page.get_by_role("button", name="Pay 0.00")).to_be_visible()
 
     page.get_by_role("link", name="Request another quote").click()
-    page.get_by_label("s0001").check()
-    page.get_by_label("Ignore earlier purchases").check()
+    page.get_by_label("s0000").check()
     page.get_by_label("Budget").fill("0.01")
     page.get_by_role("button", name="Search for the best mix").click()
     expect(page.get_by_role("main")).to_contain_text("The budget is below the cheapest offer")

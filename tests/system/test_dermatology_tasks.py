@@ -145,17 +145,8 @@ def test_command_and_console_create_the_task_of_the_sdk(cluster, client):
     assert "for malignant at 90% specificity" in page.text
     for task_id in (output["task_id"], page.url.path.rpartition("/")[2]):
         task = client.get_task(task_id)
-        for name in ("model", "label_groups", "lineage_id", *SENSITIVITY):
+        for name in ("model", "label_groups", *SENSITIVITY):
             assert getattr(task, name) == getattr(expected, name)
-
-
-def test_tasks_with_other_labels_share_no_purchases(cluster, client):
-    plain = create_buyer_task(cluster, client)
-    grouped = create_buyer_task(cluster, client, label_groups=LABEL_GROUPS)
-
-    assert plain.lineage_id != grouped.lineage_id
-    with pytest.raises(LatticeError, match="builds_on: that task has other label_groups"):
-        create_buyer_task(cluster, client, label_groups=LABEL_GROUPS, builds_on=plain)
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ from testing.markets import generate_test_market
 SERVER_PACKAGES = {"coincurve", "litestar", "opendp", "pymongo", "uvicorn", "websockets"}
 MAIN_JOB = """
 task_id=$(lattice buyer create-task --train train.npz --validation validation.npz --id-only)
-quote_id=$(lattice buyer quote "$task_id" --max-sellers 2 --ignore-purchases --id-only)
+quote_id=$(lattice buyer quote "$task_id" --max-sellers 2 --id-only)
 lattice buyer pay "$quote_id" --json
 """
 

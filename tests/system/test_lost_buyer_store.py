@@ -3,13 +3,11 @@
 import shutil
 import sqlite3
 from contextlib import closing
-from types import SimpleNamespace
 
 import numpy as np
-import pytest
 
 from lattice_exchange.simulation.market_directory import format_seller_id
-from testing.cli import call_lattice, run_lattice
+from testing.cli import call_lattice
 from testing.clusters import create_buyer_task, create_test_cluster, get_balances
 
 
@@ -38,17 +36,10 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         later_quote = purchase_model(request_quote(1))
         with np.load(cluster.market.get_buyer_path("b0000", "train")) as arrays:
             features, labels = arrays["features"].astype(float), arrays["labels"]
-        # Each of these lineages has the ID of a rounded draft, which the backup lacks.
-        tables = [(features[rows], labels[rows]) for rows in (np.s_[::2], np.s_[1::2])]
-        for table_features, table_labels in tables:
-            create_buyer_task(cluster, buyer, train=(table_features.round(2), table_labels))
-        for table in tables:
-            purchase_model(request_quote(0, train=table))
         expected_balances = get_balances(cluster)
         cluster.stop_process("exchange-0")
         shutil.rmtree(store_file.parent)
         cluster.start()
-        create_buyer_task(cluster, buyer, train=tables[0], name="task 0")
         new_task = create_buyer_task(
             cluster, buyer, train=(-features, labels), name="after the loss"
         )
@@ -69,52 +60,9 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         assert buyer.get_task(open_quote.task_id).expires_at is None
         with closing(sqlite3.connect(store_file)) as database:
             query = "SELECT expires_at FROM documents WHERE key LIKE 'quote/%'"
-            assert database.execute(query).fetchall() == [(None,)] * 5
-        rounded_task = create_buyer_task(cluster, buyer, train=(features.round(4), labels))
-        assert rounded_task.lineage_id == saved_quote.lineage_id != new_task.lineage_id
+            assert database.execute(query).fetchall() == [(None,)] * 3
         assert buyer.get_task(new_task.task_id).name == "after the loss"
         assert run_command("backup", "--output", backup_file).returncode == 0
         assert create_buyer_task(cluster, buyer, name="task 1").task_id == later_quote.task_id
         assert buyer.get_task(later_quote.task_id).expires_at is None
-        renamed_task = create_buyer_task(cluster, buyer, train=tables[1], name="renamed")
-        quote = buyer.request_quote(renamed_task, [format_seller_id(0)])
-        assert quote.no_sale_reason == "already_purchased"
-        for table in tables:
-            assert request_quote(0, train=table).no_sale_reason == "already_purchased"
-
-
-@pytest.fixture(scope="module")
-def lost_purchase(tmp_path_factory):
-    """A market whose restored buyer store lacks a sold task, and then got a rounded draft of it."""
-    tmp_path = tmp_path_factory.mktemp("lost-purchase")
-    store_file, backup_file = tmp_path / "east/store.sqlite3", tmp_path / "market.backup"
-    settings = {"buyer_stores": {"east": {"kind": "sqlite", "path": str(store_file)}}}
-    cluster = create_test_cluster(tmp_path, seller_count=1, exchange_settings=settings)
-    with cluster, cluster.create_client("b0000") as buyer:
-        config_option = ("--config", cluster.state.get_process("exchange-0").config_file)
-        run_lattice("ledger", "backup", "--output", backup_file, *config_option)
-        task = create_buyer_task(cluster, buyer)
-        buyer.wait_for_delivery(buyer.settle_quote(buyer.request_quote(task, ["s0000"])))
-        cluster.stop_process("exchange-0")
-        shutil.rmtree(store_file.parent)
-        call_lattice("ledger", "restore", backup_file, "--buyer-store", "east", *config_option)
-        cluster.start()
-
-        with np.load(cluster.market.get_buyer_path("b0000", "train")) as arrays:
-            train = arrays["features"].astype(float).round(2), arrays["labels"]
-
-        draft = create_buyer_task(cluster, buyer, train=train)
-        yield SimpleNamespace(cluster=cluster, buyer=buyer, task=task, draft=draft)
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="only the lost store had the training set's means"
-)
-def test_changed_rows_join_the_lineage_of_a_purchase_whose_task_was_lost(lost_purchase):
-    assert lost_purchase.draft.lineage_id == lost_purchase.task.lineage_id
-
-
-def test_sold_rows_regain_their_purchase_after_a_draft_and_under_another_name(lost_purchase):
-    task = create_buyer_task(lost_purchase.cluster, lost_purchase.buyer, name="renamed")
-
-    assert lost_purchase.buyer.request_quote(task, ["s0000"]).no_sale_reason == "already_purchased"
+        assert [request_quote(index).price_cents for index in range(3)] == [0] * 3

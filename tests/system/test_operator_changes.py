@@ -26,7 +26,7 @@ def cluster(tmp_path_factory):
 def request_quote(cluster, buyer_id):
     with cluster.create_client(buyer_id) as buyer:
         task = create_buyer_task(cluster, buyer, buyer_id)
-        return buyer.request_quote(task, ["s0000"], ignore_purchases=True)
+        return buyer.request_quote(task, ["s0000"])
 
 
 def test_payment_refused_during_a_suspension_stays_refused_for_its_key(cluster):

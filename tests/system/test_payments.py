@@ -9,6 +9,7 @@ import pytest
 from lattice_exchange.client import PaymentError, verify_receipt
 from lattice_exchange.simulation.tampering import change_committed_record
 from testing.clusters import (
+    admit_new_buyer,
     create_buyer_task,
     create_test_cluster,
     get_balances,
@@ -37,16 +38,19 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture
-def client(cluster):
+def buyer_id(cluster):
+    return admit_new_buyer(cluster)
+
+
+@pytest.fixture
+def client(cluster, buyer_id):
     cluster.start()  # Waits until every node has seen the changes of earlier tests.
-    with cluster.create_client("b0000") as client:
+    with cluster.create_client(buyer_id) as client:
         yield client
 
 
 def request_complete_quote(cluster, client, seller_ids):
-    quote = client.request_quote(
-        create_buyer_task(cluster, client), seller_ids, require_all=True, ignore_purchases=True
-    )
+    quote = client.request_quote(create_buyer_task(cluster, client), seller_ids, require_all=True)
     assert [line.seller_id for line in sorted(quote.lines, key=str)] == seller_ids
     assert all(line.amount_cents > 0 for line in quote.lines)
     return quote
@@ -54,14 +58,14 @@ def request_complete_quote(cluster, client, seller_ids):
 
 @pytest.mark.parametrize("distinct_key_count", [1, RETRY_COUNT])
 def test_concurrent_retries_debit_once_and_the_debit_equals_the_credits(
-    cluster, client, distinct_key_count
+    cluster, client, buyer_id, distinct_key_count
 ):
     quote = request_complete_quote(cluster, client, MIX)
     balances_before = get_balances(cluster)
 
     def settle_quote(index):
         api_url = cluster.state.api_urls[index % 2]
-        with cluster.create_client("b0000", api_urls=api_url) as retrying_client:
+        with cluster.create_client(buyer_id, api_urls=api_url) as retrying_client:
             key = f"{quote.quote_id}-{index // 2 % distinct_key_count}"
             return retrying_client.settle_quote(quote, idempotency_key=key)
 
@@ -77,8 +81,8 @@ def test_concurrent_retries_debit_once_and_the_debit_equals_the_credits(
 
     refunded_cents = client.wait_for_delivery(payments[0]).refunded_cents
     changes = {id_: cents - balances_before[id_] for id_, cents in get_balances(cluster).items()}
-    assert changes["b0000"] == refunded_cents - quote.price_cents
-    assert sum(changes[seller_id] for seller_id in MIX) == -changes["b0000"]
+    assert changes[buyer_id] == refunded_cents - quote.price_cents
+    assert sum(changes[seller_id] for seller_id in MIX) == -changes[buyer_id]
     assert sum(changes.values()) == 0
     assert client.get_account().held_cents == 0
 

@@ -70,11 +70,11 @@ def test_unavailable_seller_gives_a_partial_quote(cluster, client, signal_number
 @pytest.mark.parametrize("process_ids", [["exchange-0"], SELLER_IDS, ["exchange-0", *SELLER_IDS]])
 def test_kill_and_restart_loses_no_payment_commitment_or_spent_budget(cluster, client, process_ids):
     task = create_buyer_task(cluster, client)
-    payment = client.settle_quote(client.request_quote(task, SELLER_IDS, ignore_purchases=True))
+    payment = client.settle_quote(client.request_quote(task, SELLER_IDS))
     assert payment.status == "settled"
     delivery = client.wait_for_delivery(payment)
     payment = client.get_payment(payment)
-    unpaid_quote = client.request_quote(task, SELLER_IDS, ignore_purchases=True)
+    unpaid_quote = client.request_quote(task, SELLER_IDS)
     balances, seller_records = get_balances(cluster), read_seller_records(cluster)
     assert all(budget["spent_epsilon"] > 0 for _, _, budget in seller_records)
 

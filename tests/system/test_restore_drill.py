@@ -220,7 +220,7 @@ def test_narrowed_approval_stands_after_a_restore(drill):
 @pytest.mark.parametrize("seller_id", SELLER_IDS)
 def test_clinic_sells_after_a_restore(drill, seller_id):
     with drill.cluster.create_client("b0000") as buyer:
-        quote = buyer.request_quote(drill.task, [seller_id], ignore_purchases=True)
+        quote = buyer.request_quote(drill.task, [seller_id])
 
         assert buyer.wait_for_delivery(buyer.settle_quote(quote)).status == "delivered"
 

@@ -20,7 +20,6 @@ from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain
 from lattice_exchange.valuation.pricing import offers
-from lattice_exchange.valuation.pricing.entitlement import Ownership, assess_entitlement
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
 from lattice_exchange.valuation.result_cache import LocalResultCache
 from lattice_exchange.valuation.statistics.context import build_context
@@ -146,22 +145,26 @@ def test_delisting_other_sellers_does_not_change_a_price(market, row_count):
     assert value_crafted_task(smallest_market, *validation).price_cents == expected_cents > 0
 
 
-def test_a_purchased_seller_is_sold_again_only_for_new_gain(market, task):
-    first = value_sellers(market, task, "good")
+def test_credit_lowers_the_price_and_changes_no_other_figure(market, task):
+    first, request = value_sellers(market, task, "good"), ValuationRequest(("good",))
 
-    def value_again(owned_gain, *seller_ids, profile=market.profiles["good"]):
-        extended_ids = set() if profile is market.profiles["good"] else {"good"}
-        ownership = Ownership({"pay_1": owned_gain}, {"good": profile}, extended_ids)
-        request = ValuationRequest(seller_ids)
-        return Valuator(task).value_request(market, request, TARIFF, ownership)
+    for credit_cents, expected_cents in [(first.price_cents - 7, 7), (2 * first.price_cents, 0)]:
+        again = Valuator(task).value_request(market, request, TARIFF, {"good": credit_cents})
 
-    repeat = value_again(first.deliverable_gain, "clone", "good")
-    assert (repeat.lines, repeat.no_sale_reason) == ((), "already_purchased")
-    assert repeat.omitted_counts == {"already_purchased": 1, "duplicate": 1}
-    assert not value_again(first.deliverable_gain - 2, "good").lines
-    part = dataclasses.replace(market.profiles["flipped"], seller_id="good")
-    assert 1 < value_again(first.deliverable_gain - 2, "good", profile=part).priced_gain <= 2.1
-    assert not value_again(first.deliverable_gain - 0.8, "good", profile=part).lines
+        assert (again.price_cents, again.lines[0].credit_cents) == (expected_cents, credit_cents)
+        assert dataclasses.replace(again, price_cents=first.price_cents, lines=first.lines) == first
+
+
+def test_the_budget_of_a_search_applies_to_the_price_after_credit(market, task):
+    valuator, search = Valuator(task), ValuationRequest(tuple(market.profiles), max_seller_count=3)
+    best = valuator.value_request(market, search, TARIFF)
+    credits = {line.seller_id: line.amount_cents for line in best.lines}
+    search = dataclasses.replace(search, budget_cents=0)
+
+    repeat = valuator.value_request(market, search, TARIFF, credits)
+
+    assert (repeat.price_cents, repeat.list_price_cents) == (0, best.price_cents)
+    assert valuator.value_request(market, search, TARIFF).no_sale_reason == "over_budget"
 
 
 def test_copies_public_data_and_harmful_sellers_are_not_sold(market, task):
@@ -309,31 +312,15 @@ def test_a_crafted_set_that_passes_the_checks_pays_for_the_gain_that_its_model_i
     assert cheapest.price_cents > 2 * cheapest.priced_gain * TARIFF.cents_per_point
 
 
-def test_the_operators_reserve_is_bounded_and_is_paid_once_in_a_lineage(market, task):
+def test_the_operators_reserve_is_bounded(market, task):
     session = Valuator(task).session
+    free = session.fusion.fuse_sellers([])
 
-    def compute_reserve(operator_gain, paid_gain):
+    def compute_reserve(operator_gain):
         profile = dataclasses.replace(market.profiles["good"], operator_gain=operator_gain)
-        other = dataclasses.replace(market.profiles["shifted"], operator_gain=paid_gain)
-        owned = assess_entitlement(session, Ownership({"pay_1": 0.0}, {"shifted": other}))
-        return compute_reserve_gain(session, [profile], owned.deliverable, owned, 0.2)
+        return compute_reserve_gain(session, [profile], free, free, free.gain, 0.2)
 
-    reserves = [compute_reserve(*gains) for gains in [(3, 0), (30, 0), (3, 1), (3, 4)]]
-    assert reserves == pytest.approx([0.6, 1.0, 0.4, 0.0])
-
-
-def test_an_owned_model_of_unlisted_evidence_has_no_reserve_under_auroc(market):
-    data = TaskData(*TRAIN, *VALIDATION, MLP, metric="auroc")
-    session, profiles = Valuator(prepare_task(CONTEXT, data)).session, [market.profiles["good"]]
-    fused = session.fusion.fuse_sellers(profiles)
-    predictions = {"pay_1": fused.logits.argmax(axis=0).astype(np.uint8).tobytes()}
-    owned = Ownership({"pay_1": fused.gain}, has_unlisted_evidence=True, predictions=predictions)
-
-    reserve_gain = compute_reserve_gain(
-        session, profiles, fused, assess_entitlement(session, owned), 0.2
-    )
-
-    assert reserve_gain == pytest.approx(0.0, abs=0.01)
+    assert list(map(compute_reserve, [3, 30, -1])) == pytest.approx([0.6, 1.0, 0.0])
 
 
 def test_a_lower_cap_does_not_lower_the_reserve(market, task, monkeypatch):

@@ -25,6 +25,7 @@ from lattice_exchange.cli.option_checks import is_option_given
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import Client, Quote, verify_quote, verify_receipt
 from lattice_exchange.datasets.label_groups import parse_label_groups
+from lattice_exchange.protocol.api_payments import Credit
 from lattice_exchange.protocol.api_quotes import Ranking
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -91,9 +92,6 @@ def create_task(
     label_column: LabelColumnOption = None,
     group_column: GroupColumnOption = None,
     excluded_columns: ExcludedColumnsOption = None,
-    builds_on: Annotated[
-        str | None, typer.Option(help="ID of an earlier task whose purchases this one shares.")
-    ] = None,
     id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -114,7 +112,6 @@ def create_task(
             label_column=label_column,
             group_column=group_column,
             excluded_columns=excluded_columns or (),
-            builds_on=builds_on,
         )
     if id_only:
         print(task.task_id)
@@ -158,9 +155,6 @@ def request_quote(
     require_all: Annotated[
         bool, typer.Option("--require-all", help="Fail instead of returning a partial quote.")
     ] = False,
-    ignore_purchases: Annotated[
-        bool, typer.Option("--ignore-purchases", help="Quote a separate model at its full price.")
-    ] = False,
     submit: SubmitOption = False,
     id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
@@ -175,7 +169,6 @@ def request_quote(
             budget_cents=budget_cents,
             require_all=require_all,
             excluded_seller_ids=excluded_seller_ids or (),
-            ignore_purchases=ignore_purchases,
         )
     if id_only:
         print(result.quote_id if isinstance(result, Quote) else result.job_id)
@@ -239,6 +232,13 @@ def download_model(
 def show_account(context: typer.Context, as_json: JsonOption = False) -> None:
     """Show the balance."""
     print_result(connect_client(context, Client).get_account(), as_json=as_json)
+
+
+@app.command("credits")
+def list_credits(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Show what you have paid each seller, which counts towards its later prices."""
+    credits = connect_client(context, Client).get_credits()
+    print_result([Credit(*item) for item in credits.items()], as_json=as_json)
 
 
 @app.command("statement")

@@ -111,13 +111,20 @@ def set_quota(
     pending_valuation_count: Annotated[
         int | None, typer.Option("--pending-valuations", help="Concurrent valuations.")
     ] = None,
+    free_deliveries_per_day: Annotated[
+        int | None, typer.Option(help="Purchases that credit covers in full, in a UTC day.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Change one buyer's quota, or the default. Limits that are not given stay."""
     client = connect_client(context, OperatorClient)
     version = client.get_directory_version()
     quota_by_id = {party.party_id: party.quota for party in client.list_parties()}
-    limits = {"tasks_per_day": tasks_per_day, "pending_valuation_count": pending_valuation_count}
+    limits = {
+        "tasks_per_day": tasks_per_day,
+        "pending_valuation_count": pending_valuation_count,
+        "free_deliveries_per_day": free_deliveries_per_day,
+    }
     quota = msgspec.structs.replace(
         quota_by_id.get(buyer_id or "") or client.get_settings().default_quota,
         **{name: limit for name, limit in limits.items() if limit is not None},

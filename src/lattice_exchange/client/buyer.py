@@ -68,7 +68,6 @@ class Client(AccountHolderClient):
         label_column: str | None = None,
         group_column: str | None = None,
         excluded_columns: Iterable[str] = (),
-        builds_on: Task | str | None = None,
         label_groups: Mapping[Any, Any] | None = None,
         positive_label: str | int | None = None,
         specificity: float | None = None,
@@ -85,8 +84,6 @@ class Client(AccountHolderClient):
             label_column: The label column of a data frame or file, if it cannot be inferred.
             group_column: The subgroup column of the validation set.
             excluded_columns: Numeric columns that are not features, such as an age.
-            builds_on: An earlier task whose purchases this one shares. Tasks with the same training
-                features and model kind share theirs without it.
             label_groups: The labels to predict, each with the schema's classes that it stands
                 for: `{"malignant": ["melanoma", "bcc"], "benign": "*"}`. `*` is all other classes.
             positive_label: For the metric `sensitivity`, the label to detect.
@@ -108,7 +105,6 @@ class Client(AccountHolderClient):
             metric,
             weighting,
             name,
-            builds_on=None if builds_on is None else _get_id(builds_on, "task_id"),
             label_groups=named_groups,
             positive_label=None if positive_label is None else str(positive_label),
             specificity=specificity,
@@ -135,7 +131,6 @@ class Client(AccountHolderClient):
         budget_cents: int | None = None,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
-        ignore_purchases: bool = False,
     ) -> Quote:
         """Value the mix `seller_ids`, or search for the best mix if a limit is set.
 
@@ -143,11 +138,9 @@ class Client(AccountHolderClient):
             task: The task to improve.
             seller_ids: The mix, or the candidates of a search. Defaults to all listed sellers.
             max_seller_count: The most sellers that the search may choose.
-            budget_cents: The highest price that the search may reach.
+            budget_cents: The highest price, after credit, that the search may reach.
             require_all: Raise `seller_unavailable` instead of returning a partial quote.
             excluded_seller_ids: Sellers to leave out.
-            ignore_purchases: Quote a separate model at its full price, instead of one that builds
-                on the task's earlier purchases.
         """
         request = _build_quote_request(
             task,
@@ -156,7 +149,6 @@ class Client(AccountHolderClient):
             budget_cents,
             require_all,
             excluded_seller_ids,
-            ignore_purchases,
         )
         return self._verify_quote(self._transport.call_route(api_routes.CREATE_QUOTE, request))
 
@@ -169,7 +161,6 @@ class Client(AccountHolderClient):
         budget_cents: int | None = None,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
-        ignore_purchases: bool = False,
     ) -> Quote:
         """Like `request_quote`, for asyncio. Concurrent calls need no threads."""
         request = _build_quote_request(
@@ -179,7 +170,6 @@ class Client(AccountHolderClient):
             budget_cents,
             require_all,
             excluded_seller_ids,
-            ignore_purchases,
         )
         signed = await self._transport.call_route_async(api_routes.CREATE_QUOTE, request)
         if self._public_key is None:
@@ -210,7 +200,6 @@ class Client(AccountHolderClient):
         budget_cents: int | None = None,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
-        ignore_purchases: bool = False,
         idempotency_key: str | None = None,
     ) -> ValuationJob:
         """Start `request_quote` as a job that survives the loss of the client or of a node."""
@@ -221,7 +210,6 @@ class Client(AccountHolderClient):
             budget_cents,
             require_all,
             excluded_seller_ids,
-            ignore_purchases,
         )
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), quote=request)
         return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
@@ -320,6 +308,11 @@ class Client(AccountHolderClient):
         """Yield the buyer's payments, newest first."""
         return self._transport.iterate_items(api_routes.LIST_PAYMENTS)
 
+    def get_credits(self) -> dict[str, int]:
+        """Return the cents that the buyer has paid each seller, less refunds, by seller ID."""
+        credits = self._transport.iterate_items(api_routes.LIST_CREDITS)
+        return {credit.seller_id: credit.credit_cents for credit in credits}
+
     def get_delivery(self, payment: Payment | str) -> Delivery:
         """Return the progress of a settled payment's model, and its realized gain when done."""
         return self._transport.call_route(
@@ -396,7 +389,6 @@ def _build_quote_request(
     budget_cents: int | None,
     require_all: bool,
     excluded_seller_ids: Iterable[str],
-    ignore_purchases: bool,
 ) -> QuoteRequest:
     return _SparseQuoteRequest(
         _get_id(task, "task_id"),
@@ -405,7 +397,6 @@ def _build_quote_request(
         budget_cents,
         require_all,
         frozenset(_list_seller_ids(excluded_seller_ids) or ()),
-        ignore_purchases,
     )
 
 

@@ -47,7 +47,6 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
             ("Gain by subgroup", _format_gains(self.group_gains)),
             ("Validation set", f"{defect}, which raises the reserve" if defect else ""),
             ("Expires", format_time(self.expires_at)),
-            *(("Builds on", f"{x.seller_id}: {x.payment_id}") for x in self.purchased_sellers),
             *(("Omitted", text) for text in self._list_omissions()),
         ]
         return [(name, text) for name, text in fields if text]

@@ -46,23 +46,15 @@ from lattice_exchange.exchange.quotes.valuation_jobs import PENDING_PREFIX, Valu
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
-from lattice_exchange.exchange.settlement.delivery_terms import TermsResolver
-from lattice_exchange.exchange.settlement.lineage_migration import (
-    MIGRATION_INTERVAL_SECONDS,
-    LineageMigration,
-)
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
-from lattice_exchange.exchange.settlement.owned_models import OwnedModels
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
-from lattice_exchange.exchange.tasks.lineage_registry import LineageRegistry
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_service import TaskService
-from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.exchange.training import reservations, solo_pilots
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
@@ -132,8 +124,6 @@ class ExchangeNode:
         self.selector = SellerSelector(
             self.ledger, self.directory, self.presence_feed, self.market_cache
         )
-        task_store = TaskStore(get_buyer_store, config.market.hold_seconds)
-        self.lineages = LineageRegistry(store, get_buyer_store, task_store)
         find_quote = PurchaseStore(store).find_quote
         self.tasks = TaskService(
             config,
@@ -146,23 +136,8 @@ class ExchangeNode:
             self.workers,
             cache_directory,
             NetworkStore(get_buyer_store, self.signer, config.task_lifetime_seconds, self.clock),
-            self.lineages,
         )
         self.quotes = QuoteStore(get_buyer_store, config.unsold_quote_retention_seconds)
-        self.lineage_migration = LineageMigration(
-            store=store, ledger=self.ledger, tasks=task_store, lineages=self.lineages
-        )
-        self.owned_models = OwnedModels(
-            evidence=self.evidence,
-            market_cache=self.market_cache,
-            lineages=self.lineages,
-            lineage_migration=self.lineage_migration,
-            store=store,
-            ledger=self.ledger,
-            schemas=self.schemas,
-            tasks=self.tasks,
-            workers=self.workers,
-        )
         self.quote_service = QuoteService(
             clock=self.clock,
             directory=self.directory,
@@ -172,7 +147,7 @@ class ExchangeNode:
             workers=self.workers,
             signer=self.signer,
             quote_store=self.quotes,
-            owned_models=self.owned_models,
+            ledger=self.ledger,
             metrics=self.metrics,
         )
         self.valuation_jobs = ValuationJobService(store, self.leases, self.quote_service)
@@ -325,16 +300,7 @@ class ExchangeNode:
             runner=self.runner,
         )
         self.model_builder = ModelBuilder(
-            terms_resolver=TermsResolver(
-                directory=self.directory,
-                evidence=self.evidence,
-                market_cache=self.market_cache,
-                owned_models=self.owned_models,
-                tasks=self.tasks,
-                workers=self.workers,
-            ),
             schemas=self.schemas,
-            owned_models=self.owned_models,
             evidence=self.evidence,
             workers=self.workers,
             market_cache=self.market_cache,
@@ -367,7 +333,6 @@ class ExchangeNode:
             directory=self.directory,
             presence_feed=self.presence_feed,
             tasks=self.tasks,
-            lineage_migration=self.lineage_migration,
             possession_auditor=self.possession_auditor,
             outcome_auditor=self.outcome_auditor,
             deliveries=self.deliveries,
@@ -463,13 +428,10 @@ async def open_node(
         setup = WorkerSetup(initialize_worker, (cache_memory.fileno(),))
         await stack.enter_async_context(node.workers.start_workers(setup))
         stack.push_async_callback(node.market_cache.close)
-        stack.push_async_callback(node.lineages.close)
         stack.push_async_callback(node.tasks.close)
         stack.push_async_callback(node.valuation_jobs.close)
-        stack.push_async_callback(node.lineage_migration.close)
         watch_prefixes = node.events.watch_prefixes
         async with run_in_background(
-            run_periodically(node.lineage_migration.migrate_payments, MIGRATION_INTERVAL_SECONDS),
             run_on_change(
                 node.directory.refresh_state,
                 watch_prefixes(directory.LOG_PREFIX),

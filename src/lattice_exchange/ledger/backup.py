@@ -68,7 +68,6 @@ _BUYER_KEY_PREFIXES = (
     "lost/",
     "quote/",
     "task",
-    "training-sets/",
 )
 _TASK_BLOB_PREFIX = "task/"
 _NO_STORES: Mapping[str, Store] = MappingProxyType({})

@@ -23,13 +23,11 @@ _RETAINED_PREFIXES = (
     "audit/report/",
     "blob/task/",
     "enrollment/",
-    "lineage-alias/",
     "purchase/",
     "purchased-model/",
     "quote/",
     "seller-checkpoint/",
     "task/",
-    "training-sets/",
 )
 
 SavedDocuments = AsyncIterable[tuple[str, Document]]

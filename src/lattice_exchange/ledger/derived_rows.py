@@ -1,4 +1,4 @@
-"""Checks the rows that repeat the journal: statements, histories, outcomes and lineages."""
+"""Checks the rows that repeat the journal: statements, histories and outcomes."""
 
 import hashlib
 from collections import defaultdict
@@ -8,14 +8,11 @@ import msgspec
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.idempotency import Outcome
-from lattice_exchange.ledger.lineage_rules import build_lineage_entry
 from lattice_exchange.ledger.state import build_statement_line
 from lattice_exchange.ledger.types import (
     Account,
     EntryKind,
     JournalEntry,
-    Lineage,
-    LineageEntry,
     Payment,
     PaymentLine,
     Posting,
@@ -26,7 +23,7 @@ from lattice_exchange.store.base import Document
 
 
 class DerivedRowVerifier:
-    """Takes the journal in order, and the lineages, before any payment. Others come anywhere."""
+    """Takes the journal in order, before any payment. Others come anywhere."""
 
     def __init__(self) -> None:
         # A running hash of the items of each log, by its prefix, and of each transfer, by its key.
@@ -35,8 +32,6 @@ class DerivedRowVerifier:
         self._payment_fields: defaultdict[str, dict[str, object]] = defaultdict(dict)
         self._keyed_payment_ids: set[str] = set()
         self._held_payment_ids: set[str] = set()
-        # Each with the key of its row: the entries that only a lineage or only a payment has.
-        self._unmatched_entries: set[tuple[str, LineageEntry]] = set()
 
     def add_document(self, document: Document) -> None:
         """Record a stored row, if it is of a kind that this class checks."""
@@ -47,19 +42,6 @@ class DerivedRowVerifier:
             self._add_log_row(key, list(document.decode(list[tuple[int, str]])))
         elif key.startswith(keys.IDEMPOTENCY_PREFIX):
             self._add_outcome(key, document.decode(Outcome))
-        elif key.startswith(keys.LINEAGE_PREFIX):
-            self._unmatched_entries.update((key, x) for x in document.decode(Lineage).entries)
-
-    def match_lineage_entry(self, payment: Payment) -> None:
-        """Expect the entry of `payment` in its lineage."""
-        if payment.lineage_id is None or (entry := build_lineage_entry(payment)) is None:
-            return
-        key = keys.build_lineage_key(payment.buyer_id, payment.lineage_id)
-        # Release 0.2.0 kept a seller whose line was refunded in full.
-        seller_ids = tuple(line.seller_id for line in payment.lines)
-        earlier_entry = msgspec.structs.replace(entry, seller_ids=seller_ids)
-        is_earlier = (key, earlier_entry) in self._unmatched_entries
-        self._unmatched_entries ^= {(key, earlier_entry if is_earlier else entry)}
 
     def replay_posting(
         self, entry: JournalEntry, entry_hash: str, posting: Posting, account: Account
@@ -120,8 +102,6 @@ class DerivedRowVerifier:
             yield f"{key} differs from the journal"
         for payment_id in sorted(self._keyed_payment_ids ^ self._held_payment_ids):
             yield f"the idempotency keys of payment {payment_id} differ from the journal"
-        for key in sorted({key for key, _ in self._unmatched_entries}):
-            yield f"{key} differs from its payments"
 
     def _add_log_row(self, key: str, items: list[tuple[int, object]]) -> None:
         prefix = key.rpartition("/")[0] + "/"

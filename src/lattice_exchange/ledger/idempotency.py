@@ -21,7 +21,7 @@ class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
 
     request: str
     transfer: Transfer | None = None
-    refusal: tuple[ErrorCode, str] | None = None
+    refusal: tuple[str, str] | None = None
     refusal_seller_id: str | None = None
     refusal_payment_id: str | None = None
 
@@ -42,7 +42,7 @@ def find_outcome(state: LedgerState, key: str, request: str) -> Outcome | None:
     if outcome.refusal is not None:
         code, message = outcome.refusal
         raise LatticeError(
-            code,
+            ErrorCode(code),
             f"{message} (a stored answer: retry with a new idempotency_key)",
             outcome.refusal_seller_id,
             outcome.refusal_payment_id,

@@ -20,7 +20,9 @@ TRANSFER_OUTCOME_PREFIX = f"{IDEMPOTENCY_PREFIX}transfer:"
 # The account that first used each transfer's key.
 TRANSFER_OWNER_PREFIX = f"{TRANSACTION_PREFIX}transfer-owner/"
 STATEMENT_PREFIX = f"{TRANSACTION_PREFIX}statement/"
-LINEAGE_PREFIX = f"{TRANSACTION_PREFIX}lineage/"
+# One row of each for a buyer.
+CREDIT_PREFIX = f"{TRANSACTION_PREFIX}credit/"
+ACTIVITY_PREFIX = f"{TRANSACTION_PREFIX}activity/"
 HISTORY_PREFIX = f"{TRANSACTION_PREFIX}history/"
 BUYER_HISTORY_PREFIX = f"{TRANSACTION_PREFIX}buyer-history/"
 
@@ -43,11 +45,6 @@ def build_transfer_outcome_key(account_id: str, idempotency_key: str) -> str:
 def build_retired_key(seller_id: str, commitment_id: str) -> str:
     """Return the key of the marker that keeps a replaced commitment from being listed again."""
     return f"{TRANSACTION_PREFIX}retired/{_escape_identifier(seller_id)}/{commitment_id}"
-
-
-def build_lineage_key(buyer_id: str, lineage_id: str) -> str:
-    """Return the key of a buyer's purchases for one lineage of tasks."""
-    return f"{LINEAGE_PREFIX}{_escape_identifier(buyer_id)}/{lineage_id}"
 
 
 def build_statement_prefix(account_id: str) -> str:

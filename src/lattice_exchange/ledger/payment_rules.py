@@ -7,16 +7,13 @@ from msgspec.structs import replace
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.account_rules import require_active_account, require_available_funds
-from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
-from lattice_exchange.ledger.lineage_rules import (
-    get_joined_lineage,
-    get_lineage,
-    list_lineage_keys,
-    list_scope_keys,
-    require_new_seller,
-    require_purchased_sellers,
-    update_lineage,
+from lattice_exchange.ledger.credit_rules import (
+    charge_free_delivery,
+    list_credit_keys,
+    record_payment_change,
+    require_quoted_credits,
 )
+from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import (
     EntryKind,
@@ -24,7 +21,6 @@ from lattice_exchange.ledger.types import (
     PaymentLine,
     PaymentStatus,
     Posting,
-    PurchaseScope,
     build_buyer_account_id,
     build_seller_account_id,
     derive_payment_id,
@@ -37,7 +33,12 @@ EXPIRY_VOID_REASON = "hold_expired"
 
 
 class HoldPayment(msgspec.Struct, frozen=True):
-    """Move the price of a quote into escrow, unless that quote already has a payment."""
+    """Move the price of a quote into escrow, unless that quote already has a payment.
+
+    Attributes:
+        credits: The buyer's credit with each seller, in cents, that the price assumes.
+        free_deliveries_per_day: The buyer's quota of payments of zero cents, if it has one.
+    """
 
     buyer_id: str
     idempotency_key: str
@@ -46,7 +47,9 @@ class HoldPayment(msgspec.Struct, frozen=True):
     amount_cents: int
     lines: tuple[PaymentLine, ...]
     hold_seconds: float
-    scope: PurchaseScope | None = None
+    task_id: str | None = None
+    credits: dict[str, int] = {}
+    free_deliveries_per_day: int | None = None
 
     def __post_init__(self) -> None:
         validate_text(
@@ -68,8 +71,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         payment_key = keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id)
         party_keys = _list_party_keys(self.buyer_id, self.lines)
-        scope_keys = list_scope_keys(self.buyer_id, self.scope)
-        return [self._build_outcome_key(), payment_key, *party_keys, *scope_keys]
+        return [self._build_outcome_key(), payment_key, *party_keys]
 
     def apply_to_state(self, state: LedgerState) -> Payment:
         payment = state.get_row(keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id), Payment)
@@ -83,6 +85,8 @@ class HoldPayment(msgspec.Struct, frozen=True):
             except LatticeError as refusal:
                 record_refusal(state, outcome_key, self.quote_id, refusal)
                 raise
+            if self.amount_cents == 0 and self.free_deliveries_per_day is not None:
+                charge_free_delivery(state, self.buyer_id, self.free_deliveries_per_day)
             payment = self._create_payment(state)
         if is_new_key:
             state.put_row(outcome_key, Outcome(self.quote_id))
@@ -90,14 +94,12 @@ class HoldPayment(msgspec.Struct, frozen=True):
 
     def _check_conditions(self, state: LedgerState) -> None:
         _require_unpaused(state)
-        if self.scope is not None:
-            require_new_seller(state, self.buyer_id, self.scope, self.lines)
         if state.now >= self.quote_expires_at:
             raise LatticeError(ErrorCode.QUOTE_EXPIRED, f"quote {self.quote_id} has expired")
         _require_payable_lines(state, self.lines)
-        _require_purchased_evidence(state, self.buyer_id, self.scope)
         buyer_account = state.get_account(build_buyer_account_id(self.buyer_id))
         require_active_account(buyer_account)
+        require_quoted_credits(state, self.buyer_id, self.lines, self.credits)
         require_available_funds(buyer_account, self.amount_cents)
 
     def _create_payment(self, state: LedgerState) -> Payment:
@@ -123,8 +125,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
             expires_at=state.now + self.hold_seconds,
             hold_sequence=receipt.journal_sequence,
             receipt=receipt,
-            task_id=self.scope.task_id if self.scope else None,
-            lineage_id=self.scope.lineage_id if self.scope else None,
+            task_id=self.task_id,
         )
         state.put_row(keys.HELD_PREFIX + payment_id, payment_id)
         for owner_id in (self.buyer_id, None):
@@ -151,11 +152,7 @@ class _PaymentCommand(msgspec.Struct, frozen=True):
             # If a hold in this batch creates the payment, it reads the same parties.
             return [payment_key]
         payment = decode_record(encoded, Payment)
-        return [
-            payment_key,
-            *_list_party_keys(payment.buyer_id, payment.lines),
-            *list_lineage_keys(payment.buyer_id, payment.lineage_id),
-        ]
+        return [payment_key, *_list_party_keys(payment.buyer_id, payment.lines)]
 
     def _get_payment(self, state: LedgerState) -> Payment:
         payment = state.get_row(keys.PAYMENT_PREFIX + self.payment_id, Payment)
@@ -168,13 +165,6 @@ class SettlePayment(_PaymentCommand, frozen=True):
     """Pay the sellers from escrow, or void a payment that has expired or is ineligible."""
 
     audited_commitment_ids: frozenset[str]
-    scope: PurchaseScope | None = None
-
-    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
-        required_keys = super().list_required_keys(rows)
-        if (encoded := rows.get(keys.PAYMENT_PREFIX + self.payment_id)) is not None:
-            required_keys += list_scope_keys(decode_record(encoded, Payment).buyer_id, self.scope)
-        return required_keys
 
     def apply_to_state(self, state: LedgerState) -> Payment:
         payment = self._get_payment(state)
@@ -183,7 +173,6 @@ class SettlePayment(_PaymentCommand, frozen=True):
         buyer_account_id = build_buyer_account_id(payment.buyer_id)
         try:
             _require_payable_lines(state, payment.lines)
-            _require_purchased_evidence(state, payment.buyer_id, self.scope)
             require_active_account(state.get_account(buyer_account_id))
         except LatticeError as refusal:
             return _void_payment(state, payment, refusal.code.value, refusal.seller_id)
@@ -202,15 +191,9 @@ class SettlePayment(_PaymentCommand, frozen=True):
         receipt = state.append_entry(EntryKind.SETTLEMENT, self.payment_id, postings, details)
         state.delete_row(keys.HELD_PREFIX + self.payment_id)
         state.put_row(keys.UNDELIVERED_PREFIX + self.payment_id, self.payment_id)
-        earlier_ids = (
-            get_lineage(state, payment.buyer_id, payment.lineage_id)
-            if self.scope is None
-            else get_joined_lineage(state, payment.buyer_id, self.scope)
-        ).settled_payment_ids
-        settled = replace(
-            payment, status=PaymentStatus.SETTLED, receipt=receipt, earlier_payment_ids=earlier_ids
+        return _store_payment(
+            state, replace(payment, status=PaymentStatus.SETTLED, receipt=receipt)
         )
-        return _store_payment(state, settled)
 
     def _require_audits(self, payment: Payment) -> None:
         for line in payment.lines:
@@ -270,30 +253,10 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
         return {seller_id: cents for seller_id, cents in self.refunds.items() if cents}
 
 
-class AssignLineage(_PaymentCommand, frozen=True):
-    """Add a payment that release 0.1.0 stored to the lineage of `scope`. No money moves."""
-
-    scope: PurchaseScope
-
-    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
-        payment_key = keys.PAYMENT_PREFIX + self.payment_id
-        if (encoded := rows.get(payment_key)) is None:
-            return [payment_key]
-        buyer_id = decode_record(encoded, Payment).buyer_id
-        return [payment_key, *list_lineage_keys(buyer_id, self.scope.lineage_id)]
-
-    def apply_to_state(self, state: LedgerState) -> Payment:
-        payment = self._get_payment(state)
-        if payment.lineage_id is None:
-            payment = replace(payment, task_id=self.scope.task_id, lineage_id=self.scope.lineage_id)
-            state.put_row(keys.PAYMENT_PREFIX + self.payment_id, payment)
-            update_lineage(state, payment)
-        return payment
-
-
 def _list_party_keys(buyer_id: str, lines: Sequence[PaymentLine]) -> list[str]:
     return [
         keys.ACCOUNT_PREFIX + build_buyer_account_id(buyer_id),
+        *list_credit_keys(buyer_id),
         *[keys.ACCOUNT_PREFIX + build_seller_account_id(line.seller_id) for line in lines],
         *[keys.LISTING_PREFIX + line.seller_id for line in lines],
     ]
@@ -313,15 +276,6 @@ def _require_listed_commitment(state: LedgerState, seller_id: str, commitment_id
             "request a new quote",
             seller_id,
         )
-
-
-def _require_purchased_evidence(
-    state: LedgerState, buyer_id: str, scope: PurchaseScope | None
-) -> None:
-    if scope is not None:
-        for seller_id, commitment_id in scope.purchased_commitment_ids.items():
-            _require_listed_commitment(state, seller_id, commitment_id)
-        require_purchased_sellers(state, buyer_id, scope)
 
 
 def _require_payable_lines(state: LedgerState, lines: Sequence[PaymentLine]) -> None:
@@ -361,6 +315,7 @@ def _refund_buyer(state: LedgerState, payment: Payment, refunds: dict[str, int])
 
 def _store_payment(state: LedgerState, payment: Payment) -> Payment:
     payment = replace(payment, updated_at=state.now)
-    state.put_row(keys.PAYMENT_PREFIX + payment.payment_id, payment)
-    update_lineage(state, payment)
+    key = keys.PAYMENT_PREFIX + payment.payment_id
+    record_payment_change(state, state.get_row(key, Payment), payment)
+    state.put_row(key, payment)
     return payment

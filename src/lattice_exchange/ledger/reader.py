@@ -7,9 +7,10 @@ from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import decode_head
 from lattice_exchange.ledger.types import (
     Account,
+    BuyerActivity,
+    BuyerCredit,
     JournalEntry,
     LedgerHead,
-    Lineage,
     Listing,
     Page,
     Payment,
@@ -68,11 +69,17 @@ class LedgerReader:
         store = await self._get_checked_store()
         return await store.get_object(keys.PAYMENT_PREFIX + payment_id, Payment)
 
-    async def get_lineage(self, buyer_id: str, lineage_id: str) -> Lineage:
-        """Return the buyer's purchases for one lineage of tasks. It needs no primary."""
+    async def get_credit(self, buyer_id: str) -> BuyerCredit:
+        """Return the buyer's credit with every seller. It needs no primary."""
         store = await self._get_checked_store()
-        document = await store.get_monotonic(keys.build_lineage_key(buyer_id, lineage_id))
-        return Lineage() if document is None else document.decode(Lineage)
+        document = await store.get_monotonic(keys.CREDIT_PREFIX + buyer_id)
+        return BuyerCredit() if document is None else document.decode(BuyerCredit)
+
+    async def get_activity(self, buyer_id: str) -> BuyerActivity:
+        """Return the buyer's open payments, and its use of free deliveries."""
+        store = await self._get_checked_store()
+        activity = await store.get_object(keys.ACTIVITY_PREFIX + buyer_id, BuyerActivity)
+        return activity or BuyerActivity()
 
     async def list_held_payments(self) -> list[Payment]:
         """Return the payments that await settlement, oldest first."""

@@ -16,7 +16,6 @@ from lattice_exchange.ledger.idempotency import RefusePayment
 from lattice_exchange.ledger.listing_rules import DelistCommitment, PublishCommitment
 from lattice_exchange.ledger.payment_rules import (
     EXPIRY_VOID_REASON,
-    AssignLineage,
     HoldPayment,
     ReleaseCredits,
     SettlePayment,
@@ -30,7 +29,6 @@ from lattice_exchange.ledger.types import (
     Listing,
     Payment,
     PaymentLine,
-    PurchaseScope,
     Transfer,
 )
 from lattice_exchange.protocol.errors import LatticeError
@@ -94,7 +92,9 @@ class Ledger(LedgerReader):
         amount_cents: int,
         lines: Iterable[PaymentLine],
         hold_seconds: float = 600.0,
-        scope: PurchaseScope | None = None,
+        task_id: str | None = None,
+        credits: Mapping[str, int] | None = None,
+        free_deliveries_per_day: int | None = None,
     ) -> Payment:
         """Move the price of a verified quote into escrow.
 
@@ -103,9 +103,9 @@ class Ledger(LedgerReader):
 
         Raises:
             LatticeError: `QUOTE_EXPIRED`, `COMMITMENT_REPLACED`, `INSUFFICIENT_FUNDS`,
-                `ALREADY_PURCHASED`, `PURCHASE_REFUNDED`, `ACCOUNT_SUSPENDED` or
-                `SETTLEMENT_PAUSED`, each final for `idempotency_key`; or `IDEMPOTENCY_CONFLICT` if
-                the key was used for another quote.
+                `QUOTE_OUTDATED`, `ACCOUNT_SUSPENDED` or `SETTLEMENT_PAUSED`, each final for
+                `idempotency_key`; or `IDEMPOTENCY_CONFLICT` if the key was used for another quote.
+            FreeDeliveryQuotaError: It is not final.
         """
         command = HoldPayment(
             buyer_id,
@@ -115,7 +115,9 @@ class Ledger(LedgerReader):
             amount_cents,
             tuple(lines),
             float(hold_seconds),
-            scope,
+            task_id,
+            dict(credits or {}),
+            free_deliveries_per_day,
         )
         return await self._committer.submit_command(command)
 
@@ -123,18 +125,17 @@ class Ledger(LedgerReader):
         self,
         payment_id: str,
         audited_commitment_ids: Iterable[str],
-        scope: PurchaseScope | None = None,
     ) -> Payment:
         """Credit the sellers of a held payment, whose credits stay pending until delivery.
 
-        The result is voided instead if it has expired, a commitment is no longer listed, a party is
-        suspended, or a purchase that `scope` builds on was refunded.
+        The result is voided instead if it has expired, a commitment is no longer listed, or a
+        party is suspended.
 
         Raises:
             LatticeError: `SETTLEMENT_PAUSED`, or `AUDIT_FAILED` if a line's commitment is not in
                 `audited_commitment_ids`. The payment stays held.
         """
-        command = SettlePayment(payment_id, frozenset(audited_commitment_ids), scope)
+        command = SettlePayment(payment_id, frozenset(audited_commitment_ids))
         return await self._committer.submit_command(command)
 
     async def void_payment(
@@ -172,10 +173,6 @@ class Ledger(LedgerReader):
         Only the first call for a payment has an effect.
         """
         return await self._committer.submit_command(ReleaseCredits(payment_id, dict(refunds or {})))
-
-    async def assign_lineage(self, payment_id: str, scope: PurchaseScope) -> Payment:
-        """Add a payment to the lineage of `scope`, unless it already has a lineage."""
-        return await self._committer.submit_command(AssignLineage(payment_id, scope))
 
     async def publish_commitment(
         self, seller_id: str, commitment_id: str, version: int | None = None

@@ -9,6 +9,7 @@ import msgspec
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.types import (
     EXTERNAL_ACCOUNT_ID,
+    LEDGER_FORMAT_VERSION,
     Account,
     EntryKind,
     JournalEntry,
@@ -19,7 +20,7 @@ from lattice_exchange.ledger.types import (
     StatementLine,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.formats import decode_record, require_format_version
 from lattice_exchange.store.base import RowChanges
 
 T = TypeVar("T")
@@ -100,6 +101,7 @@ class LedgerState:
     ) -> None:
         self.now = now
         self.head = decode_head(rows[keys.HEAD_KEY])
+        require_format_version("the ledger", self.head.format_version, LEDGER_FORMAT_VERSION)
         self._rows = rows
         self._replica_count = replica_count
         self._quorum_size = quorum_size

@@ -3,13 +3,13 @@
 import hashlib
 from collections.abc import Mapping
 from enum import StrEnum
-from typing import Generic, TypeVar
+from typing import ClassVar, Generic, TypeVar
 
 import msgspec
 
 T = TypeVar("T")
 
-LEDGER_FORMAT_VERSION = 1
+LEDGER_FORMAT_VERSION = 2
 GENESIS_HASH = "0" * 64
 # The counterparty of deposits and withdrawals. It has postings but no stored balance.
 EXTERNAL_ACCOUNT_ID = "external"
@@ -95,46 +95,30 @@ class PaymentLine(msgspec.Struct, frozen=True):
     amount_cents: int
 
 
-class PurchaseScope(msgspec.Struct, frozen=True):
-    """The task of a quote, and the payments of that task's lineage that its price accounts for.
+class BuyerCredit(msgspec.Struct, frozen=True):
+    """All that one buyer has paid each seller, less refunds.
 
     Attributes:
-        joined_lineage_ids: The other lineages whose purchases the task shares.
-        purchased_commitment_ids: By seller ID, the commitments of the purchased evidence that the
-            quoted model includes.
-        purchased_payment_ids: By seller ID, the latest payment that purchased new evidence.
-    """
-
-    task_id: str
-    lineage_id: str
-    known_payment_ids: frozenset[str] = frozenset()
-    joined_lineage_ids: tuple[str, ...] = ()
-    purchased_commitment_ids: dict[str, str] = {}
-    purchased_payment_ids: dict[str, str] = {}
-
-
-class LineageEntry(msgspec.Struct, frozen=True):
-    """A held or settled payment, with the sellers whose lines were not refunded in full."""
-
-    payment_id: str
-    seller_ids: tuple[str, ...]
-    is_settled: bool = False
-
-
-class Lineage(msgspec.Struct, frozen=True):
-    """One buyer's purchases for the tasks that train the same model, in order of their holds.
-
-    Attributes:
+        cents_by_seller: Only the positive amounts, by seller ID.
         change_sequence: Journal sequence of the latest change, so that no value of the row recurs.
     """
 
-    entries: tuple[LineageEntry, ...] = ()
+    cents_by_seller: dict[str, int] = {}
     change_sequence: int = 0
 
-    @property
-    def settled_payment_ids(self) -> tuple[str, ...]:
-        """The payments whose models the buyer owns, or will own at delivery."""
-        return tuple(entry.payment_id for entry in self.entries if entry.is_settled)
+
+class BuyerActivity(msgspec.Struct, frozen=True):
+    """What limits a buyer's next hold, besides its funds.
+
+    Attributes:
+        open_payments: The seller IDs of each payment that is held or undelivered, by payment ID.
+        free_delivery_count: The payments of zero cents that were held on `day_index` (days since
+            the Unix epoch) and not voided.
+    """
+
+    open_payments: dict[str, tuple[str, ...]] = {}
+    day_index: int = 0
+    free_delivery_count: int = 0
 
 
 class Payment(msgspec.Struct, frozen=True):
@@ -146,7 +130,6 @@ class Payment(msgspec.Struct, frozen=True):
         receipt: The entry that gave the payment its `status`.
         is_released: Whether delivery has unlocked the sellers' credits.
         refunds: Cents that each seller returned to the buyer at delivery.
-        earlier_payment_ids: The payments of the same lineage that were settled before this one.
     """
 
     payment_id: str
@@ -165,13 +148,27 @@ class Payment(msgspec.Struct, frozen=True):
     refunds: dict[str, int] = {}
     void_seller_id: str | None = None
     task_id: str | None = None
-    lineage_id: str | None = None
-    earlier_payment_ids: tuple[str, ...] = ()
 
     @property
     def refunded_cents(self) -> int:
         """The sum of `refunds`."""
         return sum(self.refunds.values())
+
+    @property
+    def seller_ids(self) -> tuple[str, ...]:
+        """The sellers of `lines`."""
+        return tuple(line.seller_id for line in self.lines)
+
+    @property
+    def is_open(self) -> bool:
+        """Whether the payment awaits its settlement or its delivery."""
+        return not self.is_released and self.status is not PaymentStatus.VOIDED
+
+    @property
+    def earned_cents(self) -> dict[str, int]:
+        """What the payment adds to its buyer's credit with each seller."""
+        lines = self.lines if self.status is PaymentStatus.SETTLED else ()
+        return {x.seller_id: x.amount_cents - self.refunds.get(x.seller_id, 0) for x in lines}
 
 
 class Transfer(msgspec.Struct, frozen=True):
@@ -232,7 +229,7 @@ class Posting(msgspec.Struct, frozen=True, array_like=True):
 class JournalEntry(msgspec.Struct, frozen=True, kw_only=True):
     """One event. Its postings sum to zero, and the next entry contains its hash."""
 
-    format_version: int = LEDGER_FORMAT_VERSION
+    format_version: int = 1
     sequence: int
     previous_hash: str
     timestamp: float
@@ -269,6 +266,9 @@ class LedgerHead(msgspec.Struct):
         catalogue_version: Journal sequence of the latest listing or delisting.
         pause_version: The version of the latest command that set `is_paused`.
     """
+
+    # They can be verified, saved and restored. A command needs the current version.
+    EARLIER_VERSIONS: ClassVar[tuple[int, ...]] = (1,)
 
     format_version: int = LEDGER_FORMAT_VERSION
     is_restoring: bool = False

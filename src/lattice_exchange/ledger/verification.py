@@ -7,10 +7,12 @@ import msgspec
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.backup_succession import SavedDocuments, describe_store
+from lattice_exchange.ledger.credit_verification import CreditVerifier
 from lattice_exchange.ledger.derived_rows import DerivedRowVerifier
 from lattice_exchange.ledger.state import decode_head, hash_journal_entry, sum_postings
 from lattice_exchange.ledger.types import (
     EXTERNAL_ACCOUNT_ID,
+    LEDGER_FORMAT_VERSION,
     Account,
     EntryKind,
     JournalEntry,
@@ -104,6 +106,7 @@ class _Verifier:
         self._catalogue_listings: set[Listing] = set()
         self._suspended_ids: set[str] = set()
         self._derived_rows = DerivedRowVerifier()
+        self._credits = CreditVerifier()
 
     def report_problem(self, problem: str) -> None:
         if len(self._problems) < MAX_PROBLEM_COUNT:
@@ -129,9 +132,11 @@ class _Verifier:
             self._stored_head = decode_head(document.value)
         else:
             self._derived_rows.add_document(document)
+            self._credits.add_document(document)
 
     def build_report(self) -> VerificationReport:
         self._head.pause_version = self._stored_head.pause_version  # The journal omits it.
+        self._head.format_version = self._stored_head.format_version
         if self._head != self._stored_head:
             self.report_problem(f"head is {self._stored_head}, but the journal gives {self._head}")
         self._check_balances()
@@ -148,6 +153,8 @@ class _Verifier:
             "the suspension of {} differs from the journal",
         )
         self._report_each(self._derived_rows.iterate_problems(), "{}")
+        if self._stored_head.format_version == LEDGER_FORMAT_VERSION:  # A migration derives them.
+            self._report_each(self._credits.iterate_problems(), "{}")
         return VerificationReport(
             entry_count=self._head.journal_sequence,
             journal_hash=self._head.journal_hash,
@@ -236,7 +243,7 @@ class _Verifier:
             self.report_problem(f"payment {payment_id} is {state}, which the journal does not show")
         if sum(line.amount_cents for line in payment.lines) != payment.amount_cents:
             self.report_problem(f"the lines of payment {payment_id} do not sum to its amount")
-        self._derived_rows.match_lineage_entry(payment)
+        self._credits.add_payment(payment)
         if names := self._derived_rows.list_wrong_fields(payment):
             self.report_problem(f"payment {payment_id} differs from the journal in {names}")
         if state == PaymentStatus.HELD:

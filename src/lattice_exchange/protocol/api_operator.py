@@ -47,6 +47,7 @@ class Quota(RequestBody, frozen=True):
 
     tasks_per_day: PositiveCount = 20
     pending_valuation_count: PositiveCount = 64
+    free_deliveries_per_day: PositiveCount = 20
 
 
 class Party(msgspec.Struct, frozen=True):

@@ -108,6 +108,13 @@ class Account(msgspec.Struct, frozen=True):
     pending_cents: int = 0
 
 
+class Credit(msgspec.Struct, frozen=True):
+    """All that a buyer has paid one seller, less refunds. It lowers that seller's later prices."""
+
+    seller_id: str
+    credit_cents: int
+
+
 class StatementEntry(msgspec.Struct, frozen=True):
     """One change to an account, and the balances after it.
 

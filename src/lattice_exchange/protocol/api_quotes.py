@@ -25,10 +25,11 @@ from lattice_exchange.protocol.specs import (
     Weighting,
 )
 
+QUOTE_FORMAT_VERSION = 3
 MAX_MIX_SIZE = 64
 MAX_CANDIDATE_COUNT = 10_000
 
-NoSaleReason = Literal["no_gain", "over_budget", "already_purchased"]
+NoSaleReason = Literal["no_gain", "over_budget"]
 SellerIds = Annotated[list[Identifier], msgspec.Meta(min_length=1, max_length=MAX_CANDIDATE_COUNT)]
 _CLASS_LIMIT = msgspec.Meta(max_length=MAX_CLASS_COUNT)
 LabelGroups = Annotated[dict[Name, Annotated[list[Name | int], _CLASS_LIMIT]], _CLASS_LIMIT]
@@ -38,8 +39,6 @@ class TaskRequest(RequestBody, frozen=True):
     """A buyer's model, data and metric. The same request always gives the same `task_id`.
 
     Attributes:
-        builds_on: An earlier task, whose purchases this one shares. Tasks with the same training
-            features and model kind share theirs without it.
         label_groups: The task's labels, each with the schema's classes that it stands for. `*`
             stands for all unlisted classes. A row's label may be a group or a class.
         positive_label: For the metric `sensitivity`, the label to detect.
@@ -52,7 +51,6 @@ class TaskRequest(RequestBody, frozen=True):
     metric: Metric = "accuracy"
     weighting: Weighting = "pooled"
     name: Name = ""
-    builds_on: Identifier | None = None
     label_groups: LabelGroups | None = None
     positive_label: Name | int | None = None
     specificity: Annotated[float, msgspec.Meta(gt=0, lt=1)] | None = None
@@ -87,8 +85,6 @@ class Task(msgspec.Struct, frozen=True):
     """A stored task. It can be quoted until `expires_at`, which a purchase sets to null.
 
     Attributes:
-        lineage_id: Tasks of one lineage share their purchases: a quote prices only the gain beyond
-            them, and a delivery includes them. Lineages that `builds_on` joins keep their IDs.
         label_groups: Sorted by name, with every class listed.
         has_text_labels: The latest upload's labels are strings, even if they spell numbers or
             booleans. It is not part of `task_id`.
@@ -107,7 +103,6 @@ class Task(msgspec.Struct, frozen=True):
     group_names: list[str]
     created_at: float
     expires_at: float | None = None
-    lineage_id: str | None = None
     label_groups: dict[str, list[str]] | None = None
     positive_label: str | None = None
     specificity: float | None = None
@@ -123,10 +118,6 @@ class Task(msgspec.Struct, frozen=True):
         """Return what the task's model predicts: its groups, or the schema's `class_names`."""
         return tuple(sorted(self.label_groups) if self.label_groups else class_names)
 
-    def get_lineage_id(self) -> str:
-        """Return `lineage_id`. A task that has none is its own lineage."""
-        return self.lineage_id or self.task_id
-
 
 class QuoteRequest(RequestBody, frozen=True):
     """A named mix, or a search if `max_seller_count` or `budget_cents` is set.
@@ -135,8 +126,6 @@ class QuoteRequest(RequestBody, frozen=True):
         seller_ids: The mix, or the candidates of a search. Null searches all listed sellers.
         require_all: Refuse with `seller_unavailable` instead of returning a partial quote.
         excluded_seller_ids: Sellers to leave out.
-        ignore_purchases: Quote a separate model that includes no earlier purchase, at its full
-            price even if its sellers were already purchased. Later quotes do not build on it.
     """
 
     task_id: Identifier
@@ -147,7 +136,6 @@ class QuoteRequest(RequestBody, frozen=True):
     excluded_seller_ids: Annotated[
         frozenset[Identifier], msgspec.Meta(max_length=MAX_CANDIDATE_COUNT)
     ] = frozenset()
-    ignore_purchases: bool = False
 
     @property
     def is_search(self) -> bool:
@@ -161,9 +149,9 @@ class QuoteLine(msgspec.Struct, frozen=True):
     Attributes:
         weight: Its share of the training loss.
         reserve_cents: The part of `amount_cents` that a shortfall at delivery does not refund.
-            An outdated quote is priced again, which can lower it.
-        pilot_ids: The pilots that are sold with the segments of `commitment_id`. Null in a quote
-            of release 0.2.0 or earlier.
+        pilot_ids: The pilots that are sold with the segments of `commitment_id`.
+        list_cents: Its share of the list price. `amount_cents` is its share of the price.
+        credit_cents: All that the buyer had paid this seller, less refunds.
     """
 
     seller_id: str
@@ -172,36 +160,27 @@ class QuoteLine(msgspec.Struct, frozen=True):
     distance: float
     amount_cents: int
     reserve_cents: int = 0
-    pilot_ids: tuple[str, ...] | None = None
+    pilot_ids: tuple[str, ...] = ()
+    list_cents: int = 0
+    credit_cents: int = 0
+
+    def __post_init__(self) -> None:
+        if not self.list_cents:
+            msgspec.structs.force_setattr(self, "list_cents", self.amount_cents)
 
 
-class OmittedSeller(msgspec.Struct, frozen=True, omit_defaults=True):
-    """A seller that the request covered and the quote does not sell.
-
-    Attributes:
-        payment_id: The earlier payment that purchased the seller, if one did.
-    """
+class OmittedSeller(msgspec.Struct, frozen=True):
+    """A seller that the request covered and the quote does not sell."""
 
     seller_id: str
     reason: str
-    payment_id: str | None = None
 
 
-class PurchasedSeller(msgspec.Struct, frozen=True):
-    """A seller of an earlier payment, whose evidence the quoted model includes at no charge.
+class SubsetPrice(msgspec.Struct, frozen=True):
+    """The list price of a quote that would name only `seller_ids`."""
 
-    Attributes:
-        commitment_id: The seller's current commitment. Its replacement ends the quote.
-        payment_id: The latest payment that purchased new evidence of this seller.
-        segment_ids: The purchased segments of that commitment.
-        pilot_ids: The purchased pilots of those segments.
-    """
-
-    seller_id: str
-    commitment_id: str
-    payment_id: str
-    segment_ids: tuple[str, ...] = ()
-    pilot_ids: tuple[str, ...] = ()
+    seller_ids: tuple[str, ...]
+    list_price_cents: int
 
 
 class FreeModelSpec(msgspec.Struct, frozen=True):
@@ -220,7 +199,7 @@ class FreeModelSpec(msgspec.Struct, frozen=True):
 
 
 class FreeAlternative(msgspec.Struct, frozen=True):
-    """The best model that costs the buyer nothing: a tuned `model`, or that of `payment_id`.
+    """The best model that costs the buyer nothing.
 
     Attributes:
         is_ensemble: Whether `gain` needs a weighted sum of the logits of `model` and of the other
@@ -229,7 +208,6 @@ class FreeAlternative(msgspec.Struct, frozen=True):
 
     gain: float
     model: FreeModelSpec | None = None
-    payment_id: str | None = None
     is_ensemble: bool = False
 
 
@@ -248,25 +226,21 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         group_gains: Metric gain by subgroup name.
         learning_curve: (row_count, gain) points of the scaling law for this mix.
         validation_defect: The check that the validation set fails, which raises the reserve.
-        offered_gain: Gain of full-scale training with `lines` and `purchased_sellers`.
         offered_interval: Its 90% interval.
         deliverable_interval: The 90% interval of the delivered model's gain on new rows.
         free_alternative: Its gain is not priced, and no delivery gains less.
         no_sale_reason: Why there are no `lines`. None also if each available seller is a copy.
         cheapest_price_cents: For `over_budget`, the price of the cheapest offer.
         omitted_counts: The number of covered sellers that are not sold, by reason.
-        lineage_id: See `Task`.
-        known_payment_ids: The settled payments of that lineage, which the price accounts for.
-        delivered_payment_ids: Those of them that were delivered. If any other payment of the
-            lineage settles before this quote, the quote is priced again at its delivery.
+        list_price_cents: The price for a buyer without credit. `price_cents` is after credit.
+        subset_prices: The list prices of the parts of the mix that limit the credit's discount.
         cents_per_point: The tariff of this quote, with `reserve_share`.
-        budget_cents: The request's, as are `max_seller_count` and `ignore_purchases`. Release
-            0.2.0 did not record them.
+        budget_cents: The request's, as is `max_seller_count`. Release 0.2.0 did not record them.
     """
 
-    EARLIER_VERSIONS: ClassVar[tuple[int, ...]] = (1,)
+    EARLIER_VERSIONS: ClassVar[tuple[int, ...]] = (1, 2)
 
-    format_version: int = 2
+    format_version: int = QUOTE_FORMAT_VERSION
     quote_id: str
     buyer_id: str
     task_id: str
@@ -297,20 +271,26 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     no_sale_reason: NoSaleReason | None = None
     cheapest_price_cents: int | None = None
     omitted_counts: dict[str, int] = {}
-    lineage_id: str | None = None
-    known_payment_ids: list[str] = []
-    purchased_sellers: list[PurchasedSeller] = []
-    delivered_payment_ids: list[str] = []
     cents_per_point: int | None = None
     reserve_share: float | None = None
     budget_cents: int | None = None
     max_seller_count: int | None = None
-    ignore_purchases: bool = False
+    list_price_cents: int = 0
+    subset_prices: tuple[SubsetPrice, ...] = ()
 
-    def list_included_sellers(self) -> list[QuoteLine | PurchasedSeller]:
-        """Return each seller whose commitment must still be listed for a payment to settle."""
-        sold_ids = {line.seller_id for line in self.lines}
-        return [*self.lines, *(x for x in self.purchased_sellers if x.seller_id not in sold_ids)]
+    def __post_init__(self) -> None:
+        if not self.list_price_cents:
+            msgspec.structs.force_setattr(self, "list_price_cents", self.price_cents)
+
+    @property
+    def discount_cents(self) -> int:
+        """The part of the list price that the buyer's credit covers."""
+        return self.list_price_cents - self.price_cents
+
+    @property
+    def credits(self) -> dict[str, int]:
+        """The credit that the price assumes with the seller of each line, in cents."""
+        return {line.seller_id: line.credit_cents for line in self.lines}
 
     def find_cents_per_point(self) -> int | None:
         """Return the tariff. Without `cents_per_point`, only a price above the reserve shows it."""
@@ -357,6 +337,7 @@ class RankedSeller(msgspec.Struct, frozen=True):
     price_cents: int
     offered_gain: float | None = None
     offered_interval: tuple[float, float] | None = None
+    list_price_cents: int = 0
 
 
 class Ranking(msgspec.Struct, frozen=True):

@@ -79,6 +79,7 @@ CREATE_PAYMENT = Route(
     "POST", "/v1/payments", BUYER, api_payments.Payment, api_payments.PaymentRequest
 )
 LIST_PAYMENTS = Route("GET", "/v1/payments", BUYER, Page[api_payments.Payment])
+LIST_CREDITS = Route("GET", "/v1/credits", BUYER, Page[api_payments.Credit])
 GET_PAYMENT = Route("GET", "/v1/payments/{payment_id}", BUYER + OPERATOR, api_payments.Payment)
 GET_DELIVERY = Route("GET", "/v1/payments/{payment_id}/delivery", BUYER, api_payments.Delivery)
 GET_MODEL = Route("GET", "/v1/payments/{payment_id}/model", BUYER, bytes)

@@ -32,8 +32,7 @@ class ErrorCode(StrEnum):
     INVALID_SIGNATURE = "invalid_signature"
     QUOTE_EXPIRED = "quote_expired"
     COMMITMENT_REPLACED = "commitment_replaced"
-    ALREADY_PURCHASED = "already_purchased"
-    PURCHASE_REFUNDED = "purchase_refunded"
+    QUOTE_OUTDATED = "quote_outdated"
     INSUFFICIENT_FUNDS = "insufficient_funds"
     IDEMPOTENCY_CONFLICT = "idempotency_conflict"
     SETTLEMENT_PAUSED = "settlement_paused"
@@ -52,7 +51,7 @@ class LatticeError(Exception):
 
     Attributes:
         seller_id: The seller that caused the refusal of a payment, if one did.
-        payment_id: For `already_purchased`, the earlier payment.
+        payment_id: For `quote_outdated`, the undelivered payment that caused it, if one did.
     """
 
     def __init__(

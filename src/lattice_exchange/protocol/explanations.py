@@ -9,7 +9,7 @@ _VOID_CAUSES = {
     "audit_timeout": "{party} did not answer its audit in time",
     "outcome_audit_failed": "{party} did not reproduce its pilot in an outcome audit",
     "commitment_replaced": "{party} no longer lists the quoted commitment",
-    "purchase_refunded": "{party} refunded an earlier purchase that the quote builds on",
+    "quote_outdated": "The quote's price did not account for the buyer's credit",
     "account_suspended": "{party} is suspended",
     "buyer_not_approved": "{party} no longer approves this buyer",
     "purpose_not_approved": "{party} no longer approves the sale of its pilots",
@@ -31,9 +31,6 @@ def describe_no_sale(quote: Quote) -> str:
     if quote.cheapest_price_cents is not None:
         price = format_cents(quote.cheapest_price_cents)
         return f"The budget is below the cheapest offer, which costs {price}."
-    if quote.no_sale_reason == "already_purchased":
-        payment_ids = sorted({seller.payment_id for seller in quote.omitted if seller.payment_id})
-        return f"All that these sellers add was already purchased by {', '.join(payment_ids)}."
     if quote.no_sale_reason == "no_gain":
         subject = "No available seller" if quote.status == "partial" else "No seller"
         return f"{subject} adds gain beyond the free alternative's {quote.free_gain:+.1f} points."
@@ -45,7 +42,7 @@ def describe_no_sale(quote: Quote) -> str:
 def describe_free_alternative(alternative: FreeAlternative) -> str:
     """Say how the buyer obtains `alternative`."""
     if (model := alternative.model) is None:
-        return f"the model of payment {alternative.payment_id}"
+        return "the model of an earlier payment"
     exponent = model.class_weight_exponent
     weights = {0.0: "no class weights", 1.0: "balanced class weights"}.get(
         exponent, f"class weights of row_count^-{exponent:g}"

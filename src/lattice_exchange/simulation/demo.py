@@ -104,7 +104,7 @@ def _settle_quote(client: Client, quote: Quote) -> None:
 
 def _show_failed_audit(cluster: LocalCluster, client: Client, task: Task, seller_id: str) -> None:
     _print_step(f"Paying {seller_id} again, after it changed one bit of one committed record")
-    quote = client.request_quote(task, [seller_id], ignore_purchases=True)
+    quote = client.request_quote(task, [seller_id])
     change_committed_record(Path(cluster.state.get_process(seller_id).data_directory))
     _settle_quote(client, quote)
     with cluster.create_seller_client(seller_id) as seller:

@@ -6,6 +6,7 @@ from lattice_exchange.protocol.api_quotes import (
     FreeAlternative,
     NoSaleReason,
     OmittedSeller,
+    SubsetPrice,
 )
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import (
@@ -104,7 +105,7 @@ class ValuationLine:
     """One seller that is sold. `weight` is its share of the training loss.
 
     `reserve_cents` is its part of the mix's reserve, and is included in `amount_cents`.
-    `pilot_ids` are the pilots in the priced model.
+    `pilot_ids` are the pilots in the priced model. `QuoteLine` describes the other fields.
     """
 
     seller_id: str
@@ -114,6 +115,8 @@ class ValuationLine:
     amount_cents: int
     reserve_cents: int
     pilot_ids: tuple[str, ...] = ()
+    list_cents: int = 0
+    credit_cents: int = 0
 
 
 @dataclass(frozen=True)
@@ -138,6 +141,8 @@ class Valuation:
     priced_gain: float = 0.0
     surrogate_gain: float = 0.0
     price_cents: int = 0
+    list_price_cents: int = 0
+    subset_prices: tuple[SubsetPrice, ...] = ()
     lines: tuple[ValuationLine, ...] = ()
     omitted: tuple[OmittedSeller, ...] = ()
     omitted_counts: dict[str, int] = field(default_factory=dict)

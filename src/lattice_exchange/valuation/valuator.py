@@ -16,7 +16,6 @@ from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_interval
-from lattice_exchange.valuation.pricing.entitlement import NO_OWNERSHIP, Ownership
 from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.pricing.reserve import find_validation_defect, get_repeated_rows
@@ -39,15 +38,17 @@ class Valuator:
         market: Market,
         request: ValuationRequest,
         tariff: Tariff,
-        ownership: Ownership = NO_OWNERSHIP,
+        credits: Mapping[str, int] | None = None,
     ) -> Valuation:
         """Value the named mix, or the best mix within the request's limits.
+
+        `credits` has the buyer's credit in cents, by seller ID.
 
         Raises:
             LatticeError: `unknown_seller`, or `numerical_failure`.
         """
         _require_listed(market, request.seller_ids)
-        builder = OfferBuilder(self.session, market, tariff, ownership)
+        builder = OfferBuilder(self.session, market, tariff, credits)
         if request.is_search:
             return self._value_best_mix(builder, request)
         return self._value_named_mix(builder, request, is_final=True)
@@ -57,7 +58,7 @@ class Valuator:
         market: Market,
         seller_ids: Sequence[str],
         tariff: Tariff,
-        ownership: Ownership = NO_OWNERSHIP,
+        credits: Mapping[str, int] | None = None,
     ) -> list[Valuation]:
         """Value each seller alone, in the order of `seller_ids`.
 
@@ -65,7 +66,7 @@ class Valuator:
         estimate, so no unproven release raises a seller's rank.
         """
         _require_listed(market, seller_ids)
-        builder = OfferBuilder(self.session, market, tariff, ownership)
+        builder = OfferBuilder(self.session, market, tariff, credits)
         return [
             self._value_named_mix(builder, ValuationRequest((seller_id,)), is_final=False)
             for seller_id in seller_ids
@@ -89,7 +90,7 @@ class Valuator:
         if offer and is_final:
             valuation = self._add_delivery(valuation, offer)
         valuation = self._add_prediction(valuation, profiles, is_final=is_final)
-        return _add_omissions(valuation, builder, request, reasons, default_reason="no_gain")
+        return _add_omissions(valuation, request, reasons, default_reason="no_gain")
 
     def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
         market = builder.market
@@ -104,7 +105,7 @@ class Valuator:
             valuation = self._add_prediction(valuation, profiles, bias, is_final=True)
         valuation = replace(valuation, cheapest_price_cents=result.cheapest_price_cents)
         return _add_omissions(
-            valuation, builder, request, reasons | result.reasons, default_reason="not_selected"
+            valuation, request, reasons | result.reasons, default_reason="not_selected"
         )
 
     def _search_by_distance(
@@ -128,11 +129,11 @@ class Valuator:
     def _describe_offer(
         self, builder: OfferBuilder, offer: Offer | None, selection_bias: float = 0.0
     ) -> Valuation:
-        task, entitlement = self.session.task, builder.entitlement
+        task = self.session.task
         valuation = Valuation(
             round(task.baseline_score, 2),
             round_figure(task.reference_gain),
-            entitlement.free_alternative,
+            builder.free_alternative,
             validation_defect=find_validation_defect(self.session),
         )
         if offer is None:
@@ -145,6 +146,8 @@ class Valuator:
             deliverable_gain=round_figure(offer.deliverable.gain),
             priced_gain=offer.priced_gain,
             price_cents=offer.price_cents,
+            list_price_cents=sum(line.list_cents for line in offer.lines),
+            subset_prices=offer.subset_prices,
             lines=offer.lines,
         )
 
@@ -208,7 +211,6 @@ class Valuator:
 
 def _add_omissions(
     valuation: Valuation,
-    builder: OfferBuilder,
     request: ValuationRequest,
     reasons: Mapping[str, str],
     *,
@@ -218,18 +220,13 @@ def _add_omissions(
     unsold_ids = set(request.seller_ids) - {line.seller_id for line in valuation.lines}
     counts = Counter(sorted(reason for key, reason in reasons.items() if key in unsold_ids))
     counts += Counter({default_reason: len(unsold_ids) - counts.total()})
-    purchased_ids = builder.entitlement.purchased_ids
-    omitted = tuple(
-        OmittedSeller(key, reasons.get(key, default_reason))
-        for key in sorted(unsold_ids & purchased_ids if request.is_whole_market else unsold_ids)
-    )
+    named_ids = [] if request.is_whole_market else sorted(unsold_ids)
+    omitted = tuple(OmittedSeller(key, reasons.get(key, default_reason)) for key in named_ids)
     reason: NoSaleReason | None = "no_gain"
     if valuation.cheapest_price_cents is not None:
         reason = "over_budget"
-    elif counts["already_purchased"]:
-        reason = "already_purchased"
     elif counts and counts.keys() <= COPY_REASONS.keys():
-        reason = None  # No seller was priced. The SDK of 0.2.0 would not decode a new value.
+        reason = None  # No seller was priced.
     no_sale_reason = None if valuation.lines else reason
     return replace(
         valuation, omitted=omitted, omitted_counts=dict(counts), no_sale_reason=no_sale_reason

@@ -18,7 +18,7 @@ BUYER_CALL_KINDS = (
 MAJORITY_CALL_KINDS = (
     *BUYER_CALL_KINDS,
     *("deposit", "withdrawal", "get_account", "get_statement", "get_payment"),
-    *("set_status", "pause_seller", "pause_settlement", "issue_key"),
+    *("set_status", "pause_seller", "pause_settlement", "set_tariff", "issue_key"),
 )
 SUSPENSION_CODES = ("account_suspended", "forbidden", "unauthenticated")
 TRANSIENT_CODES = (NOT_SENT, "no_response", "unavailable", "outcome_unknown", "rate_limited")
@@ -31,7 +31,9 @@ EXPECTED_CODES = {
     "get_model": ("not_found",),
     "access_foreign": ("not_found",),
     "set_status": ("invalid_request", "version_conflict"),
-    **dict.fromkeys(["pause_seller", "pause_settlement", "issue_key"], ("version_conflict",)),
+    **dict.fromkeys(
+        ["pause_seller", "pause_settlement", "set_tariff", "issue_key"], ("version_conflict",)
+    ),
 }
 
 

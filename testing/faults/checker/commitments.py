@@ -27,7 +27,7 @@ class _CommitmentLifetimes:
         self._erasures = list(_iterate_erasures(history.list_calls("reissue")))
         sightings: dict[str, list[tuple[str, Call]]] = defaultdict(list)
         for call in history.list_calls("request_quote", outcome="success"):
-            for line in decode_quote(call).list_included_sellers():
+            for line in decode_quote(call).lines:
                 sightings[line.seller_id].append((line.commitment_id, call))
         for call in history.list_calls("reissue"):
             first_time = self._first_reissue_times[call.party_id]
@@ -96,18 +96,17 @@ def check_commitments(
     """No quote, hold or settlement follows a replacement, and no refusal precedes it."""
     lifetimes = _CommitmentLifetimes(history)
     for call in history.list_calls("request_quote", outcome="success"):
-        lines = decode_quote(call).list_included_sellers()
+        lines = decode_quote(call).lines
         if seller_ids := lifetimes.list_replaced_sellers(lines, call.start):
             yield Violation(
                 "commitment", f"{call.format_summary()} names old commitments: {seller_ids}"
             )
     for call in history.list_calls("pay", outcome="refusal"):
-        lines = quotes[call.subject].list_included_sellers()
+        lines = quotes[call.subject].lines
         if call.code == "commitment_replaced" and not lifetimes.may_be_replaced(lines, call.end):
             yield Violation("refusal", f"{call.format_summary()}, but its commitments were current")
     for payment in history.payments:
-        quote = quotes.get(payment.quote_id)
-        lines = [*payment.lines, *(quote.purchased_sellers if quote else ())]
+        lines = payment.lines
         for kind, earliest, latest in linearization.iterate_step_windows(payment.payment_id):
             seller_ids = lifetimes.list_replaced_sellers(lines, earliest)
             if kind in ("hold", "settlement") and seller_ids:

@@ -120,7 +120,7 @@ def _list_outcomes(call: Call, quote: Quote | None) -> list[tuple[str, str]]:
 def _build_predicate(outcome: str, buyer_id: str, quote: Quote | None) -> Callable[[Policy], bool]:
     """Return whether a policy explains `outcome`. Any policy explains one that is not about it."""
     is_about_one_seller = quote is not None and len(quote.lines) + len(quote.omitted) == 1
-    has_pilots = is_about_one_seller and bool(quote.pilot_ids) and not quote.purchased_sellers
+    has_pilots = is_about_one_seller and bool(quote.pilot_ids)
 
     def is_explained(policy: Policy) -> bool:
         is_approved = policy.approved_buyer_ids is None or buyer_id in policy.approved_buyer_ids

@@ -1,4 +1,4 @@
-"""Linearizability of the calls that read or move funds.
+"""Linearizability of the calls that read or move funds or credits.
 
 The journal gives the order of all writes, so no search is needed. It remains to give each call a
 position at which the model returns what the call saw, and which is not before the position of any
@@ -19,7 +19,9 @@ from typing import NamedTuple
 
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.api_quotes import Quote
+from testing.faults.checker.credits import CreditModel
 from testing.faults.checker.escrow_model import TRANSFER_KINDS, Balance, Timeline
+from testing.faults.checker.quotes import decode_quote
 from testing.faults.checker.violations import Violation
 from testing.faults.history import Call, History
 
@@ -94,6 +96,7 @@ class _OperationBuilder:
         self._history = history
         self._timeline = timeline
         self._quotes = quotes
+        self._credits = CreditModel(history.payments, timeline)
         self._payments_by_quote = {payment.quote_id: payment for payment in history.payments}
         self._statements = {
             party_id: sorted(lines, key=lambda line: line.journal_sequence)
@@ -111,10 +114,16 @@ class _OperationBuilder:
                 # A repeated key returns the stored refusal of its first attempt.
                 start = self._first_start_times[_identify_request(call)]
                 yield _Operation(start, call.end, call, partial(self._find_shortage, call))
+            elif call.code == "quote_outdated":
+                start = self._first_start_times[_identify_request(call)]
+                find = partial(self._credits.find_outdated_position, self._quotes[call.subject])
+                yield _Operation(start, call.end, call, find)
             elif find_position := self._select_finder(call):
                 yield _Operation(call.start, call.end, call, find_position)
 
     def _select_finder(self, call: Call) -> PositionFinder | None:
+        if call.kind == "request_quote" and call.quote is not None:
+            return partial(self._credits.find_issue_position, decode_quote(call))
         if call.payment is not None:
             return self._build_payment_finder(call, call.payment)
         if call.account is not None:

@@ -12,6 +12,7 @@ Promise = Literal[
     "commitment",
     "delivery",
     "refund",
+    "credit",
     "withdrawal",
     "audit",
     "job",

@@ -38,7 +38,7 @@ class Workload:
     async def prepare_market(self) -> None:
         """Fund the buyers, create their tasks, and quote each request once without faults."""
         await self._operator.fund_buyers()
-        self._operator.typical_price_cents = await self._buyers.prepare_requests()
+        self._context.typical_price_cents = await self._buyers.prepare_requests()
         self._context.writer.write_state(self._context.history)
 
     @asynccontextmanager

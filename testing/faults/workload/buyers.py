@@ -80,6 +80,8 @@ class BuyerTraffic:
             call = new_call if is_payable(new_call) else call
         if call is None:
             return
+        if is_poor and (price_cents := decode_quote(call).price_cents):
+            context.typical_price_cents = price_cents
         if context.is_drawn(DELAYED_SHARE):
             await asyncio.sleep(self._random.uniform(0, context.options.reissue_interval_seconds))
         if context.is_drawn(ABANDONED_SHARE):
@@ -90,7 +92,7 @@ class BuyerTraffic:
         if context.is_drawn(NEW_KEY_RACE_SHARE):
             await self._recorder.pay_quote(call.quote, context.create_key())
 
-    async def _pay_with_races(self, call: Call) -> Payment | None:
+    async def _pay_with_races(self, call: Call, renewal_count: int = 2) -> Payment | None:
         context, keys = self._context, [self._context.create_key()]
         if context.is_drawn(REUSED_KEY_SHARE):
             other_call = await self._recorder.request_quote(call.party_id, call.quote_request)
@@ -101,6 +103,10 @@ class BuyerTraffic:
         attempts = await asyncio.gather(
             *[retry_call(self._recorder.pay_quote, call.quote, key, WAIT_SECONDS) for key in keys]
         )
+        if renewal_count and all(attempt.code == "quote_outdated" for attempt in attempts):
+            request = self._random.choice(self._requests[call.party_id])
+            if is_payable(new_call := await self._request_quote(call.party_id, request)):
+                return await self._pay_with_races(new_call, renewal_count - 1)
         return next((attempt.payment for attempt in attempts if attempt.payment), None)
 
     async def _follow_payment(self, payment: Payment, quote: SignedDocument) -> None:
@@ -152,18 +158,24 @@ class BuyerTraffic:
             await asyncio.sleep(self._context.options.reissue_interval_seconds)
 
     async def _pay_around_reissue(self, seller_id: str, commands: SellerCommands) -> None:
-        """Take quotes for a seller. Pay them one by one during its reissue, and the last after."""
+        """Pay quotes one by one during a seller's reissue, and an earlier one after it."""
         context, buyer_id = self._context, self._roles.funded_buyer_ids[0]
-        task_id = self._requests[buyer_id][0].task_id
-        request = QuoteRequest(task_id, [seller_id], ignore_purchases=True)
-        calls = [await self._request_quote(buyer_id, request) for _ in range(QUOTES_PER_REISSUE)]
-        quotes = [call.quote for call in calls if is_payable(call)]
+        request = QuoteRequest(self._requests[buyer_id][0].task_id, [seller_id])
+        calls = [await self._request_quote(buyer_id, request)]
+
+        async def pay_latest_quote() -> None:
+            # Each settlement outdates the earlier quotes, and a changing seller may get no new one.
+            calls.append(await self._recorder.request_quote(buyer_id, request))
+            if call := next(filter(is_payable, reversed(calls)), None):
+                await self._recorder.pay_quote(call.quote, context.create_key())
+
         reissue = asyncio.ensure_future(self._recorder.replace_commitment(seller_id, commands))
-        while len(quotes) > 1 and not (await asyncio.wait([reissue], timeout=0.3))[0]:
-            context.start_task(self._recorder.pay_quote(quotes.pop(), context.create_key()))
+        for _ in range(QUOTES_PER_REISSUE - 1):
+            if not (await asyncio.wait([reissue], timeout=0.3))[0]:
+                context.start_task(pay_latest_quote())
         await reissue
-        if quotes:
-            await retry_call(self._recorder.pay_quote, quotes[0], context.create_key())
+        if is_payable(calls[0]):
+            await retry_call(self._recorder.pay_quote, calls[0].quote, context.create_key())
 
     async def _buy_from_cheating_sellers(self) -> None:
         for seller_id in self._roles.cheating_seller_ids:

@@ -43,7 +43,7 @@ class ConsentTraffic:
         await retry_call(self._recorder.transfer_funds, *deposit)
         task = await TaskSupply(context).create_task(buyer_id, LOGISTIC_MODEL)
         for seller_id in context.cluster.market.list_seller_ids():
-            request = QuoteRequest(task.task_id, [seller_id], ignore_purchases=True)
+            request = QuoteRequest(task.task_id, [seller_id])
             if is_payable(await retry_call(self._recorder.request_quote, buyer_id, request)):
                 self._requests.append(request)
 

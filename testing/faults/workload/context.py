@@ -63,6 +63,8 @@ class TrafficContext:
         self.recorder = Recorder(cluster, self.random, self.writer)
         self._unfinished: set[asyncio.Task] = set()
         self._key_counter = itertools.count()
+        # It scales the deposits of the poor buyers.
+        self.typical_price_cents = 1
         with cluster.create_operator_client() as operator:
             self.history = History(
                 public_key=operator.get_public_key(),

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 from collections.abc import Coroutine
 
+from lattice_exchange.protocol.api_operator import MarketSettings
 from testing.faults.recorder import retry_call
 from testing.faults.workload.context import (
     POOR_BUYER_SHARE,
@@ -17,6 +18,7 @@ TRANSIENT_DEPOSIT_CENTS = 1_000
 DEPOSIT_SHARE = 0.8
 STATEMENT_SHARE = 0.1
 PAUSE_SECONDS = 1.25
+TARIFF_INTERVAL_SECONDS = 1.0
 KEY_PROBE_COUNT = 2
 STATUS_SEQUENCES = (
     ["suspended"],
@@ -31,7 +33,6 @@ class OperatorTraffic:
     """Acts on the parties of `Roles`, and on buyers of its own.
 
     Attributes:
-        typical_price_cents: Scales the deposits of the poor buyers.
         transient_buyer_ids: The buyers that were admitted during the load.
     """
 
@@ -46,7 +47,6 @@ class OperatorTraffic:
             ("pause_seller", seller_id, "paused"),
         ]
         self._settlement_switch = ("pause_settlement", "operator", "paused")
-        self.typical_price_cents = 1
         self.transient_buyer_ids: list[str] = []
 
     async def fund_buyers(self) -> None:
@@ -65,12 +65,20 @@ class OperatorTraffic:
             self._cycle_switches(self._party_switches, options.suspension_interval_seconds),
             self._cycle_switches([self._settlement_switch], options.pause_interval_seconds),
             self._revoke_parties(),
+            self._raise_tariff(),
         ]
 
     async def end_suspensions(self) -> None:
         """Resume everything that the load pauses or suspends."""
         for kind, party_id, _ in [*self._party_switches, self._settlement_switch]:
             await retry_call(self._recorder.set_switch, kind, party_id, "active")
+
+    async def _raise_tariff(self) -> None:
+        """Keep list prices ahead of the buyers' credits, so that most payments move funds."""
+        for factor in itertools.count(2):
+            await asyncio.sleep(TARIFF_INTERVAL_SECONDS)
+            cents_per_point = factor * MarketSettings().cents_per_point
+            await self._context.start_task(self._recorder.set_tariff(cents_per_point))
 
     async def _read_account(self) -> None:
         roles = self._roles
@@ -85,7 +93,9 @@ class OperatorTraffic:
         roles, options = self._roles, self._context.options
         if self._context.is_drawn(DEPOSIT_SHARE):
             ratio = POOR_BUYER_SHARE * options.purchase_rate / options.transfer_rate
-            amount_cents = 1 + int(self._random.uniform(0, 2 * ratio) * self.typical_price_cents)
+            amount_cents = 1 + int(
+                self._random.uniform(0, 2 * ratio) * self._context.typical_price_cents
+            )
             buyer_id = self._random.choice(roles.poor_buyer_ids)
             await self._transfer_funds("deposit", buyer_id, amount_cents)
             return

@@ -1,11 +1,10 @@
-"""The buyers' tasks. A seller is sold once for a training set, so buyers keep creating new ones."""
+"""The buyers' tasks, which they keep replacing, and the requests for each."""
 
 import asyncio
 import itertools
 from collections import Counter, defaultdict
 
 import numpy as np
-from msgspec.structs import replace
 
 from lattice_exchange import LatticeError, ModelSpec
 from lattice_exchange.protocol.api_quotes import QuoteRequest, Task
@@ -17,7 +16,6 @@ from testing.faults.recorder import retry_call
 from testing.faults.workload.context import TrafficContext
 
 SELLERS_PER_MIX_REQUEST = 4
-SEPARATE_MODEL_SHARE = 0.6
 
 
 class TaskSupply:
@@ -54,17 +52,10 @@ class TaskSupply:
                 self.unpaid_calls[buyer_id].append(call)
 
     async def create_task(self, buyer_id: str, model: ModelSpec) -> Task:
-        """Create and record a task whose training set no other task has.
-
-        Each task of the first funded buyer builds on its previous one, which gives a long lineage.
-        """
+        """Create and record a task whose training set no other task has."""
         self._task_counts[buyer_id] += 1
         task_number = self._task_counts[buyer_id]
-        is_joined = (
-            buyer_id in self.requests and buyer_id == self._context.roles.funded_buyer_ids[0]
-        )
-        builds_on = self.requests[buyer_id][0].task_id if is_joined else None
-        task = await asyncio.to_thread(self._upload_task, buyer_id, model, task_number, builds_on)
+        task = await asyncio.to_thread(self._upload_task, buyer_id, model, task_number)
         self._context.history.tasks.append(task)
         return task
 
@@ -76,12 +67,9 @@ class TaskSupply:
                 raise
         self._renewing_ids.remove(buyer_id)
 
-    def _upload_task(
-        self, buyer_id: str, model: ModelSpec, task_number: int, builds_on: str | None
-    ) -> Task:
+    def _upload_task(self, buyer_id: str, model: ModelSpec, task_number: int) -> Task:
         cluster = self._context.cluster
         with np.load(cluster.market.get_buyer_path(buyer_id, "train")) as arrays:
-            # These training sets share purchases only through `builds_on`.
             features, labels = shift_training_set(arrays["features"], task_number), arrays["labels"]
         validation_file = cluster.market.get_buyer_path(buyer_id, "validation")
         with cluster.create_client(buyer_id) as client:
@@ -89,7 +77,6 @@ class TaskSupply:
                 train=(features, labels),
                 validation=validation_file,
                 model=model,
-                builds_on=builds_on,
             )
 
     def _draw_requests(self, task: Task) -> list[QuoteRequest]:
@@ -105,10 +92,7 @@ class TaskSupply:
             for index in range(1 + len(seller_ids) // SELLERS_PER_MIX_REQUEST)
         ]
         requests.append(QuoteRequest(task.task_id, seller_ids, max_seller_count=2))
-        return [
-            replace(request, ignore_purchases=self._context.is_drawn(SEPARATE_MODEL_SHARE))
-            for request in generator.sample(requests, len(requests))
-        ]
+        return generator.sample(requests, len(requests))
 
 
 def is_payable(call: Call) -> bool:

@@ -20,7 +20,9 @@ from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
+from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.exchange.wiring import ExchangeNode, run_market_services
+from lattice_exchange.ledger.credit_rules import find_credit_conflict
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE
 from lattice_exchange.privacy.noise import sample_discrete_gaussian
@@ -196,13 +198,26 @@ class TestMarket:
 
     def build_payment_request(self, sellers, **changes):
         """Sign a quote that needs neither a training job nor an outcome audit."""
-        lines = [QuoteLine(s.seller_id, s.commitment_id, 0.5, 1.0, LINE_CENTS) for s in sellers]
+        for node in self.nodes:  # No evidence was priced, so a job needs no pilots.
+            node.training_jobs._lacks_pilot_price = lambda *_: False
+        list_pilot_ids = self.nodes[-1].evidence.get_solo_pilot_ids
+        lines = [
+            QuoteLine(
+                x.seller_id,
+                x.commitment_id,
+                0.5,
+                1.0,
+                LINE_CENTS,
+                0,
+                list_pilot_ids(x.commitment_id),
+            )
+            for x in sellers
+        ]
         gains = ("predicted_gain", "deliverable_gain", "priced_gain", "surrogate_gain")
         fields = dict.fromkeys(gains, 5.0) | {
             "quote_id": f"quote_{secrets.token_hex(8)}",
             "buyer_id": BUYER_ID,
             "task_id": PLACEHOLDER_TASK_ID,
-            "lineage_id": f"lineage_{secrets.token_hex(8)}",
             "metric": "accuracy",
             "estimator_version": "test",
             "issued_at": time.time(),
@@ -223,8 +238,26 @@ class TestMarket:
         return PaymentRequest(signed, idempotency_key=fields["quote_id"])
 
     async def hold_payment(self, sellers, node_index=0, **quote_changes):
-        request = self.build_payment_request(sellers, **quote_changes)
-        return await self.nodes[node_index].payments.create_payment(BUYER_ID, request)
+        """Pay as `BUYER_ID`, or as a new buyer if that has paid or is paying one of `sellers`."""
+        await self.nodes[-1].evidence.refresh_index()
+        node, buyer_id = self.nodes[node_index], BUYER_ID
+        activity = await self.ledger.get_activity(buyer_id)
+        credit = await self.ledger.get_credit(buyer_id)
+        if find_credit_conflict({x.seller_id: 0 for x in sellers}, credit, activity):
+            buyer_id = await self._admit_buyer(node, quote_changes.get("task_id", ""))
+        request = self.build_payment_request(sellers, buyer_id=buyer_id, **quote_changes)
+        return await node.payments.create_payment(buyer_id, request)
+
+    async def _admit_buyer(self, node, task_id):
+        """Return a new, funded buyer that has a copy of the task `task_id` of `BUYER_ID`."""
+        buyer_id = f"buyer-{secrets.token_hex(4)}"
+        await node.directory.admit_party(AdmissionRequest(buyer_id, "buyer"))
+        account_id = build_buyer_account_id(buyer_id)
+        await node.ledger.record_deposit(account_id, DEPOSIT_CENTS, idempotency_key=account_id)
+        if task := await node.tasks.find_task(BUYER_ID, task_id):
+            request = decode_task_request(await node.tasks.get_request(task))
+            await node.tasks.create_task(buyer_id, request)
+        return buyer_id
 
     async def wait_for_payment(self, payment):
         return await self.nodes[-1].payments.wait_until_final(payment, DEFAULT_TIMEOUT_SECONDS)

@@ -19,7 +19,7 @@ from lattice_exchange.exchange.settlement import delivery_queue, model_selection
 from lattice_exchange.ledger.types import build_buyer_account_id, derive_payment_id
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset
-from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
+from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest, SettingsUpdate
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -111,6 +111,10 @@ async def set_policy(market, seller, policy):
     await market.wait_for_reason(seller, None if is_approved else "buyer_not_approved")
 
 
+async def set_tariff(market, cents_per_point):
+    await market.nodes[0].directory.update_settings(SettingsUpdate(cents_per_point=cents_per_point))
+
+
 async def run_pilots(market, seller, approved_purposes=("pilot",)):
     """Approve pilots. The logistic one learns the class means of all classes."""
     features, labels = generate_table(6_000, seed=2)
@@ -146,7 +150,6 @@ class ScriptedBuyer:
         monkeypatch.setattr(model_selection, "build_delivered_model", record_sources)
 
     async def create_task(self, train_seed=3, validation_row_count=3_000, **options):
-        """Tasks with different values of `train_seed` are in different lineages."""
         train = encode_dataset(*generate_table(36, train_seed))
         validation = encode_dataset(*generate_table(validation_row_count, seed=1_000))
         request = TaskRequest(**{"train": train, "validation": validation} | options)
@@ -192,13 +195,13 @@ class ScriptedBuyer:
     async def purchase_sellers(self, task, *seller_ids):
         return await self.purchase_quote(await self.request_quote(task, *seller_ids))
 
-    async def _build_model(self, build_model, quote, earlier_payment_ids):
-        payment_id = derive_payment_id(quote.quote_id)
+    async def _build_model(self, build_model, purchase):
+        payment_id = derive_payment_id(purchase.decode_quote().quote_id)
         await self._build_events[payment_id].wait()
         if payment_id in self._failing_ids:
             raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "injected build failure")
         self._sources = []
-        result = await build_model(quote, earlier_payment_ids)
+        result = await build_model(purchase)
         self.included_evidence[payment_id] = dict(map(_identify_source, self._sources))
         return result
 

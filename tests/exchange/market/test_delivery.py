@@ -17,7 +17,7 @@ from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import delivery_queue, model_building, purchases
-from lattice_exchange.exchange.settlement.refunds import compute_refunds, compute_revised_refunds
+from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset
@@ -292,7 +292,8 @@ async def test_full_backlog_refuses_new_payments_but_not_repeated_ones(market):
     payments, deliveries = market.nodes[0].payments, market.nodes[0].deliveries
     build_allowed = block_deliveries(market)
     first, second = [
-        market.build_payment_request([seller], task_id=task_id, **NOTHING_AT_RISK) for _ in range(2)
+        market.build_payment_request([x], task_id=task_id, **NOTHING_AT_RISK)
+        for x in (seller, await market.add_listed_seller())
     ]
     payment = await market.wait_for_payment(await payments.create_payment(BUYER_ID, first))
     await wait_until(lambda: deliveries._undelivered_counts)
@@ -310,19 +311,19 @@ async def test_full_backlog_refuses_new_payments_but_not_repeated_ones(market):
 async def test_deliveries_of_a_dead_node_overtake_the_newer_ones_of_their_buyer(
     market, monkeypatch
 ):
-    seller, quote_ids = await market.add_listed_seller(1), []
+    sellers, quote_ids = [await market.add_listed_seller(1) for _ in range(4)], []
     survivor_queue = market.nodes[1].deliveries._build_queue
     survivor_queue.slot_count = 0
 
-    async def record_build(_builder, quote, _earlier_ids):
-        quote_ids.append(quote.quote_id)
+    async def record_build(_builder, purchase):
+        quote_ids.append(purchase.decode_quote().quote_id)
         raise LatticeError(ErrorCode.UNAVAILABLE, "injected outage")
 
     monkeypatch.setattr(model_building.ModelBuilder, "build_model", record_build)
     block_deliveries(market)
-    payments = [await market.pay_quote([seller], 0) for _ in range(4)]
+    payments = [await market.pay_quote([seller], 0) for seller in sellers[:2]]
     await market.crash_node(0)
-    payments += [await market.pay_quote([seller], 1) for _ in range(4)]
+    payments += [await market.pay_quote([seller], 1) for seller in sellers[2:]]
     await wait_until(lambda: all(item.payment_id in survivor_queue for item in payments))
     survivor_queue.slot_count = 1
 
@@ -635,22 +636,14 @@ def test_refund_is_the_undelivered_share_above_the_reserve(realized_gain, expect
         SimpleNamespace(seller_id="a", amount_cents=300, reserve_cents=0),
         SimpleNamespace(seller_id="b", amount_cents=100, reserve_cents=40),
     ]
-    quote = SimpleNamespace(priced_gain=4.0, lines=lines)
+    quote = SimpleNamespace(priced_gain=4.0, lines=lines, price_cents=400, list_price_cents=400)
 
     assert compute_refunds(quote, realized_gain - 2.0) == expected_refunds
 
 
-@pytest.mark.parametrize(
-    ("revised_amounts", "expected_refunds"),
-    [([(250, 200)], {"a": 100}), ([(150, 150)], {"a": 150}), ([], {"a": 300}), ([(400, 400)], {})],
-)
-def test_an_outdated_line_keeps_only_its_revised_reserve(revised_amounts, expected_refunds):
-    def build_quote(amounts):
-        lines = [
-            SimpleNamespace(seller_id="a", amount_cents=x, reserve_cents=y) for x, y in amounts
-        ]
-        return SimpleNamespace(priced_gain=3.0, lines=lines)
+@pytest.mark.parametrize(("marginal_gain", "expected_cents"), [(11.0, 10), (10.0, 20), (5.0, 20)])
+def test_shortfall_after_credit_is_refunded_at_the_tariff(marginal_gain, expected_cents):
+    lines = [SimpleNamespace(seller_id="a", amount_cents=20, reserve_cents=0)]
+    quote = SimpleNamespace(priced_gain=12.0, lines=lines, price_cents=20, list_price_cents=120)
 
-    quote, revised = build_quote([(300, 200)]), build_quote(revised_amounts)
-
-    assert compute_revised_refunds(quote, revised, 0.0) == expected_refunds
+    assert compute_refunds(quote, marginal_gain) == {"a": expected_cents}

@@ -7,7 +7,7 @@ import pytest
 
 from lattice_exchange.exchange.settlement import model_building, training_jobs
 from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.training_messages import CloseTraining
+from lattice_exchange.protocol.training_messages import OpenTraining
 from lattice_exchange.valuation.pilots import planning
 from tests.exchange.market import purchase_harness
 from tests.exchange.market.harness import run_with_market, wait_until
@@ -18,6 +18,7 @@ from tests.exchange.market.purchase_harness import (
     publish_segments,
     run_pilots,
     set_policy,
+    set_tariff,
 )
 
 configure_market = purchase_harness.configure_market
@@ -72,6 +73,7 @@ async def test_large_erasure_outdates_a_job(market, scored_job_ids, class_row_co
 
     # The second purchase reuses any job of the first.
     for train_seed in (4, 5):
+        await set_tariff(market, 10 ** (train_seed + 1))  # A free line would join no job.
         await buyer.purchase_sellers(await buyer.create_task(train_seed), FIRST_ID)
         assert len(scored_job_ids) == 1
         assert (scored_job_ids != first_job_ids) == is_outdated
@@ -85,6 +87,7 @@ async def test_quote_without_the_outdated_pilots_gets_no_job(market, scored_job_
     await buyer.purchase_sellers(await buyer.create_task(), FIRST_ID)
     await set_policy(market, seller, TRAINING_ONLY)
     await erase_class_rows(market, seller, 170)
+    await set_tariff(market, 100_000)
     quote = await buyer.request_quote(await buyer.create_task(4), FIRST_ID)
 
     delivery, _ = await buyer.purchase_quote(quote)
@@ -105,20 +108,18 @@ async def test_seller_that_never_ran_pilots_trains_no_job(market):
 
 
 @run_with_market(outcome_audit_share=0.0)
-async def test_refunded_seller_of_an_outdated_quote_trains_no_job(market):
-    sellers, buyer = await add_sellers(market, 2), market.buyer
-    for seller in sellers:
-        await run_pilots(market, seller, ALL_PURPOSES)
+async def test_free_line_is_audited_and_spends_no_budget(market):
+    (free_seller, paid_seller), buyer = await add_sellers(market, 2), market.buyer
     task = await buyer.create_task()
-    quote = await buyer.request_quote(task, FIRST_ID, SECOND_ID)
-    earlier = await buyer.settle_quote(await buyer.request_quote(task, FIRST_ID))
-    payment = await buyer.settle_quote(quote)
+    await buyer.purchase_sellers(task, FIRST_ID)
+    await set_tariff(market, 1_000)
+    for seller in market.sellers:
+        await run_pilots(market, seller, ALL_PURPOSES)
+    free_seller.requests.clear()
 
-    await buyer.deliver_payment(earlier)
-    _, credits = await buyer.deliver_payment(payment)
+    delivery, credits = await buyer.purchase_sellers(task, FIRST_ID, SECOND_ID)
 
-    assert len(quote.lines) == 2
-    first_ids, second_ids = map(list_trained_job_ids, sellers)
-    assert (len(first_ids), len(second_ids)) == (1, SECOND_ID in credits)
-    (job_id,) = {key for key in sellers[1].opened_sessions if key.startswith("job-")}
-    await wait_until(lambda: CloseTraining(job_id) in sellers[0].requests)
+    assert buyer.included_evidence[delivery.payment_id].keys() == {FIRST_ID, SECOND_ID}
+    assert (credits.keys(), len(list_trained_job_ids(paid_seller))) == ({SECOND_ID}, 1)
+    assert free_seller.list_requests(messages.PossessionChallenge)
+    assert not free_seller.list_requests(OpenTraining)

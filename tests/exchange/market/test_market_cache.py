@@ -12,10 +12,10 @@ import pytest
 
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.market import profile_cache
+from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
 from lattice_exchange.exchange.wiring import ExchangeNode
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
-from lattice_exchange.protocol.api_quotes import PurchasedSeller
 from lattice_exchange.protocol.seller_messages import Policy
 from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market, wait_until
 from tests.exchange.market.test_listings import append_segment
@@ -95,8 +95,8 @@ async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_fi
 async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(market):
     node, seller = market.nodes[0], await market.add_listed_seller(policy=Policy())
     await wait_until(lambda: len(node.evidence.get_solo_pilot_ids(seller.commitment_id)) == 2)
-    purchased = PurchasedSeller(
-        *(seller.seller_id, seller.commitment_id, "payment"),
+    purchased = SoldEvidence(
+        *(seller.seller_id, seller.commitment_id),
         tuple(node.evidence.get_segment_ids(seller.commitment_id)),
         node.evidence.get_solo_pilot_ids(seller.commitment_id),
     )

@@ -1,8 +1,11 @@
 """Seeded sequences of one buyer's quotes and payments, while sellers and deliveries change.
 
-The test keeps its own account of who was paid for which segments, and checks each step against it.
+The test keeps its own account of what each seller was paid. It takes list prices from the quotes
+of another buyer that never pays, and checks each price and each refusal against both.
 """
 
+import asyncio
+import copy
 import random
 from collections import Counter
 from dataclasses import dataclass, field
@@ -10,195 +13,234 @@ from dataclasses import dataclass, field
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.protocol.api_operator import PartyUpdate, Quota
+from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
+from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
+from lattice_exchange.ledger.verification import verify_store
+from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate, Quota
+from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.signatures import decode_document
+from testing.cli import run_lattice
+from testing.faults.checker.credits import has_correct_price
 from tests.exchange.market import purchase_harness
 from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market
 from tests.exchange.market.purchase_harness import (
+    ScriptedBuyer,
     add_sellers,
     append_segment,
     publish_segments,
     set_policy,
+    set_tariff,
 )
 
 configure_market = purchase_harness.configure_market
-LINEAGE_COUNT, STEPS_PER_CHANGE = 12, 45
-FAILED_DELIVERY_SHARE = 0.2
-# Two gains enter a comparison, each rounded to 0.1 points.
-ROUNDING_POINTS = 0.11
+OBSERVER_ID = "observer"
+DEPOSIT_CENTS = 10**9
+STEPS_PER_CHANGE = 30
 
 
 @dataclass
-class LineageAccount:
-    """`paid_counts` has the number of segments for which each seller has kept a payment."""
+class ExpectedAccount:
+    """What the buyer has paid each seller, and its settled payments that await delivery."""
 
-    tasks: list
-    paid_counts: Counter = field(default_factory=Counter)
-    open_orders: list = field(default_factory=list)
-    undelivered_orders: list = field(default_factory=list)
-
-    def list_purchased_ids(self):
-        lines = (line for order in self.undelivered_orders for line in order.quote.lines)
-        return {*self.paid_counts, *(line.seller_id for line in lines)}
-
-
-@dataclass
-class Order:
-    """A quote, with each seller's listed segments at its issue and at its settlement.
-
-    Attributes:
-        new_quote: For the same lines, from after all earlier deliveries.
-    """
-
-    task: object
-    quote: object
-    quoted_counts: Counter
-    payment: object = None
-    settled_counts: Counter | None = None
-    new_quote: object = None
+    paid_cents: Counter = field(default_factory=Counter)
+    undelivered: list = field(default_factory=list)
 
 
 class PurchaseSequence:
-    def __init__(self, market, sellers, seed):
-        self.market, self.buyer, self.random = market, market.buyer, random.Random(seed)
-        self.sellers = {seller.seller_id: seller for seller in sellers}
-        self.event_counts = Counter()
-
-    def count_segments(self):
-        return Counter({key: len(seller.segments) for key, seller in self.sellers.items()})
+    def __init__(self, market, tasks, seed):
+        self.market, self.tasks, self.random = market, tasks, random.Random(seed)
+        self.sellers = {seller.seller_id: seller for seller in market.sellers}
+        self.account, self.open_quotes, self.event_counts = ExpectedAccount(), [], Counter()
+        self.cents_per_point = 10_000
 
     def is_on_sale(self, seller_id):
         seller = self.sellers[seller_id]
         return bool(seller.segments) and seller.policy.approved_buyer_ids is None
 
-    async def create_lineage(self, index):
-        create_task, seed = self.buyer.create_task, 100 + 2 * index
-        task = await create_task(seed)
-        await create_task(seed + 1, builds_on=task.task_id)
-        other_tasks = [
-            await create_task(seed, metric="balanced_accuracy"),
-            await create_task(seed + 1),
+    async def run_step(self):
+        steps = [self.pay_quotes] * 4 if self.open_quotes else [self.request_quotes] * 4
+        steps += [self.raise_tariff] + [self.deliver_payment] * 5 * len(self.account.undelivered)
+        await self.random.choice(steps)()
+        await self.check_ledger()
+
+    async def check_ledger(self):
+        ledger, paid_cents = self.market.ledger, self.account.paid_cents
+        assert (await ledger.get_credit(BUYER_ID)).cents_by_seller == dict(+paid_cents)
+        buyer = await ledger.get_account(build_buyer_account_id(BUYER_ID))
+        assert buyer.available_cents == DEPOSIT_CENTS - paid_cents.total()
+        for seller_id in self.sellers:
+            seller = await ledger.get_account(build_seller_account_id(seller_id))
+            assert seller.available_cents + seller.pending_cents == paid_cents[seller_id]
+
+    async def raise_tariff(self):
+        self.cents_per_point += self.random.randrange(5_000)
+        await set_tariff(self.market, self.cents_per_point)
+
+    async def request_list_quote(self, task, seller_ids):
+        request = QuoteRequest(task.task_id, list(seller_ids))
+        signed = await self.market.nodes[0].quote_service.create_quote(OBSERVER_ID, request)
+        return decode_document(signed, Quote)
+
+    async def request_quotes(self):
+        for _ in range(self.random.randint(1, 3)):
+            task, seller_ids = (
+                self.random.choice(self.tasks),
+                [*filter(self.is_on_sale, self.sellers)],
+            )
+            seller_ids = self.random.sample(seller_ids, self.random.randint(1, len(seller_ids)))
+            if (quote := await self.market.buyer.request_quote(task, *seller_ids)).lines:
+                await self.check_price(task, seller_ids, quote)
+                self.open_quotes.append(quote)
+
+    async def check_price(self, task, seller_ids, quote):
+        list_lines = (await self.request_list_quote(task, seller_ids)).lines
+        assert [(x.seller_id, x.list_cents, x.credit_cents) for x in quote.lines] == [
+            (x.seller_id, x.amount_cents, self.account.paid_cents[x.seller_id]) for x in list_lines
         ]
-        return LineageAccount([task, *other_tasks])
-
-    async def run_step(self, account):
-        steps = [self.request_quote] * max(6 - 2 * len(account.open_orders), 1)
-        steps += [self.pay_quote] * len(account.open_orders)
-        steps += [self.deliver_payment] * 3 * len(account.undelivered_orders)
-        await self.random.choice(steps)(account)
-
-    async def request_quote(self, account):
-        task, seller_ids = (
-            self.random.choice(account.tasks),
-            list(filter(self.is_on_sale, self.sellers)),
+        for subset in quote.subset_prices:
+            expected_cents = (await self.request_list_quote(task, subset.seller_ids)).price_cents
+            assert subset.list_price_cents == expected_cents
+        assert has_correct_price(quote)
+        assert quote.discount_cents <= sum(quote.credits.values())
+        self.event_counts["free quote"] += quote.price_cents == 0
+        self.event_counts["limited credit"] += quote.price_cents > 0 and quote.discount_cents < sum(
+            quote.credits.values()
         )
-        seller_ids = self.random.sample(seller_ids, self.random.randint(1, min(len(seller_ids), 2)))
-        quote, counts = await self.buyer.request_quote(task, *seller_ids), self.count_segments()
-        for line in quote.lines:
-            assert counts[line.seller_id] > account.paid_counts[line.seller_id]
-        if quote.lines:
-            expected_ids = {key for key in account.list_purchased_ids() if counts[key]}
-            assert {seller.seller_id for seller in quote.purchased_sellers} == expected_ids
-            account.open_orders.append(Order(task, quote, counts))
 
-    def list_refusal_causes(self, account, quote):
-        line_ids, purchased_ids = {x.seller_id for x in quote.lines}, account.list_purchased_ids()
-        conditions = {
-            "already_purchased": line_ids <= purchased_ids,
-            "commitment_replaced": any(
-                x.commitment_id != self.sellers[x.seller_id].commitment_id
-                for x in (*quote.lines, *quote.purchased_sellers)
-            ),
-            "purchase_refunded": any(
-                x.seller_id not in purchased_ids for x in quote.purchased_sellers
-            ),
-            "buyer_not_approved": not all(map(self.is_on_sale, line_ids)),
+    def predict_outcome(self, quote):
+        """Return the outcome of a payment for `quote` that no other payment overlaps."""
+        undelivered_ids = {
+            key for payment in self.account.undelivered for key in payment.seller_ids
         }
-        return {code for code, is_true in conditions.items() if is_true}
+        if any(x.commitment_id != self.sellers[x.seller_id].commitment_id for x in quote.lines):
+            return "commitment_replaced"
+        if any(
+            key in undelivered_ids or cents != self.account.paid_cents[key]
+            for key, cents in quote.credits.items()
+        ):
+            return "quote_outdated"
+        return "settled" if all(map(self.is_on_sale, quote.credits)) else "buyer_not_approved"
 
-    async def pay_quote(self, account):
-        order = account.open_orders.pop(self.random.randrange(len(account.open_orders)))
-        causes = self.list_refusal_causes(account, order.quote)
-        # A purchased seller's append may be sold, so that cause permits a settlement.
-        is_payable = causes <= {"already_purchased"}
-        if is_payable and not account.undelivered_orders:
-            seller_ids = [line.seller_id for line in order.quote.lines]
-            order.new_quote = await self.buyer.request_quote(order.task, *seller_ids)
+    async def pay_quote(self, quote):
         try:
-            payment = await self.market.wait_for_payment(await self.buyer.hold_payment(order.quote))
-            outcome = payment.void_reason or "settled"
+            payment = await self.market.wait_for_payment(
+                await self.market.buyer.hold_payment(quote)
+            )
         except LatticeError as error:
-            outcome = error.code.value
-        self.event_counts[outcome] += 1
-        assert is_payable if outcome == "settled" else outcome in causes
-        if outcome == "settled":
-            order.payment, order.settled_counts = payment, self.count_segments()
-            account.undelivered_orders.append(order)
+            return error.code.value, None
+        return payment.void_reason or "settled", payment
 
-    async def deliver_payment(self, account):
-        order = account.undelivered_orders.pop(0)
-        is_failing = self.random.random() < FAILED_DELIVERY_SHARE
-        delivery, credits = await self.buyer.deliver_payment(order.payment, is_failing=is_failing)
+    async def pay_quotes(self):
+        """Pay up to two quotes at once. Some overstate their gain, which causes a refund."""
+        self.random.shuffle(self.open_quotes)
+        quotes, self.open_quotes = self.open_quotes[:2], self.open_quotes[2:]
+        quotes = [
+            replace(x, priced_gain=x.priced_gain * self.random.choice((1, 1, 2))) for x in quotes
+        ]
+        expected = list(map(self.predict_outcome, quotes))
+
+        results = await asyncio.gather(*map(self.pay_quote, quotes))
+
+        outcomes = [outcome for outcome, _ in results]
+        can_both_hold = len(quotes) == 2 and set(expected) <= {"settled", "buyer_not_approved"}
+        if can_both_hold and quotes[0].credits.keys() & quotes[1].credits.keys():
+            self.event_counts["race"] += 1
+            allowed = [[expected[0], "quote_outdated"], ["quote_outdated", expected[1]]]
+            assert outcomes in allowed + [expected] * ("buyer_not_approved" in expected)
+        else:
+            assert outcomes == expected
+        self.event_counts.update(outcomes)
+        for payment in (payment for outcome, payment in results if outcome == "settled"):
+            self.account.paid_cents.update({x.seller_id: x.amount_cents for x in payment.lines})
+            self.account.undelivered.append(payment)
+
+    async def deliver_payment(self):
+        payment = self.account.undelivered.pop(self.random.randrange(len(self.account.undelivered)))
+        buyer, is_failing = self.market.buyer, self.random.random() < 0.25
+
+        delivery, kept_cents = await buyer.deliver_payment(payment, is_failing=is_failing)
+
+        self.account.paid_cents.subtract({x.seller_id: x.amount_cents for x in payment.lines})
+        self.account.paid_cents.update(kept_cents)
         self.event_counts[delivery.status] += 1
+        self.event_counts["partial refund"] += 0 < delivery.refunded_cents < payment.amount_cents
         if is_failing:
-            assert (delivery.status, credits) == ("failed", {})
-            return
-        is_base_owned = all(
-            account.paid_counts[seller.seller_id] >= order.quoted_counts[seller.seller_id]
-            for seller in order.quote.purchased_sellers
-        )
-        if is_base_owned:
-            assert delivery.realized_gain >= order.quote.deliverable_gain - ROUNDING_POINTS
-        included = self.buyer.included_evidence[delivery.payment_id]
-        included_counts = Counter({key: item.segment_count for key, item in included.items()})
-        for key in credits:
-            assert included_counts[key] == order.quoted_counts[key] > account.paid_counts[key]
-            account.paid_counts[key] = order.quoted_counts[key]
-        assert included_counts <= account.paid_counts & order.settled_counts
-        if order.new_quote is not None and order.settled_counts == self.count_segments():
-            self.check_credits(order, credits)
+            assert kept_cents == {}
+        else:
+            assert buyer.included_evidence[payment.payment_id].keys() == set(payment.seller_ids)
 
-    def check_credits(self, order, credits):
-        quote, new_quote = order.quote, order.new_quote
-        max_cents = {line.seller_id: line.amount_cents for line in quote.lines}
-        expected = {
-            x.seller_id: min(x.amount_cents, max_cents[x.seller_id]) for x in new_quote.lines
-        }
-        reserves = [sum(line.reserve_cents for line in x.lines) for x in (new_quote, quote)]
-        if new_quote.priced_gain > quote.priced_gain or reserves[0] > reserves[1]:
-            return  # The signed quote caps both.
-        new_gain = max(new_quote.deliverable_gain, new_quote.free_gain)
-        if quote.deliverable_gain > new_gain + ROUNDING_POINTS:
-            credits = {key: credits.get(key) for key in expected}  # The quoted model needs others.
-        assert credits == pytest.approx(expected, abs=2)
+    async def change_seller(self, seller, apply_change):
+        """Pay a quote for `seller` directly after `apply_change`."""
+        while self.account.undelivered:
+            await self.deliver_payment()
+        quote = await self.market.buyer.request_quote(self.tasks[0], seller.seller_id)
+        await apply_change()
+        earlier_quotes, self.open_quotes = self.open_quotes, [quote]
+        await self.pay_quotes()
+        self.open_quotes = earlier_quotes
+
+    async def run_ledger_command(self, *arguments):
+        config_file = self.market.directory / "node-0" / "config.toml"
+        await asyncio.to_thread(run_lattice, "ledger", *arguments, "--config", config_file)
+
+    async def write_backup(self):
+        await self.run_ledger_command("backup", "--output", self.market.directory / "backup")
+        self.saved_account = copy.deepcopy(self.account)
+
+    async def restore_backup(self, monkeypatch):
+        """The open quotes outlive the restore."""
+        market = self.market
+        await market.close()
+        market.nodes.clear()
+        for path in market.directory.glob("store.db*"):
+            path.unlink()
+        await self.run_ledger_command("restore", market.directory / "backup")
+        await market.start_node()
+        market.buyer = ScriptedBuyer(market, monkeypatch)
+        for seller in market.sellers:
+            await seller.connect_to_gateway()
+            await set_policy(market, seller, seller.policy)
+        self.event_counts["lost payment"] += (
+            self.account.paid_cents != self.saved_account.paid_cents
+        )
+        self.account = self.saved_account
 
 
 @pytest.mark.parametrize("seed", [1])
 @run_with_market()
-async def test_each_segment_is_paid_for_once_and_delivered_only_if_paid(market, seed):
-    sellers = await add_sellers(market, 3)
-    await market.nodes[0].directory.update_party(
-        BUYER_ID, PartyUpdate(quota=Quota(tasks_per_day=100))
+async def test_prices_and_refusals_follow_from_what_was_paid(market, monkeypatch, seed):
+    first, second, third = await add_sellers(market, 3)
+    node, buyer = market.nodes[0], market.buyer
+    await node.directory.update_party(
+        BUYER_ID, PartyUpdate(quota=Quota(free_deliveries_per_day=999))
     )
-    sequence = PurchaseSequence(market, sellers, seed)
-    accounts = [await sequence.create_lineage(index) for index in range(LINEAGE_COUNT)]
-    first, second, third = sequence.random.sample(sellers, len(sellers))
+    await node.directory.admit_party(AdmissionRequest(OBSERVER_ID, "buyer"))
+    tasks = [await buyer.create_task(), await buyer.create_task(4, metric="auroc")]
+    for task in tasks:
+        request = decode_task_request(await node.tasks.get_request(task))
+        await node.tasks.create_task(OBSERVER_ID, request)
+    sequence, exclusion = (
+        PurchaseSequence(market, tasks, seed),
+        replace(NO_PILOTS, approved_buyer_ids=()),
+    )
     changes = [
-        lambda: set_policy(market, first, replace(NO_PILOTS, approved_buyer_ids=())),
-        lambda: append_segment(market, first, row_count=20_000),
-        lambda: append_segment(market, second, row_count=20_000),
+        lambda: sequence.change_seller(first, lambda: set_policy(market, first, exclusion)),
+        lambda: sequence.change_seller(second, lambda: append_segment(market, second)),
         lambda: set_policy(market, first, NO_PILOTS),
-        lambda: publish_segments(market, second, second.segments[:1]),
-        lambda: publish_segments(market, third, []),
-        lambda: publish_segments(market, first, []),
+        sequence.write_backup,
+        sequence.raise_tariff,
+        lambda: sequence.restore_backup(monkeypatch),
+        lambda: sequence.change_seller(third, lambda: publish_segments(market, third, [])),
     ]
 
-    for index, change_market in enumerate(changes):
+    for apply_change in changes:
+        await apply_change()
         for _ in range(STEPS_PER_CHANGE):
-            await sequence.run_step(sequence.random.choice(accounts[: 2 * index + 2]))
-        await change_market()
-    for account in accounts:
-        while account.undelivered_orders:
-            await sequence.deliver_payment(account)
+            await sequence.run_step()
 
-    assert sequence.event_counts["delivered"] >= LINEAGE_COUNT
+    assert (await verify_store(market.nodes[0].store)).problems == []
+    assert set(+sequence.event_counts) == {
+        *("settled", "quote_outdated", "commitment_replaced", "buyer_not_approved", "race"),
+        *("delivered", "failed", "partial refund", "free quote", "limited credit", "lost payment"),
+    }

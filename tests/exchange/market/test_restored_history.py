@@ -1,8 +1,7 @@
 """Caches and payments that outlive a restore of the store, or an upgrade."""
 
-import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 from msgspec.structs import replace
 
@@ -10,12 +9,10 @@ from lattice_exchange.exchange.gateway import rosters
 from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
 from lattice_exchange.exchange.gateway.presence import Presence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.exchange.settlement import owned_models
 from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
 from lattice_exchange.exchange.training.pilot_copies import PilotCopies
 from lattice_exchange.ledger.backup import restore_backup, write_backup
 from lattice_exchange.protocol.api_quotes import QuoteLine
-from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
 from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
 from lattice_exchange.protocol.training_messages import (
     GetPilotCopy,
@@ -27,7 +24,6 @@ from lattice_exchange.protocol.training_messages import (
 from lattice_exchange.store.runtime_rows import build_replacement
 from lattice_exchange.store.sqlite import SqliteStore
 from tests.exchange.market.harness import (
-    BUYER_ID,
     LINE_CENTS,
     reply_with,
     run_with_market,
@@ -83,47 +79,6 @@ async def test_payment_whose_task_was_lost_is_voided(market):
     payment = await market.pay_quote([await market.add_listed_seller()], task_id="task_lost")
 
     assert payment.void_reason == "task_lost"
-
-
-@run_with_market(audit_timeout_seconds=0.1)
-async def test_payment_of_the_first_release_waits_for_its_sellers_upgrade(market):
-    node, seller = market.nodes[0], await market.add_listed_seller()
-    await seller.close_connection()
-    problem = REFUSAL_MESSAGES[ConnectionRefusal.UPGRADE_REQUIRED]
-    node.presence.describe_connection_problem = lambda _: problem
-
-    held = await market.hold_payment([seller], format_version=1, lineage_id=None)
-    for _ in range(2):
-        assert (await market.pay_quote([seller])).void_reason == "audit_timeout"
-    market.configure_nodes(audit_timeout_seconds=300.0)
-    await seller.connect_to_gateway()
-    problem = None
-
-    assert (await market.wait_for_payment(held)).status == "settled"
-
-
-@run_with_market()
-async def test_buyer_has_one_earlier_purchase_measured_at_a_time(market, monkeypatch):
-    models, running_ids, running_counts = market.nodes[0].owned_models, set(), []
-
-    async def measure_model(_, payment_id):
-        running_ids.add(payment_id)
-        await asyncio.sleep(0.01)
-        running_counts.append(len(running_ids))
-        running_ids.remove(payment_id)
-        return 1.0, b""
-
-    purchase = SimpleNamespace(
-        decode_quote=lambda: SimpleNamespace(task_id="task", lineage_id=None),
-        result=SimpleNamespace(realized_gain=2.0, job_id=None),
-    )
-    monkeypatch.setattr(owned_models, "list_kept_evidence", AsyncMock(return_value=["seller"]))
-    monkeypatch.setattr(models._purchases, "get_purchase", AsyncMock(return_value=purchase))
-    monkeypatch.setattr(models, "_measure_model", measure_model)
-
-    await models.find_purchases(SimpleNamespace(buyer_id=BUYER_ID, task_id="task"), "abcd")
-
-    assert running_counts == [1, 1, 1, 1]
 
 
 @run_with_market()
@@ -260,20 +215,6 @@ async def test_stored_consents_outlive_the_damage_of_their_feed(market):
     await ConsentFeed(store, view).read_changes()
 
     assert {call.args[0] for call in view.apply_consent.call_args_list} == {seller.seller_id}
-
-
-@run_with_market()
-async def test_sold_task_without_an_alias_regains_the_lineage_of_its_payment(market):
-    node, task_id = market.nodes[0], await create_task(market)
-    task, lineages = await node.tasks.get_task(BUYER_ID, task_id), node.lineage_migration.lineages
-    await lineages.restore_assignment(BUYER_ID, task_id, "first")
-    assert await lineages.list_joined_ids(BUYER_ID, task.lineage_id) == ("first",)
-
-    await node.store.delete_document(f"task/{BUYER_ID}/{task_id}")
-    await lineages.restore_assignment(BUYER_ID, task_id, "second")
-
-    assert await create_task(market) == task_id
-    assert (await node.tasks.get_task(BUYER_ID, task_id)).lineage_id == "second"
 
 
 @run_with_market()

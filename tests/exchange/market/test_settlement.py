@@ -10,7 +10,7 @@ from lattice_exchange.audit.encoding import encode_message
 from lattice_exchange.audit.possession import PossessionProof
 from lattice_exchange.exchange.audits import challenges, possession, reports
 from lattice_exchange.exchange.settlement import suspensions
-from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
+from lattice_exchange.ledger.types import build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import PartyUpdate
 from lattice_exchange.protocol.errors import LatticeError
@@ -27,9 +27,10 @@ Challenge = messages.PossessionChallenge
 
 
 async def assert_paid(market, sellers, payment_count):
-    buyer = await market.ledger.get_account(build_buyer_account_id(BUYER_ID))
-    expected_cents = DEPOSIT_CENTS - LINE_CENTS * len(sellers) * payment_count
-    assert (buyer.available_cents, buyer.held_cents) == (expected_cents, 0)
+    buyers = [x for x in await market.ledger.list_accounts() if x.account_id.startswith("buyer:")]
+    spent_cents = sum(DEPOSIT_CENTS - buyer.available_cents for buyer in buyers)
+    assert spent_cents == LINE_CENTS * len(sellers) * payment_count
+    assert not any(buyer.held_cents for buyer in buyers)
     for seller in sellers:
         account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
         assert account.available_cents + account.pending_cents == LINE_CENTS * payment_count

@@ -52,4 +52,4 @@ async def test_pilots_that_contradict_their_sketch_are_not_delivered(market, mon
     assert not buyer.included_evidence[delivery.payment_id][FIRST_ID].has_pilots
     assert (quote.lines[0].pilot_ids, delivery.round_count) == ((), 0)
     assert delivery.realized_gain == quote.deliverable_gain
-    assert (await buyer.request_quote(task, FIRST_ID)).no_sale_reason == "already_purchased"
+    assert (await buyer.request_quote(task, FIRST_ID)).price_cents == 0

@@ -345,14 +345,10 @@ def test_operator_action_on_one_node_changes_the_next_quote_on_another(
 
 def test_tariff_scales_the_price_and_is_logged(client, operator, task):
     cents_per_point = operator.get_settings().cents_per_point
-    price_cents = client.request_quote(
-        task, seller_ids=SELLER_IDS, ignore_purchases=True
-    ).price_cents
+    price_cents = client.request_quote(task, seller_ids=SELLER_IDS).price_cents
     operator.update_settings(SettingsUpdate(cents_per_point=3 * cents_per_point))
     action = next(operator.iterate_actions())
-    new_price_cents = client.request_quote(
-        task, seller_ids=SELLER_IDS, ignore_purchases=True
-    ).price_cents
+    new_price_cents = client.request_quote(task, seller_ids=SELLER_IDS).price_cents
     operator.update_settings(SettingsUpdate(cents_per_point=cents_per_point))
 
     assert new_price_cents == pytest.approx(3 * price_cents, rel=0.05)
@@ -375,9 +371,7 @@ def test_pages_cover_the_history_once_newest_first(api, client, task):
 
 def test_unsold_quote_is_purged_and_a_sold_one_is_kept(api, client, operator, task):
     operator.update_settings(SettingsUpdate(quote_lifetime_seconds=10))
-    sold, unsold = (
-        client.request_quote(task, seller_ids=SELLER_IDS, ignore_purchases=True) for _ in range(2)
-    )
+    sold, unsold = (client.request_quote(task, seller_ids=SELLER_IDS) for _ in range(2))
     client.submit_payment(sold, idempotency_key="kept")
     operator.update_settings(SettingsUpdate(quote_lifetime_seconds=3_600))
 

@@ -93,5 +93,5 @@ def test_deleted_directories_are_rebuilt(cluster, client, expected_figures, node
 
     task = create_buyer_task(cluster, client)
     assert get_figures(client, task) == expected_figures
-    payment = client.settle_quote(client.request_quote(task, SELLER_IDS, ignore_purchases=True))
+    payment = client.settle_quote(client.request_quote(task, SELLER_IDS))
     assert client.wait_for_delivery(payment).status == "delivered"

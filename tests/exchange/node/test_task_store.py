@@ -20,7 +20,7 @@ REQUEST = b"rows" * CHUNK_BYTES
 def build_task(lifetime_seconds):
     now = time.time()
     fields = ("task", "buyer", "", ModelSpec(), "accuracy", "pooled", 10, 10, [])
-    return Task(*fields, created_at=now, expires_at=now + lifetime_seconds, lineage_id="lineage")
+    return Task(*fields, created_at=now, expires_at=now + lifetime_seconds)
 
 
 def run_with_store(directory, scenario):

@@ -124,29 +124,23 @@ class OutcomeAuditor:
             probability *= _UNAUDITED_TABLE_FACTOR
         return _random.random() < probability
 
-    async def list_sold_pilot_ids(self, line: QuoteLine) -> Sequence[str]:
-        """Return the solo pilots of `line`. A line of release 0.2.0 names none, and sells all."""
-        if line.pilot_ids is not None:
-            return line.pilot_ids
-        await self.evidence.refresh_index()
-        return self.evidence.get_solo_pilot_ids(line.commitment_id)
-
     async def select_lines(
         self, payment_id: str, quote: Quote, *, is_drawn: bool
     ) -> list[QuoteLine]:
         """Return the largest lines if `is_drawn`, and those of sellers that owe an audit.
 
-        What a seller owes changes during a settlement, so the first selection is stored.
+        What a seller owes changes during a settlement, so the first selection is stored. A
+        line that costs nothing puts no funds at risk, so its seller spends no budget on an audit.
         """
         if not _relies_on_pilots(quote):
             return []
         await self.evidence.refresh_index()
-        lines = sorted(quote.lines, key=lambda line: -line.amount_cents)
+        lines = sorted((x for x in quote.lines if x.amount_cents), key=lambda x: -x.amount_cents)
         drawn_count = _MAX_AUDITED_LINE_COUNT if is_drawn else 0
         seller_ids = [
             line.seller_id
             for index, line in enumerate(lines)
-            if index < drawn_count or await self._has_due_audit(line)
+            if index < drawn_count or self._has_due_audit(line)
         ]
         selection = await self.store.update_object(
             f"audit/selection/{payment_id}",
@@ -169,12 +163,10 @@ class OutcomeAuditor:
                 return _VOID_REASONS[verdict], line.seller_id
         return None
 
-    async def _has_due_audit(self, line: QuoteLine) -> bool:
+    def _has_due_audit(self, line: QuoteLine) -> bool:
         """The audit of a replaced pilot is due again if its successor is no longer sold."""
-        if not (audits := self.evidence.list_due_audits(line.seller_id)):
-            return False
-        pilot_ids = await self.list_sold_pilot_ids(line)
-        return any(audit.successor_id not in pilot_ids for audit in audits)
+        audits = self.evidence.list_due_audits(line.seller_id)
+        return any(audit.successor_id not in line.pilot_ids for audit in audits)
 
     async def _audit_line(
         self, payment: Payment, quote: Quote, line: QuoteLine, kind: ModelKind
@@ -193,7 +185,7 @@ class OutcomeAuditor:
         return stored.verdict
 
     async def _reach_verdict(self, quote: Quote, line: QuoteLine, kind: ModelKind) -> _Verdict:
-        results = await self.evidence.get_pilot_results(await self.list_sold_pilot_ids(line))
+        results = await self.evidence.get_pilot_results(line.pilot_ids)
         if (solo := select_best_result(results, is_mlp=kind == "mlp")) is None:
             return _Verdict.NOT_REQUIRED  # No pilot was priced.
         result = await self._pilots.get_pilot(line, solo)

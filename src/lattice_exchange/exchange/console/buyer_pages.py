@@ -27,7 +27,7 @@ from lattice_exchange.exchange.console.uploads import (
 from lattice_exchange.exchange.http.buyer_routes import admit_buyer_request
 from lattice_exchange.exchange.http.middleware import UploadBudget
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import MAX_PAGE_SIZE, Page
+from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_payments import Payment, PaymentRequest, Receipt
 from lattice_exchange.protocol.api_quotes import (
     MAX_CANDIDATE_COUNT,
@@ -188,9 +188,7 @@ def build_upload_router(max_upload_bytes: int) -> Router:
 
 async def _render_task_form(page: PageContext, error: LatticeError | None = None) -> Response[str]:
     schema = await page.call_api(api_routes.GET_SCHEMA)
-    tasks = (await page.call_api(api_routes.LIST_TASKS, limit=MAX_PAGE_SIZE)).items
-    purchased_tasks = {x.task_id: x.name or x.task_id for x in tasks if x.expires_at is None}
-    return page.render_form("new_task.html", error, schema=schema, purchased_tasks=purchased_tasks)
+    return page.render_form("new_task.html", error, schema=schema)
 
 
 async def _render_task(

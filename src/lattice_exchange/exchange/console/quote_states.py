@@ -5,23 +5,16 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.http.services import ApiServices
-from lattice_exchange.ledger.lineage_rules import find_repeated_payment_id, list_refunded_ids
+from lattice_exchange.ledger.credit_rules import find_credit_conflict
 from lattice_exchange.ledger.types import Listing, Payment, PaymentStatus, derive_payment_id
-from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION, Quote
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _PAYMENT_STATES = {
     PaymentStatus.HELD: "in_escrow",
     PaymentStatus.SETTLED: "paid",
     PaymentStatus.VOIDED: "voided",
 }
-
-
-@dataclass(frozen=True)
-class PurchaseConflict:
-    """The state of a quote that another payment of its lineage prevents from being paid."""
-
-    state_name: str
-    payment_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -32,7 +25,7 @@ class QuoteState:
     payment: Payment | None
     replaced_seller_ids: list[str]
     is_expired: bool
-    conflict: PurchaseConflict | None
+    conflict: LatticeError | None
 
     @property
     def name(self) -> str:
@@ -45,7 +38,9 @@ class QuoteState:
             return "expired"
         if self.replaced_seller_ids:
             return "replaced"
-        return self.conflict.state_name if self.conflict else "open"
+        if self.conflict is None:
+            return "open"
+        return "blocked" if self.conflict.payment_id else "outdated"
 
 
 async def read_quote_states(services: ApiServices, quotes: Sequence[Quote]) -> list[QuoteState]:
@@ -66,30 +61,21 @@ async def read_quote_states(services: ApiServices, quotes: Sequence[Quote]) -> l
     ]
 
 
-async def _find_conflict(services: ApiServices, quote: Quote) -> PurchaseConflict | None:
-    if not quote.lines or quote.expires_at < services.clock():
+async def _find_conflict(services: ApiServices, quote: Quote) -> LatticeError | None:
+    if not quote.lines:
         return None
-    scope = await services.payments.lineage_migration.resolve_scope(quote)
-    entries = [
-        entry
-        for lineage_id in (*scope.joined_lineage_ids, scope.lineage_id)
-        for entry in (await services.ledger.get_lineage(quote.buyer_id, lineage_id)).entries
-    ]
-    settled_entries = [entry for entry in entries if entry.is_settled]
-    seller_ids = [line.seller_id for line in quote.lines]
-    if payment_id := find_repeated_payment_id(settled_entries, scope, seller_ids):
-        return PurchaseConflict("already_purchased", payment_id)
-    if list_refunded_ids(entries, scope):
-        return PurchaseConflict("purchase_refunded")
-    if payment_id := find_repeated_payment_id(entries, scope, seller_ids):
-        return PurchaseConflict("blocked", payment_id)
-    return None
+    if quote.format_version != QUOTE_FORMAT_VERSION:
+        return LatticeError(ErrorCode.QUOTE_OUTDATED, "the quote predates an upgrade")
+    credit, activity = await asyncio.gather(
+        services.ledger.get_credit(quote.buyer_id), services.ledger.get_activity(quote.buyer_id)
+    )
+    return find_credit_conflict(quote.credits, credit, activity)
 
 
 def _list_replaced_ids(quote: Quote, listings: Mapping[str, Listing]) -> list[str]:
     return [
         line.seller_id
-        for line in quote.list_included_sellers()
+        for line in quote.lines
         if (listing := listings.get(line.seller_id)) is None
         or listing.commitment_id != line.commitment_id
     ]

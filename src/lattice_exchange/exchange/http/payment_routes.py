@@ -17,6 +17,7 @@ from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_payments import (
+    Credit,
     Delivery,
     Payment,
     PaymentLine,
@@ -64,6 +65,13 @@ async def list_payments(
     )
 
 
+@implement_route(api_routes.LIST_CREDITS)
+async def list_credits(call: ApiCall) -> Page[Credit]:
+    """List the caller's credit with each seller that it has paid, in one page."""
+    credit = await call.services.ledger.get_credit(call.identity.party_id)
+    return Page([Credit(*item) for item in sorted(credit.cents_by_seller.items())], None)
+
+
 @implement_route(api_routes.GET_DELIVERY)
 async def get_delivery(call: ApiCall, payment_id: str) -> Delivery:
     """Return the progress of the purchased model, and its realized gain once it is delivered."""
@@ -78,7 +86,7 @@ async def get_model(call: ApiCall, payment_id: str) -> bytes:
     return await call.services.delivery_reader.export_model(payment)
 
 
-ENDPOINTS = [create_payment, get_payment, list_payments, get_delivery, get_model]
+ENDPOINTS = [create_payment, get_payment, list_payments, list_credits, get_delivery, get_model]
 
 
 async def record_forbidden_payment(

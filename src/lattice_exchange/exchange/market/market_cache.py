@@ -29,10 +29,10 @@ from lattice_exchange.exchange.market.profile_cache import (
     ProfileCache,
 )
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
 from lattice_exchange.exchange.workers.cache_files import CacheFile
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
-from lattice_exchange.protocol.api_quotes import PurchasedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
@@ -141,7 +141,7 @@ class MarketCache:
         return None if has_pilots else self._pilot_offers.find_stall_reason(listing)
 
     async def load_profile_files(
-        self, sellers: Sequence[PurchasedSeller], snapshot: MarketSnapshot
+        self, sellers: Sequence[SoldEvidence], snapshot: MarketSnapshot
     ) -> dict[str, CacheFile]:
         """Return the profile of exactly the evidence of each seller, listed or not, by seller ID.
 
@@ -161,7 +161,7 @@ class MarketCache:
         await self._profile_cache.close()
 
     async def _load_purchased(
-        self, seller: PurchasedSeller, snapshot: MarketSnapshot
+        self, seller: SoldEvidence, snapshot: MarketSnapshot
     ) -> CachedProfile:
         seller_id, prior = seller.seller_id, snapshot.prior
         key = (seller.commitment_id, seller.segment_ids, seller.pilot_ids, prior.sample_id)

@@ -1,6 +1,6 @@
 """The worker jobs that value requests."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from lattice_exchange.exchange.market.worker_state import (
     MarketFiles,
@@ -8,7 +8,6 @@ from lattice_exchange.exchange.market.worker_state import (
     load_valuator,
 )
 from lattice_exchange.exchange.workers.cache_files import FilePath
-from lattice_exchange.valuation.pricing.entitlement import NO_OWNERSHIP, Ownership
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 
@@ -17,10 +16,10 @@ def value_request(
     task_file: FilePath,
     request: ValuationRequest,
     tariff: Tariff,
-    ownership: Ownership = NO_OWNERSHIP,
+    credits: Mapping[str, int] | None = None,
 ) -> Valuation:
     """Value one mix, or search for the best."""
-    return load_valuator(task_file).value_request(load_market(files), request, tariff, ownership)
+    return load_valuator(task_file).value_request(load_market(files), request, tariff, credits)
 
 
 def rank_sellers(
@@ -28,10 +27,10 @@ def rank_sellers(
     task_file: FilePath,
     seller_ids: Sequence[str],
     tariff: Tariff,
-    ownership: Ownership,
+    credits: Mapping[str, int],
 ) -> list[tuple[Valuation, float]]:
     """Return the valuation and the distance of each seller alone, in the order of `seller_ids`."""
     valuator, market = load_valuator(task_file), load_market(files)
-    valuations = valuator.rank_sellers(market, seller_ids, tariff, ownership)
+    valuations = valuator.rank_sellers(market, seller_ids, tariff, credits)
     distances = valuator.compute_distances(market, seller_ids)
     return list(zip(valuations, map(float, distances), strict=True))

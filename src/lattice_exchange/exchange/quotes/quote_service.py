@@ -4,12 +4,11 @@ import asyncio
 import math
 import os
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.market.owned_profiles import EarlierPurchase, PurchaseReader
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
@@ -18,9 +17,9 @@ from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_qu
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection, SellerSelector
 from lattice_exchange.exchange.tasks.task_service import CachedTask, TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api_quotes import (
     MAX_MIX_SIZE,
-    PurchasedSeller,
     Quote,
     QuoteLine,
     QuoteRequest,
@@ -32,7 +31,6 @@ from lattice_exchange.protocol.api_quotes import (
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument
 from lattice_exchange.store.base import MarketClock
-from lattice_exchange.valuation.pricing.entitlement import NO_OWNERSHIP, Ownership
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
 
@@ -55,7 +53,7 @@ class QuoteService:
     signer: DocumentSigner
     quote_store: QuoteStore
     metrics: NodeMetrics
-    owned_models: PurchaseReader
+    ledger: LedgerReader
     clock: MarketClock
 
     async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
@@ -64,25 +62,24 @@ class QuoteService:
         with self.metrics.time_quote_stage("task"):
             cached = await self.tasks.load_task(buyer_id, request.task_id)
         with self.metrics.time_quote_stage("selection"):
-            selection, purchases = await asyncio.gather(
+            selection, credit = await asyncio.gather(
                 self.selector.select_sellers(
                     buyer_id, request.seller_ids, request.excluded_seller_ids
                 ),
-                self._find_purchases(cached.task, request),
+                self.ledger.get_credit(buyer_id),
             )
         tariff = self._get_tariff()
-        valuation, purchased_sellers = await self._value_selection(
-            cached, request, selection, purchases, tariff
+        valuation = await self._value_selection(
+            cached, request, selection, credit.cents_by_seller, tariff
         )
         while reduced_selection := self.selector.omit_stalled_sellers(
             selection, _collect_decided_ids(valuation)
         ):
             selection = reduced_selection
-            valuation, purchased_sellers = await self._value_selection(
-                cached, request, selection, purchases, tariff
+            valuation = await self._value_selection(
+                cached, request, selection, credit.cents_by_seller, tariff
             )
         quote = self._build_quote(cached.task, request, valuation, selection, tariff)
-        quote = _add_purchases(quote, purchases, purchased_sellers)
         signed = self.signer.sign_document(quote)
         with self.metrics.time_quote_stage("storage"):
             await self.quote_store.save_quote(quote, signed)
@@ -92,12 +89,11 @@ class QuoteService:
     async def rank_sellers(self, buyer_id: str, request: RankingRequest) -> Ranking:
         """Value each available seller alone."""
         cached = await self.tasks.load_task(buyer_id, request.task_id)
-        selection, purchases = await asyncio.gather(
+        selection, credit = await asyncio.gather(
             self.selector.select_sellers(buyer_id, request.seller_ids),
-            self.owned_models.list_purchases(cached.task),
+            self.ledger.get_credit(buyer_id),
         )
-        ownership, _ = await self._load_ownership(cached.task, purchases, selection)
-        results = await self._value_sellers(cached, selection, ownership)
+        results = await self._value_sellers(cached, selection, credit.cents_by_seller)
         sellers = [
             RankedSeller(
                 seller_id=seller_id,
@@ -107,6 +103,7 @@ class QuoteService:
                 gain_interval=result.gain_interval,
                 priced_gain=result.priced_gain,
                 price_cents=result.price_cents,
+                list_price_cents=result.list_price_cents,
                 offered_gain=result.offered_gain,
                 offered_interval=result.offered_interval,
             )
@@ -120,16 +117,13 @@ class QuoteService:
         cached: CachedTask,
         request: QuoteRequest,
         selection: SellerSelection,
-        purchases: Sequence[EarlierPurchase],
+        credits: Mapping[str, int],
         tariff: Tariff,
-    ) -> tuple[Valuation, list[PurchasedSeller]]:
+    ) -> Valuation:
         if not selection.available_ids or (request.require_all and selection.omitted):
             raise selection.build_refusal()
         with self.metrics.time_quote_stage("valuation"):
-            ownership, purchased_sellers = await self._load_ownership(
-                cached.task, purchases, selection
-            )
-            valuation = await self.workers.run_for_buyer(
+            return await self.workers.run_for_buyer(
                 cached.task.buyer_id,
                 os.fspath(cached.file),
                 quote_jobs.value_request,
@@ -142,13 +136,12 @@ class QuoteService:
                     is_whole_market=request.seller_ids is None,
                 ),
                 tariff,
-                ownership,
+                credits,
                 validation_row_count=cached.task.validation_row_count,
             )
-        return valuation, purchased_sellers
 
     async def _value_sellers(
-        self, cached: CachedTask, selection: SellerSelection, ownership: Ownership
+        self, cached: CachedTask, selection: SellerSelection, credits: Mapping[str, int]
     ) -> list[tuple[Valuation, float]]:
         """Use jobs about as long as a quote's. If one fails, the others are cancelled."""
         tariff = self._get_tariff()
@@ -164,7 +157,7 @@ class QuoteService:
                     cached.file,
                     selection.available_ids[start : start + _SELLERS_PER_RANKING_JOB],
                     tariff,
-                    ownership,
+                    credits,
                     validation_row_count=cached.task.validation_row_count,
                     is_bulk=True,
                 )
@@ -176,20 +169,6 @@ class QuoteService:
         finally:
             for job in jobs:
                 job.cancel()
-
-    async def _find_purchases(self, task: Task, request: QuoteRequest) -> Sequence[EarlierPurchase]:
-        return () if request.ignore_purchases else await self.owned_models.list_purchases(task)
-
-    async def _load_ownership(
-        self, task: Task, purchases: Sequence[EarlierPurchase], selection: SellerSelection
-    ) -> tuple[Ownership, list[PurchasedSeller]]:
-        if not purchases:
-            return NO_OWNERSHIP, []
-        seller_ids = (seller.seller_id for purchase in purchases for seller in purchase.sellers)
-        listings = await self.selector.get_listings(selection, seller_ids)
-        return await self.owned_models.load_listed_ownership(
-            task, purchases, listings, selection.snapshot
-        )
 
     def _get_tariff(self) -> Tariff:
         settings = self.directory.settings
@@ -216,7 +195,6 @@ class QuoteService:
             estimator_version=ESTIMATOR_VERSION,
             budget_cents=request.budget_cents,
             max_seller_count=request.max_seller_count,
-            ignore_purchases=request.ignore_purchases,
             issued_at=issued_at,
             expires_at=min(expires_at, task.expires_at or math.inf),
             status="partial" if unavailable else "complete",
@@ -228,6 +206,8 @@ class QuoteService:
             surrogate_gain=valuation.surrogate_gain,
             reference_gain=valuation.reference_gain,
             price_cents=valuation.price_cents,
+            list_price_cents=valuation.list_price_cents,
+            subset_prices=valuation.subset_prices,
             lines=[
                 replace(
                     QuoteLine(**vars(x)),
@@ -251,7 +231,6 @@ class QuoteService:
             no_sale_reason=valuation.no_sale_reason,
             cheapest_price_cents=valuation.cheapest_price_cents,
             omitted_counts={**Counter(x.reason for x in unavailable), **valuation.omitted_counts},
-            lineage_id=quote_id if request.ignore_purchases else task.get_lineage_id(),
             cents_per_point=tariff.cents_per_point,
             reserve_share=tariff.reserve_share,
         )
@@ -263,20 +242,6 @@ def _collect_decided_ids(valuation: Valuation) -> set[str]:
         return set()
     omitted = (x for x in valuation.omitted if x.reason not in ("no_gain", "not_selected"))
     return {line.seller_id for line in valuation.lines} | {seller.seller_id for seller in omitted}
-
-
-def _add_purchases(
-    quote: Quote, purchases: Sequence[EarlierPurchase], sellers: list[PurchasedSeller]
-) -> Quote:
-    """Name the payments that the price of `quote` accounts for, and the evidence of `sellers`."""
-    payment_ids = {x.seller_id: x.payment_id for purchase in purchases for x in purchase.sellers}
-    return replace(
-        quote,
-        omitted=[replace(x, payment_id=payment_ids.get(x.seller_id)) for x in quote.omitted],
-        known_payment_ids=[purchase.payment_id for purchase in purchases],
-        delivered_payment_ids=[x.payment_id for x in purchases if x.is_delivered],
-        purchased_sellers=sellers if quote.lines else [],
-    )
 
 
 def validate_quote_request(request: QuoteRequest) -> None:

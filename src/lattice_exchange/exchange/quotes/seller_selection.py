@@ -1,9 +1,9 @@
 """Which sellers a buyer can be offered now, and why each of the others cannot."""
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Sequence, Set
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from itertools import filterfalse
 
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
@@ -25,14 +25,11 @@ class SellerSelection:
     """The sellers to value, whose commitments in `snapshot` were current during the selection.
 
     Attributes:
-        listings: The ledger's catalogue, which may be outdated only for `changing_ids`.
     """
 
     snapshot: MarketSnapshot
     available_ids: tuple[str, ...]
     omitted: list[OmittedSeller]
-    listings: Mapping[str, Listing] = field(default_factory=dict)
-    changing_ids: Set[str] = frozenset()
 
     def get_commitment_id(self, seller_id: str) -> str:
         """Return the commitment that a valuation of `seller_id` on `snapshot` applies to."""
@@ -119,14 +116,6 @@ class SellerSelector:
             omitted=[*selection.omitted, *(OmittedSeller(*item) for item in reasons.items())],
         )
 
-    async def get_listings(
-        self, selection: SellerSelection, seller_ids: Iterable[str]
-    ) -> Mapping[str, Listing]:
-        """Return a catalogue that was current for `seller_ids` during the request."""
-        if selection.changing_ids.isdisjoint(seller_ids):
-            return selection.listings
-        return (await self._ledger.get_catalogue()).listings
-
     def require_readiness(self) -> None:
         """Raise `unavailable` unless this node can select among all listed sellers."""
         if (snapshot := self._market_cache.snapshot) is None:
@@ -206,7 +195,7 @@ class SellerSelector:
             # A revoked seller cannot retire its listing, and will never be available again.
             omitted = [seller for seller in omitted if seller.reason != "revoked"]
         available_ids = tuple(filterfalse(skipped_ids.__contains__, candidate_ids))
-        return SellerSelection(snapshot, available_ids, omitted, catalogue.listings, changing_ids)
+        return SellerSelection(snapshot, available_ids, omitted)
 
     def _find_reason(
         self, seller_id: str, buyer_id: str, catalogue: Catalogue, snapshot: MarketSnapshot

@@ -7,7 +7,7 @@ the speed of all nodes, whichever of them die.
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
@@ -25,7 +25,7 @@ from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.exchange.settlement.training_jobs import (
     TrainingJobService,
 )
-from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
+from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.slots import MAX_HOLD_SECONDS
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
@@ -131,8 +131,6 @@ class DeliveryService:
             current = await self.ledger.get_payment(payment_id)
             if current is not None and current.is_released:
                 return False
-        elif not await self._are_final(payment.earlier_payment_ids):
-            return False  # They decide its lines and its free alternative. The sweep requeues it.
         elif purchase.job is not None and await self.jobs.is_job_pending(purchase.job):
             self._job_queue.add_payments([payment])
             return False
@@ -140,39 +138,22 @@ class DeliveryService:
             f"delivery/{payment_id}", lambda _: self._complete_purchase(payment), _LEASE_SECONDS
         )
 
-    async def _are_final(self, payment_ids: Sequence[str]) -> bool:
-        purchases = await asyncio.gather(*map(self._purchases.get_purchase, payment_ids))
-        return all(purchase.is_final for purchase in purchases)
-
     async def _train_mix(self, payment: Payment) -> bool:
         """Return False if another job on the mix is running. The sweep then requeues `payment`."""
         purchase = await self._purchases.get_purchase(payment.payment_id)
         if purchase.job is not None and not purchase.is_final:
             async with self._count_failure(payment):
-                job = await self._remove_unsold_participants(payment, purchase)
-                if job is not None and not await self.jobs.train_mix(job):
+                if not await self.jobs.train_mix(purchase.job):
                     return False
         self._build_queue.add_payments([payment])
         return True
-
-    async def _remove_unsold_participants(
-        self, payment: Payment, purchase: Purchase
-    ) -> PilotJob | None:
-        """Return the job without the sellers that refund their line of an outdated quote."""
-        job, earlier_ids = purchase.job, payment.earlier_payment_ids
-        if job is None or not earlier_ids or await self.jobs.is_job_started(job):
-            return job
-        seller_ids = await self.builder.list_sold_seller_ids(purchase.decode_quote(), earlier_ids)
-        return (await self._purchases.restrict_job(payment.payment_id, seller_ids)).job
 
     async def _complete_purchase(self, payment: Payment) -> None:
         payment_id = payment.payment_id
         purchase = await self._purchases.get_purchase(payment_id)
         if not purchase.is_final:
             async with self._count_failure(payment):
-                result, model = await self.builder.build_model(
-                    purchase.decode_quote(), payment.earlier_payment_ids
-                )
+                result, model = await self.builder.build_model(purchase)
                 await self._purchases.record_delivery(payment_id, result, model)
             purchase = await self._purchases.get_purchase(payment_id)
         if (job := purchase.job) and self.evidence.get_pilot_entry(job.plan.pilot_id) is None:

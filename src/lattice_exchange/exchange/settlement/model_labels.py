@@ -5,16 +5,16 @@ from collections.abc import Sequence
 
 from lattice_exchange.datasets.feature_order import expand_name_pattern
 from lattice_exchange.datasets.labels import normalize_label
+from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.models.export import ExportedModel, decode_model, encode_model
-from lattice_exchange.protocol.api_quotes import TaskRequest, TaskSpelling
-from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.api_quotes import TaskSpelling
 
 
 def apply_label_spellings(
     model_file: bytes, label_names: Sequence[str], encoded_request: bytes, spelling: TaskSpelling
 ) -> bytes:
     """Return `model_file` with the uploaded feature names, and each label's commonest spelling."""
-    request = decode_record(encoded_request, TaskRequest)
+    request = decode_task_request(encoded_request)
     has_text_labels, name_pattern = spelling
     spellings: dict[str, str] = {}
     for label, _ in Counter([*request.train.labels, *request.validation.labels]).most_common():

@@ -7,14 +7,13 @@ import numpy as np
 
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import worker_state
+from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.models.export import Layer
 from lattice_exchange.models.network import compute_log_softmax
 from lattice_exchange.protocol.api_payments import ModelSource
-from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import IntArray
-from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.valuation.estimation import task_fusion
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -32,7 +31,6 @@ class SelectedModel(NamedTuple):
     source: ModelSource
     gain: float
     layers: tuple[Layer, ...]
-    job_id: str | None = None
 
 
 def select_model(
@@ -40,33 +38,29 @@ def select_model(
     task_file: FilePath,
     encoded_request: bytes,
     schema: Schema,
-    mixes: Sequence[Mapping[str, SellerProfile]],
+    profiles: Mapping[str, SellerProfile],
     job_results: list[PilotResult],
 ) -> SelectedModel:
-    """Return the best fusion of one of `mixes` and a job, unless a free model is as good."""
+    """Return the best fusion of `profiles` and a job, unless a free model is as good."""
     fusion = worker_state.load_valuator(task_file).session.fusion
     task, context = fusion.task, worker_state.load_shared_object(context_file)
-    candidates = (
-        max(
-            _iterate_fusions(fusion, dict(mix), job_results),
-            key=lambda x: x[1].gain - x[1].optimism,
-        )
-        for mix in mixes
+    job_id, best = max(
+        _iterate_fusions(fusion, dict(profiles), job_results),
+        key=lambda x: x[1].gain - x[1].optimism,
     )
-    job_id, best = max(candidates, key=lambda item: item[1].gain)
     source: ModelSource = "training_job" if job_id else "surrogate"
-    request = decode_record(encoded_request, TaskRequest)
+    request = decode_task_request(encoded_request)
     data = decode_task(request, schema.input_width, schema.class_names)[0]
-    quoted_gain = max(fusion.fuse_sellers(mix.values()).gain for mix in mixes)
+    quoted_gain = fusion.fuse_sellers(profiles.values()).gain
     model = build_delivered_model(context, data, fusion, best, quoted_gain)
     ensemble = fusion.fuse_sources([])
     # No quote sells a margin this small, and even a harmful seller can add it by chance.
     if round(model.gain - max(ensemble.gain, task.free_gain), 3) <= GAIN_TOLERANCE_POINTS:
-        source, job_id = "free_alternative", None
+        source = "free_alternative"
         model = build_delivered_model(context, data, fusion, ensemble)
     if model.gain <= task.free_gain:
         return SelectedModel("free_alternative", task.free_gain, task.free_model.layers)
-    return SelectedModel(source, *model, job_id)
+    return SelectedModel(source, *model)
 
 
 def _iterate_fusions(

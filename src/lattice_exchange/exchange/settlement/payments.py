@@ -23,11 +23,10 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
-from lattice_exchange.exchange.settlement.lineage_migration import LineageMigration
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.exchange.tasks.task_service import TaskService
-from lattice_exchange.ledger.lineage_rules import build_repeat_error
+from lattice_exchange.ledger.credit_rules import FreeDeliveryQuotaError
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import (
     Payment,
@@ -36,10 +35,9 @@ from lattice_exchange.ledger.types import (
     derive_payment_id,
 )
 from lattice_exchange.protocol.api_payments import PaymentRequest
-from lattice_exchange.protocol.api_quotes import PurchasedSeller, Quote, QuoteLine
+from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION, Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_no_sale
-from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
 from lattice_exchange.store.base import Fence, Store
 
@@ -68,7 +66,6 @@ class PaymentService:
     directory: Directory
     presence_feed: PresenceFeed
     tasks: TaskService
-    lineage_migration: LineageMigration
     possession_auditor: PossessionAuditor
     outcome_auditor: OutcomeAuditor
     deliveries: DeliveryService
@@ -96,26 +93,36 @@ class PaymentService:
         if quote.buyer_id != buyer_id:
             raise LatticeError(ErrorCode.FORBIDDEN, f"quote {quote.quote_id} is another buyer's")
         if not quote.lines:
-            raise _build_empty_quote_error(quote)
+            message = f"quote {quote.quote_id} sells nothing. {describe_no_sale(quote)}"
+            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
         payment_id = derive_payment_id(quote.quote_id)
         await self._require_delivery_capacity(buyer_id, payment_id)
-        await self.lineage_migration.wait_until_migrated()
+        if quote.format_version != QUOTE_FORMAT_VERSION and not await self.ledger.get_payment(
+            payment_id
+        ):
+            message = f"quote {quote.quote_id} predates an upgrade; request a new quote"
+            raise LatticeError(ErrorCode.QUOTE_OUTDATED, message)
         # Stored first, so that a node that finds the hold after a crash also finds its quote.
         purchase = Purchase(request.quote, self.outcome_auditor.draw_selection(quote))
         await self._purchases.create_purchase(payment_id, purchase, quote)
-        payment = await self.ledger.hold_payment(
-            buyer_id=buyer_id,
-            idempotency_key=request.idempotency_key,
-            quote_id=quote.quote_id,
-            quote_expires_at=quote.expires_at,
-            amount_cents=quote.price_cents,
-            lines=[
-                PaymentLine(line.seller_id, line.commitment_id, line.amount_cents)
-                for line in quote.lines
-            ],
-            hold_seconds=self.config.hold_seconds,
-            scope=await self.lineage_migration.resolve_scope(quote),
-        )
+        try:
+            payment = await self.ledger.hold_payment(
+                buyer_id=buyer_id,
+                idempotency_key=request.idempotency_key,
+                quote_id=quote.quote_id,
+                quote_expires_at=quote.expires_at,
+                amount_cents=quote.price_cents,
+                lines=[
+                    PaymentLine(line.seller_id, line.commitment_id, line.amount_cents)
+                    for line in quote.lines
+                ],
+                hold_seconds=self.config.hold_seconds,
+                task_id=quote.task_id,
+                credits=quote.credits,
+                free_deliveries_per_day=self.directory.get_quota(buyer_id).free_deliveries_per_day,
+            )
+        except FreeDeliveryQuotaError as error:
+            raise RateLimitError(error.message, error.retry_after_seconds) from None
         if payment.status is PaymentStatus.HELD:
             self.start_settlement(payment)
         return payment
@@ -212,24 +219,8 @@ class PaymentService:
 
     async def _is_task_lost(self, payment: Payment) -> bool:
         """A signed quote outlives a restore, and its task may not."""
-        tasks, task_id = self.lineage_migration.tasks, payment.task_id
-        return task_id is not None and await tasks.find_task(payment.buyer_id, task_id) is None
-
-    async def _wait_for_upgrade(self, payment: Payment, seller_id: str) -> bool:
-        """Wait while a seller of a 0.1.0 quote still runs that release. Return whether it did."""
-
-        def needs_upgrade() -> bool:
-            problem = self.presence_feed.view.describe_connection_problem(seller_id)
-            return problem == REFUSAL_MESSAGES[ConnectionRefusal.UPGRADE_REQUIRED]
-
-        if not needs_upgrade():
-            return False
-        purchase = await self._purchases.get_purchase(payment.payment_id)
-        if purchase.decode_quote().format_version != 1:
-            return False
-        while needs_upgrade() and self.store.read_time() < payment.expires_at:  # noqa: ASYNC110
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        return True
+        task_id = payment.task_id
+        return task_id is not None and await self.tasks.find_task(payment.buyer_id, task_id) is None
 
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self.ledger, payment.payment_id
@@ -258,8 +249,7 @@ class PaymentService:
 
         # The ledger checks the commitments again, and voids the payment if one was replaced.
         commitment_ids = [line.commitment_id for line in payment.lines]
-        scope = await self.lineage_migration.resolve_scope(quote)
-        payment = await ledger.settle_payment(payment_id, commitment_ids, scope)
+        payment = await ledger.settle_payment(payment_id, commitment_ids)
         if payment.status is PaymentStatus.SETTLED:
             self.deliveries.start_delivery(payment)
         else:
@@ -275,9 +265,8 @@ class PaymentService:
             entries = map(evidence.get_pilot_entry, pilot_ids)
             return all(entry is not None and entry.has_checkpoints for entry in entries)
 
-        sellers: list[QuoteLine | PurchasedSeller] = [*quote.lines, *quote.purchased_sellers]
-        for seller in sellers:
-            while not has_pilots(pilot_ids := seller.pilot_ids or ()):
+        for seller in quote.lines:
+            while not has_pilots(pilot_ids := seller.pilot_ids):
                 presence = self.presence_feed.view.sellers.get(seller.seller_id)
                 is_pending = presence and presence.has_pilots_due and time.monotonic() < deadline
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
@@ -324,7 +313,7 @@ class PaymentService:
         }:
             quote = (await self._purchases.get_purchase(payment.payment_id)).decode_quote()
             for line in (item for item in quote.lines if item.seller_id in withheld_ids):
-                if await self.outcome_auditor.list_sold_pilot_ids(line):
+                if line.pilot_ids:
                     return _VoidCause("purpose_not_approved", line.seller_id)
         return None
 
@@ -334,8 +323,6 @@ class PaymentService:
         async def audit_line(line: PaymentLine) -> _VoidCause | None:
             request = AuditRequest(line.seller_id, line.commitment_id, payment.hold_sequence)
             outcome = await self.possession_auditor.audit_for_payment(request)
-            if outcome == "unresponsive" and await self._wait_for_upgrade(payment, line.seller_id):
-                outcome = await self.possession_auditor.audit_for_payment(request)
             return (
                 None if outcome == "passed" else _VoidCause(_VOID_REASONS[outcome], line.seller_id)
             )
@@ -350,11 +337,3 @@ class PaymentService:
             for audit in audits:
                 audit.cancel()
             await asyncio.gather(*audits, return_exceptions=True)
-
-
-def _build_empty_quote_error(quote: Quote) -> LatticeError:
-    for seller in quote.omitted:
-        if seller.payment_id and quote.no_sale_reason == seller.reason == "already_purchased":
-            return build_repeat_error(seller.seller_id, seller.payment_id)
-    message = f"quote {quote.quote_id} sells nothing. {describe_no_sale(quote)}"
-    return LatticeError(ErrorCode.INVALID_REQUEST, message)

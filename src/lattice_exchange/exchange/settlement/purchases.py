@@ -2,12 +2,12 @@
 
 import asyncio
 import hashlib
-from collections.abc import Container
 
 import msgspec
 from cachetools import LRUCache
 
 from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
 from lattice_exchange.exchange.training.runner import PilotJob
 from lattice_exchange.models import export
 from lattice_exchange.models.input_map import get_input_scale
@@ -49,16 +49,12 @@ class DeliveryResult(msgspec.Struct, frozen=True):
 
     Attributes:
         free_gain: The gain beyond which `realized_gain` earns the price.
-        job_id: The training job that the model includes.
-        label_groups: Those of the task, which a restore can lose. Release 0.2.0 stored none.
     """
 
     model_source: ModelSource
     realized_gain: float
     refunds: dict[str, int]
     free_gain: float | None = None
-    job_id: str | None = None
-    label_groups: dict[str, list[str]] | None = None
 
 
 class Purchase(msgspec.Struct, frozen=True):
@@ -71,6 +67,8 @@ class Purchase(msgspec.Struct, frozen=True):
         build_failure_count: Model builds that failed for a reason other than an outage.
         is_failed: Whether delivery was abandoned. It excludes a `result`.
         model_sha256: Identifies the model file of `result`.
+        evidence: What the model is built from, if a migration has resolved that. Otherwise the
+            quote's lines name it.
     """
 
     signed_quote: SignedDocument
@@ -81,6 +79,7 @@ class Purchase(msgspec.Struct, frozen=True):
     build_failure_count: int = 0
     is_failed: bool = False
     model_sha256: str | None = None
+    evidence: tuple[SoldEvidence, ...] = ()
     format_version: int = 1
 
     @property
@@ -89,8 +88,14 @@ class Purchase(msgspec.Struct, frozen=True):
         return self.result is not None or self.is_failed
 
     def decode_quote(self) -> Quote:
-        """Return the quote, whose signature was verified before the purchase was stored."""
-        return decode_document(self.signed_quote, Quote)
+        """Return the quote, verified before it was stored, with the pilots of `evidence`."""
+        quote = decode_document(self.signed_quote, Quote)
+        pilot_ids = {seller.seller_id: seller.pilot_ids for seller in self.evidence}
+        lines = [
+            msgspec.structs.replace(x, pilot_ids=pilot_ids.get(x.seller_id, x.pilot_ids))
+            for x in quote.lines
+        ]
+        return msgspec.structs.replace(quote, lines=lines)
 
 
 class PurchaseStore:
@@ -138,19 +143,13 @@ class PurchaseStore:
 
         return await self._store.update_object(_build_key(payment_id), Purchase, add_job)
 
-    async def restrict_job(self, payment_id: str, seller_ids: Container[str]) -> Purchase:
-        """Remove the participants outside `seller_ids` from a job that has not started."""
+    async def record_evidence(self, payment_id: str, evidence: tuple[SoldEvidence, ...]) -> None:
+        """Set what the model of the purchase is built from."""
 
-        def remove_participants(stored: Purchase | None) -> Purchase:
-            purchase = _require_purchase(payment_id, stored)
-            if purchase.is_final or purchase.job is None:
-                return purchase
-            job = purchase.job.select_participants(seller_ids)
-            return msgspec.structs.replace(purchase, job=job)
+        def set_evidence(stored: Purchase | None) -> Purchase:
+            return msgspec.structs.replace(_require_purchase(payment_id, stored), evidence=evidence)
 
-        return await self._store.update_object(
-            _build_key(payment_id), Purchase, remove_participants
-        )
+        await self._store.update_object(_build_key(payment_id), Purchase, set_evidence)
 
     async def confirm_purchase(self, payment_id: str) -> Purchase:
         """Record that the audits have passed, which makes the purchase permanent."""

@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
-from lattice_exchange.exchange.tasks.lineage_registry import LineageRegistry
 from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, TaskStore, build_task_key
 from lattice_exchange.ledger.reader import MAX_PAGE_SIZE, LedgerReader
 from lattice_exchange.ledger.types import Payment, PaymentStatus
@@ -68,16 +67,6 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
         elif not await _retain_task(tasks, missing):
             await buyer_store.put_document(LOST_PREFIX + missing.key, b"")
             lost.append(missing)
-    # An upload to the emptied store may have replaced the backup's record of its training sets.
-    lineages = LineageRegistry(store, get_store, tasks)
-    for buyer_id in buyer_ids:
-        await lineages.register_stored_tasks(buyer_id)
-    async for payments in _iterate_settled_payments(store):
-        for payment in payments:
-            buyer_id, task_id, lineage_id = payment.buyer_id, payment.task_id, payment.lineage_id
-            # With `ignore_purchases`, a quote is its own lineage.
-            if buyer_id in buyer_ids and task_id and lineage_id and lineage_id != payment.quote_id:
-                await lineages.restore_assignment(buyer_id, task_id, lineage_id)
     return lost
 
 

@@ -13,6 +13,7 @@ from functools import partial
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.market.evidence import EvidenceStore, PilotEntry
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
@@ -44,27 +45,32 @@ class TrainingJobService:
     runner: PilotRunner
 
     async def plan_job(self, payment_id: str, quote: Quote) -> PilotJob | None:
-        """Return a training job for `quote`, or None if it is unaffordable or would add nothing."""
+        """Return a training job for `quote`, or None if it is unaffordable or would add nothing.
+
+        A line that costs nothing spends none of its seller's budget, so it joins no job.
+        """
         if quote.get_offered_gain()[0] - quote.deliverable_gain < _MIN_JOB_HEADROOM:
+            return None
+        if not (lines := [line for line in quote.lines if line.amount_cents]):
             return None
         schema = self.schemas.get_schema()
         hidden_units = await self.get_job_width(quote)
-        commitment_ids = tuple(line.commitment_id for line in quote.lines)
-        can_repeat = all(self._can_train(line.seller_id, quote.buyer_id) for line in quote.lines)
+        commitment_ids = tuple(line.commitment_id for line in lines)
+        can_repeat = all(self._can_train(line.seller_id, quote.buyer_id) for line in lines)
         finished = await self._list_final_jobs(commitment_ids, hidden_units, can_repeat=can_repeat)
-        if any(len(job.commitment_ids) == len(quote.lines) for job in finished):
+        if any(len(job.commitment_ids) == len(lines) for job in finished):
             return None  # A mix trains once. After an append, its new pilots cover the new rows.
-        for line in quote.lines:
+        for line in lines:
             presence = self.presence.sellers.get(line.seller_id)
-            is_piloting = presence and presence.has_pilots_due and line.pilot_ids is not None
+            is_piloting = presence and presence.has_pilots_due
             if is_piloting or self._lacks_pilot_price(line, line.commitment_id, hidden_units):
                 return None
         candidates = [
             self.runner.build_candidate(line.seller_id, line.commitment_id, "training")
-            for line in quote.lines
+            for line in lines
         ]
         architecture = build_architecture(schema.transform, schema.class_count, hidden_units)
-        weights = [line.weight for line in quote.lines]
+        weights = [line.weight for line in lines]
         plan = await asyncio.to_thread(
             plan_training_job, payment_id, candidates, architecture, weights
         )
@@ -84,15 +90,15 @@ class TrainingJobService:
         jobs = self.evidence.list_training_jobs(commitment_ids)
         return [job for job in jobs if job.hidden_units == hidden_units]
 
-    def is_job_priced(self, job: PilotEntry, quote: Quote) -> bool:
-        """Return whether `quote` was priced with the pilots of each table that `job` ran on.
+    def is_job_priced(self, job: PilotEntry, sellers: Sequence[SoldEvidence]) -> bool:
+        """Return whether `sellers` were priced with the pilots of each table that `job` ran on.
 
         No quote includes the job of a seller that has withdrawn its approval of training.
         """
         return not any(
             self._lacks_pilot_price(line, table_id, job.hidden_units)
             or self._has_declined_training(line)
-            for line in quote.lines
+            for line in sellers
             for table_id in job.commitment_ids
             if self.evidence.is_evidence_for(table_id, line.commitment_id)
         )
@@ -146,17 +152,17 @@ class TrainingJobService:
             and not (buyer_id and self.presence.has_declined_buyer(seller_id, buyer_id))
         )
 
-    def _has_declined_training(self, line: QuoteLine) -> bool:
+    def _has_declined_training(self, line: SoldEvidence) -> bool:
         heartbeat = self.presence.find_heartbeat(line.seller_id)
         return heartbeat is not None and "training" not in heartbeat.policy.approved_purposes
 
-    def _lacks_pilot_price(self, line: QuoteLine, table_id: str, hidden_units: int) -> bool:
+    def _lacks_pilot_price(
+        self, line: QuoteLine | SoldEvidence, table_id: str, hidden_units: int
+    ) -> bool:
         """Return whether `line` omits a pilot of `table_id`, or sells none of a job's model kind.
 
         The job would deliver the gain of such a pilot, at a price that does not include it.
         """
-        if line.pilot_ids is None:
-            return False
         entries = filter(None, map(self.evidence.get_pilot_entry, line.pilot_ids))
         if not any(bool(entry.hidden_units) == bool(hidden_units) for entry in entries):
             return True

@@ -32,9 +32,13 @@ class TaskUpload:
         return decode_task(request, self.input_width, self.class_names)
 
 
+class _StoredTaskRequest(TaskRequest, frozen=True, forbid_unknown_fields=False):
+    """A task's ID is the hash of its stored request, so that keeps options that were removed."""
+
+
 def decode_task_request(encoded_request: bytes) -> TaskRequest:
     """Return the request that a node encoded."""
-    return msgspec.msgpack.decode(encoded_request, type=TaskRequest)
+    return msgspec.msgpack.decode(encoded_request, type=_StoredTaskRequest)
 
 
 def validate_upload(upload: TaskUpload) -> None:

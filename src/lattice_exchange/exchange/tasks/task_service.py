@@ -13,8 +13,6 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
-from lattice_exchange.exchange.tasks.lineage import get_partition
-from lattice_exchange.exchange.tasks.lineage_registry import LineageRegistry
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.exchange.tasks.task_preparation import TaskPreparer
@@ -35,7 +33,7 @@ from lattice_exchange.protocol.api_quotes import (
     derive_task_id,
     encode_task_request,
 )
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import MarketClock
 
 _MAX_CACHED_BYTES = 4 * 2**30
@@ -65,9 +63,7 @@ class TaskService:
         workers: WorkerPool,
         cache_directory: CacheDirectory,
         network_store: NetworkStore,
-        lineages: LineageRegistry,
     ) -> None:
-        self._lineages = lineages
         self._lifetime_seconds = config.task_lifetime_seconds
         self._task_store = TaskStore(get_store, config.market.hold_seconds)
         self._clock = clock
@@ -100,6 +96,10 @@ class TaskService:
         if task.get_spelling() == spelling:
             return task
         return await self._task_store.update_spelling(buyer_id, task_id, spelling)
+
+    async def find_task(self, buyer_id: str, task_id: str) -> Task | None:
+        """Return the buyer's task, or None."""
+        return await self._task_store.find_task(buyer_id, task_id)
 
     async def get_task(self, buyer_id: str, task_id: str) -> Task:
         """Return the buyer's task, or raise `not_found`."""
@@ -141,12 +141,10 @@ class TaskService:
         self._check_validation_size(len(request.validation.labels))
         await self._quota.check_quota(buyer_id, task_id)
         label_groups = await self._resolve_label_groups(request)
-        earlier_id = await self._find_lineage_id(buyer_id, task_id, request, label_groups)
         file, group_names = await self._preparer.prepare_task(
             buyer_id, request, encoded_request, is_new=True
         )
         await self._quota.charge_quota(buyer_id, task_id)
-        lineage_id = await self._lineages.register_task(buyer_id, request, label_groups, earlier_id)
         created_at = self._clock()
         task = Task(
             task_id=task_id,
@@ -160,13 +158,10 @@ class TaskService:
             group_names=group_names,
             created_at=created_at,
             expires_at=created_at + self._lifetime_seconds,
-            lineage_id=lineage_id,
             label_groups=label_groups,
             positive_label=None if request.positive_label is None else str(request.positive_label),
             specificity=request.specificity,
         )
-        if request.builds_on is not None:
-            await self._lineages.record_assignment(task)
         task = await self._task_store.save_task(task, encoded_request)
         return self._cache_task(CachedTask(task, file)).task
 
@@ -175,24 +170,6 @@ class TaskService:
             return None
         await self._schemas.require_schema()
         return resolve_label_groups(request.label_groups, self._schemas.get_schema().class_names)
-
-    async def _find_lineage_id(
-        self,
-        buyer_id: str,
-        task_id: str,
-        request: TaskRequest,
-        label_groups: dict[str, list[str]] | None,
-    ) -> str | None:
-        """Return the lineage that `task_id` had before, or that of `request.builds_on`."""
-        if lineage_id := await self._lineages.find_assignment(buyer_id, task_id):
-            return lineage_id
-        if request.builds_on is None:
-            return None
-        with prefix_errors("builds_on"):
-            earlier_task = await self.get_task(buyer_id, request.builds_on)
-            if get_partition(earlier_task.label_groups) != get_partition(label_groups):
-                raise LatticeError(ErrorCode.INVALID_REQUEST, "that task has other label_groups")
-        return earlier_task.get_lineage_id()
 
     async def _load_prepared_task(self, buyer_id: str, task_id: str) -> CachedTask:
         key = build_task_key(buyer_id, task_id)

@@ -1,7 +1,6 @@
 """Durable storage of tasks. A task expires and is purged, unless one of its quotes is sold."""
 
 import asyncio
-from collections.abc import AsyncIterator
 from functools import partial
 
 import msgspec
@@ -9,11 +8,9 @@ import msgspec
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
-from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
 from lattice_exchange.protocol.api import Page
-from lattice_exchange.protocol.api_quotes import Task, TaskRequest, TaskSpelling
+from lattice_exchange.protocol.api_quotes import Task, TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Put
 from lattice_exchange.store.blobs import MANIFEST_PREFIX, get_blob, put_blob
 
@@ -34,17 +31,9 @@ class TaskStore:
         self._request_reads: KeyedTasks[bytes | None] = KeyedTasks("task request read")
 
     async def find_task(self, buyer_id: str, task_id: str) -> Task | None:
-        """Return the task, which may have expired, or None. Its `lineage_id` is always set."""
+        """Return the task, which may have expired, or None."""
         store = await self._get_store(buyer_id)
-        task = await store.get_object(build_task_key(buyer_id, task_id), Task)
-        if task is None or task.lineage_id is not None:
-            return task
-        # Release 0.1.0 stored no lineage.
-        if (encoded_request := await get_blob(store, build_request_key(task))) is None:
-            return None
-        request = decode_record(encoded_request, TaskRequest)
-        lineage_id = await asyncio.to_thread(derive_lineage_id, request, task.label_groups)
-        return msgspec.structs.replace(task, lineage_id=lineage_id)
+        return await store.get_object(build_task_key(buyer_id, task_id), Task)
 
     async def get_task(self, buyer_id: str, task_id: str) -> Task:
         """Return the task, which may have expired, or raise `not_found`."""
@@ -56,14 +45,6 @@ class TaskStore:
         """Return a page of the buyer's tasks, newest first."""
         store = await self._get_store(buyer_id)
         return await scan_page(store, _build_history_prefix(buyer_id), Task, cursor, limit)
-
-    async def iterate_tasks(self, buyer_id: str) -> AsyncIterator[tuple[Task, bytes]]:
-        """Yield each of the buyer's tasks with its encoded `TaskRequest`, oldest first."""
-        store = await self._get_store(buyer_id)
-        async for document in store.iterate_documents(_build_history_prefix(buyer_id)):
-            task = await self.find_task(buyer_id, document.decode(Task).task_id)
-            if task and (encoded_request := await get_blob(store, build_request_key(task))):
-                yield task, encoded_request
 
     async def get_request(self, task: Task) -> bytes:
         """Return the encoded `TaskRequest` of `task`, or raise `not_found` if it was purged."""

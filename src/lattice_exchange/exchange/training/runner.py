@@ -6,7 +6,6 @@ from its stored update at no further privacy cost.
 """
 
 import asyncio
-from collections.abc import Container
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -35,7 +34,7 @@ from lattice_exchange.protocol.message_types import TrainingPurpose
 from lattice_exchange.store.base import Fence, Store, StoreError
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.valuation.pilots import coordinator as pilots
-from lattice_exchange.valuation.pilots.planning import PilotCandidate, compute_quorum
+from lattice_exchange.valuation.pilots.planning import PilotCandidate
 
 _LEASE_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.5
@@ -74,15 +73,6 @@ class PilotJob(msgspec.Struct, frozen=True):
         """The job's key in the store, which exists until the job has ended."""
         seller_id = self.plan.participants[0].seller_id if self.kind == "solo" else None
         return _build_job_prefix(self.kind, seller_id) + self.plan.pilot_id
-
-    def select_participants(self, seller_ids: Container[str]) -> "PilotJob | None":
-        """Return the job of `seller_ids` alone, if it has any. Their reservations stay valid."""
-        if not (participants := [x for x in self.plan.participants if x.seller_id in seller_ids]):
-            return None
-        plan = msgspec.structs.replace(
-            self.plan, participants=tuple(participants), quorum=compute_quorum(len(participants))
-        )
-        return msgspec.structs.replace(self, plan=plan)
 
 
 @dataclass(kw_only=True)

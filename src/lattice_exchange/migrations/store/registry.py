@@ -1,6 +1,10 @@
 """Every migration of the stores, in order."""
 
+from lattice_exchange.migrations.store.credit import convert_payments_to_credit
+from lattice_exchange.migrations.store.lineages import delete_lineage_documents
 from lattice_exchange.migrations.store.migration import Migration
 
 # A migration's number is its index plus one. Stores record that number, so only append.
-MIGRATIONS: tuple[Migration, ...] = ()
+MIGRATIONS: tuple[Migration, ...] = (
+    Migration("credit", convert_payments_to_credit, delete_lineage_documents),
+)

@@ -15,7 +15,10 @@ from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.records.ingestion import check_file
 from lattice_exchange.seller.records.source_file import SourceFile
-from lattice_exchange.simulation.cluster.options import ClusterOptions
+from lattice_exchange.simulation.cluster.options import (
+    LOCAL_FREE_DELIVERIES_PER_DAY,
+    ClusterOptions,
+)
 from lattice_exchange.simulation.cluster.state import ClusterState
 from lattice_exchange.simulation.market_directory import MarketDirectory
 
@@ -40,7 +43,7 @@ def admit_parties(
         with prefix_errors("reference"):
             reference = read_table(market.reference_path)
         operator.publish_schema(reference, class_names=infer_class_names(reference.labels))
-        quota = Quota(tasks_per_day=options.tasks_per_day)
+        quota = Quota(options.tasks_per_day, free_deliveries_per_day=LOCAL_FREE_DELIVERIES_PER_DAY)
         operator.update_settings(SettingsUpdate(default_quota=quota))
     admitted_ids = {party.party_id for party in operator.list_parties()}
     buyer_ids = sorted({*market.list_buyer_ids()} - (state.buyer_api_keys.keys() & admitted_ids))

@@ -12,6 +12,7 @@ DEFAULT_DEPOSIT_CENTS = 1_000_000_000
 # The task quota limits what quotes reveal about sketches. Whoever runs a local cluster already
 # holds every seller's file, so its default leaves room for experiments.
 LOCAL_TASKS_PER_DAY = 1_000
+LOCAL_FREE_DELIVERIES_PER_DAY = 1_000_000
 # One event loop keeps about this many workers busy.
 WORKERS_PER_NODE = 16
 MIN_WORKER_COUNT = 4

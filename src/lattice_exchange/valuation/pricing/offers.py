@@ -1,12 +1,13 @@
 """Which sellers of a mix are sold, and for how much."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass, replace
 from functools import partial
 
 import numpy as np
 
 from lattice_exchange.models.kernels import normalize_logits
+from lattice_exchange.protocol.api_quotes import FreeAlternative, SubsetPrice
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.scores import rank_in_histograms
@@ -15,11 +16,7 @@ from lattice_exchange.valuation.estimation.task_fusion import Fusion, TaskFusion
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.fusion import combine_terms
-from lattice_exchange.valuation.pricing.entitlement import (
-    NO_OWNERSHIP,
-    Ownership,
-    assess_entitlement,
-)
+from lattice_exchange.valuation.pricing.credit import apply_credits
 from lattice_exchange.valuation.pricing.prices import (
     compute_line_amounts,
     compute_shapley_values,
@@ -27,6 +24,7 @@ from lattice_exchange.valuation.pricing.prices import (
 )
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
 from lattice_exchange.valuation.result_cache import CacheKey
+from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.types import Tariff, ValuationLine
 
 # A smaller margin is within the rounding of the gains, and below the default reserve.
@@ -37,16 +35,14 @@ CAP_SHARE = 0.45
 _MAX_REPAIRABLE_LOSS = 5.0
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
-# A purchased seller's new segments and pilots are for sale once they add this many points.
-_MIN_RESALE_GAIN = 1.0
 
 
 @dataclass(frozen=True)
 class Offer:
-    """The sold part of a mix. `entry` and `deliverable` include the sellers already purchased.
+    """The sold part of a mix.
 
     Attributes:
-        margin: The gain of `deliverable` beyond the entitlement, before the cap.
+        margin: The gain of `deliverable` beyond the free alternative, before the cap.
     """
 
     lines: tuple[ValuationLine, ...]
@@ -54,6 +50,7 @@ class Offer:
     deliverable: Fusion
     margin: float
     priced_gain: float
+    subset_prices: tuple[SubsetPrice, ...] = ()
 
     @property
     def price_cents(self) -> int:
@@ -62,10 +59,12 @@ class Offer:
 
 
 class OfferBuilder:
-    """Prices mixes for one task. A price depends on no seller outside the mix and the purchases.
+    """Prices mixes for one task. A price depends on no seller outside the mix.
 
     Attributes:
-        base_terms: The sum of the purchased sellers' terms. See `TaskFusion`.
+        credits: The buyer's credit in cents, by seller ID.
+        free_fusion: The model without any seller.
+        unpriced_gain: An offer is priced by its gain beyond this.
     """
 
     def __init__(
@@ -73,75 +72,62 @@ class OfferBuilder:
         session: TaskSession,
         market: Market,
         tariff: Tariff,
-        ownership: Ownership = NO_OWNERSHIP,
+        credits: Mapping[str, int] | None = None,
     ) -> None:
         self.session, self.market, self.tariff = session, market, tariff
-        self.entitlement = assess_entitlement(session, ownership)
-        purchased_terms = map(session.fusion.get_terms, self.entitlement.profiles.values())
-        self.base_terms = sum(purchased_terms, session.fusion.free_terms)
+        self.credits = credits or {}
         self._fusions: dict[frozenset[str], Fusion] = {}
-
-    def build_cache_key(self, profiles: Iterable[SellerProfile]) -> CacheKey:
-        """Identify the evidence of the purchased sellers and of `profiles`, in their order."""
-        groups = self.entitlement.profiles.values(), profiles
-        return tuple(tuple(profile.evidence_id for profile in group) for group in groups)
-
-    def has_new_evidence(self, seller_id: str) -> bool:
-        """Return whether the market has a segment or pilot of `seller_id` that is not purchased."""
-        entitlement = self.entitlement
-        return seller_id not in entitlement.profiles or seller_id in entitlement.extended_ids
+        self.free_fusion = self.fuse_sellers([])
+        self.free_alternative = select_free_alternative(session.task, self.free_fusion)
+        self.unpriced_gain = max(self.free_alternative.gain, self.free_fusion.gain)
 
     def find_ineligible_sellers(self, seller_ids: Iterable[str]) -> dict[str, str]:
         """Return the reason for each of `seller_ids` that no offer can contain."""
-        summary, purchased_ids = self.market.summary, self.entitlement.purchased_ids
-        named_ids = set(seller_ids)
+        summary, named_ids = self.market.summary, set(seller_ids)
         ids_by_reason = {
             "duplicate": set(summary.original_ids),
             "public_data": summary.reference_copy_ids,
-            "already_purchased": {x for x in named_ids & purchased_ids if not self._is_resold(x)},
         }
         return {key: reason for reason, keys in ids_by_reason.items() for key in named_ids & keys}
-
-    def get_added_terms(self, profile: SellerProfile) -> FloatArray:
-        """Return what `profile` adds to `base_terms`, where it replaces its seller's purchase."""
-        get_terms = self.session.fusion.get_terms
-        owned = self.entitlement.profiles.get(profile.seller_id)
-        return get_terms(profile) if owned is None else get_terms(profile) - get_terms(owned)
 
     def get_proxy_gain(self, profile: SellerProfile) -> float:
         """Return the deliverable gain of `profile`, without fitting the weights of its mix."""
         fusion = self.session.fusion
         return self.session.cache.get_or_compute(
-            ("fused_proxy_gain", self.build_cache_key([profile])),
-            lambda: fusion.score_terms(self.base_terms + self.get_added_terms(profile)),
+            ("fused_proxy_gain", profile.evidence_id),
+            lambda: fusion.score_terms(fusion.free_terms + fusion.get_terms(profile)),
         )
 
-    def estimate_mix(
-        self, profiles: Iterable[SellerProfile], *, is_final: bool = False
-    ) -> EstimatedMix:
-        """Estimate full-scale training with `profiles` and the purchased sellers."""
-        return self.session.estimate_mix(self._add_purchased(profiles), is_final=is_final)
-
-    def fuse_sellers(self, profiles: Iterable[SellerProfile]) -> Fusion:
-        """Return the model from `profiles` and the purchased sellers."""
-        sellers = self._add_purchased(profiles)
-        if (key := frozenset(seller.evidence_id for seller in sellers)) not in self._fusions:
-            self._fusions[key] = self.session.fusion.fuse_sellers(sellers)
+    def fuse_sellers(self, profiles: Sequence[SellerProfile]) -> Fusion:
+        """Return the model from `profiles`."""
+        if (key := frozenset(profile.evidence_id for profile in profiles)) not in self._fusions:
+            self._fusions[key] = self.session.fusion.fuse_sellers(profiles)
         return self._fusions[key]
+
+    def get_list_price(self, seller_ids: Sequence[str]) -> int:
+        """Return the cents that a buyer without credit pays for naming `seller_ids`."""
+        profiles = [self.market.profiles[seller_id] for seller_id in seller_ids]
+
+        def compute_list_price() -> int:
+            offer = self.build_list_offer(self.compute_shares(profiles))
+            return offer.price_cents if offer else 0
+
+        key = ("list_price", build_cache_key(profiles), astuple(self.tariff))
+        return self.session.cache.get_or_compute(key, compute_list_price)
 
     def compute_contributions(self, players: Sequence[SellerProfile]) -> dict[str, float]:
         """Return the rounded Shapley value of each of `players` by ID, or 1 for a single one."""
         values: FloatArray = np.ones(len(players))
         if len(players) > 1:
             score_coalition = partial(_score_coalition, self.session.fusion)
-            terms = list(map(self.get_added_terms, players))
-            values = compute_shapley_values(self.base_terms, terms, score_coalition)
+            terms = list(map(self.session.fusion.get_terms, players))
+            values = compute_shapley_values(self.session.fusion.free_terms, terms, score_coalition)
         return {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
 
     def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
         """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
         named = sorted(profiles, key=lambda profile: profile.seller_id)
-        if len(named) == 1 and not self.entitlement.profiles:
+        if len(named) == 1:
             return {named[0].seller_id: 1.0} if self._is_worth_selling(named) else {}
         eligible = list(filter(self._passes_solo_test, named))
         players = named if self._are_complementary(named, eligible) else eligible
@@ -157,7 +143,20 @@ class OfferBuilder:
         return next(filter(None, (self.compute_shares([profile]) for profile in ranked)), {})
 
     def build_offer(self, shares: Mapping[str, float], *, is_final: bool = False) -> Offer | None:
-        """Price the sellers in `shares`, or return None if they add nothing to the entitlement.
+        """Return `build_list_offer` at the price after the buyer's credit."""
+        if (offer := self.build_list_offer(shares, is_final=is_final)) is None:
+            return None
+        prices: dict[tuple[str, ...], int] = {}
+        lines = apply_credits(
+            offer.lines, self.credits, lambda ids: prices.setdefault(ids, self.get_list_price(ids))
+        )
+        subset_prices = tuple(SubsetPrice(*item) for item in prices.items())
+        return replace(offer, lines=lines, subset_prices=subset_prices)
+
+    def build_list_offer(
+        self, shares: Mapping[str, float], *, is_final: bool = False
+    ) -> Offer | None:
+        """Price the sellers in `shares` without credit, or return None if they add no gain.
 
         The priced gain is the delivered model's measured margin, capped by the screening estimate.
         The final estimate may read a seller's unproven label counts, so it affects no price.
@@ -167,14 +166,19 @@ class OfferBuilder:
             return None
         # A fusion ignores a seller that harms pooled training, so naming one cannot lower the cap.
         estimates = [
-            self.estimate_mix(profiles).estimate,
+            self.session.estimate_mix(profiles).estimate,
             *map(self.session.screen_seller, profiles),
         ]
         margin = self._measure_margin(profiles)
         priced_gain = max(compute_priced_gain(margin, estimate) for estimate in estimates)
         deliverable = self.fuse_sellers(profiles)
         reserve_gain = compute_reserve_gain(
-            self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
+            self.session,
+            profiles,
+            deliverable,
+            self.free_fusion,
+            self.unpriced_gain,
+            self.tariff.reserve_share,
         )
         amounts = compute_line_amounts(
             priced_gain,
@@ -182,7 +186,7 @@ class OfferBuilder:
             [shares[profile.seller_id] for profile in profiles],
             self.tariff,
         )
-        entry = self.estimate_mix(profiles, is_final=is_final)
+        entry = self.session.estimate_mix(profiles, is_final=is_final)
         seller_ids = (profile.seller_id for profile in entry.mix.profiles)
         weights = dict(zip(seller_ids, entry.mix.loss_shares.tolist(), strict=True))
         lines = tuple(
@@ -192,6 +196,7 @@ class OfferBuilder:
                 weights[profile.seller_id],
                 round_figure(self.session.get_distance(profile)),
                 *amount,
+                list_cents=amount.amount_cents,
                 pilot_ids=tuple(
                     pilot.pilot_id for pilot in profile.get_sold_pilots().get_models().values()
                 ),
@@ -200,29 +205,18 @@ class OfferBuilder:
         )
         return Offer(lines, entry, deliverable, margin, priced_gain)
 
-    def _add_purchased(self, profiles: Iterable[SellerProfile]) -> list[SellerProfile]:
-        return list((self.entitlement.profiles | {x.seller_id: x for x in profiles}).values())
-
-    def _is_resold(self, seller_id: str) -> bool:
-        if not self.has_new_evidence(seller_id):
-            return False
-        gain = self.fuse_sellers([self.market.profiles[seller_id]]).gain
-        return round_figure(gain - self.entitlement.unpriced_gain) >= _MIN_RESALE_GAIN
-
     def _is_worth_selling(self, profiles: Sequence[SellerProfile]) -> bool:
         return (
             bool(profiles)
             and round_figure(self._measure_margin(profiles)) >= _MIN_PRICED_GAIN
-            and round_figure(self.estimate_mix(profiles).estimate.predicted_gain)
+            and round_figure(self.session.estimate_mix(profiles).estimate.predicted_gain)
             >= _MIN_PRICED_GAIN
         )
 
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
-        """Return the gain beyond the entitlement that new rows will show."""
-        fusion, owned = self.fuse_sellers(profiles), self.entitlement.deliverable
-        return fusion.gain - max(
-            owned.gain + fusion.optimism - owned.optimism, self.entitlement.unpriced_gain
-        )
+        """Return the gain beyond the free alternative that new rows will show."""
+        fusion, free = self.fuse_sellers(profiles), self.free_fusion
+        return fusion.gain - max(free.gain + fusion.optimism - free.optimism, self.unpriced_gain)
 
     def _passes_solo_test(self, profile: SellerProfile) -> bool:
         """Return whether `profile` helps alone. Optimizing its weight takes several estimates."""
@@ -234,16 +228,17 @@ class OfferBuilder:
         """Return whether all of `named` beat each one alone, and clearly beat `eligible`."""
 
         def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
-            terms = sum(map(self.get_added_terms, profiles), self.base_terms)
+            terms = sum(
+                map(self.session.fusion.get_terms, profiles), self.session.fusion.free_terms
+            )
             return self.session.fusion.score_terms(terms)
 
         def predict_gain(profiles: list[SellerProfile]) -> float:
-            has_sellers = bool(self._add_purchased(profiles))
-            return self.estimate_mix(profiles).estimate.predicted_gain if has_sellers else 0.0
+            return self.session.estimate_mix(profiles).estimate.predicted_gain if profiles else 0.0
 
         return (
             len(named) > len(eligible)
-            and len(self._add_purchased(named)) > 1
+            and len(named) > 1
             and predict_gain(named)
             > max(self.session.screen_seller(profile).predicted_gain for profile in named)
             and all(
@@ -251,6 +246,18 @@ class OfferBuilder:
                 for get_gain in (compute_proxy_gain, predict_gain)
             )
         )
+
+
+def select_free_alternative(task: PreparedTask, free_fusion: Fusion) -> FreeAlternative:
+    """Return the better of the task's tuned model and the ensemble of its tuned models."""
+    tuned_gain, ensemble_gain = round_figure(task.free_gain), round_figure(free_fusion.gain)
+    gain = max(tuned_gain, ensemble_gain)
+    return FreeAlternative(gain, task.free_model.spec, is_ensemble=ensemble_gain > tuned_gain)
+
+
+def build_cache_key(profiles: Iterable[SellerProfile]) -> CacheKey:
+    """Identify the evidence of `profiles`, in their order."""
+    return tuple(profile.evidence_id for profile in profiles)
 
 
 def compute_priced_gain(margin: float, estimate: Estimate, cap_share: float = CAP_SHARE) -> float:

@@ -60,7 +60,9 @@ def _list_orders(player_count: int) -> list[tuple[int, ...]]:
 
 
 def split_cents(total_cents: int, shares: Sequence[float]) -> list[int]:
-    """Split `total_cents` in proportion to positive `shares`, by largest remainder."""
+    """Split `total_cents` in proportion to `shares`, by largest remainder."""
+    if total_cents == 0:
+        return [0] * len(shares)
     quotas = [total_cents * share / math.fsum(shares) for share in shares]
     amounts = [math.floor(quota) for quota in quotas]
     by_remainder = sorted(range(len(quotas)), key=lambda index: amounts[index] - quotas[index])

@@ -7,7 +7,6 @@ journal/reserve.md compares the alternatives.
 """
 
 from collections.abc import Sequence
-from dataclasses import replace
 
 import numpy as np
 
@@ -16,7 +15,6 @@ from lattice_exchange.protocol.specs import Metric, ValidationDefect
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.entitlement import Entitlement
 from lattice_exchange.valuation.tasks.repeated_rows import find_repeated_rows
 from lattice_exchange.valuation.tasks.validation_checks import has_few_rows
 
@@ -49,32 +47,22 @@ def compute_reserve_gain(
     session: TaskSession,
     profiles: Sequence[SellerProfile],
     deliverable: Fusion,
-    entitlement: Entitlement,
+    free_fusion: Fusion,
+    unpriced_gain: float,
     reserve_share: float,
 ) -> float:
-    """Return the points that `profiles` cost at least, in one purchase or over several."""
-    operator_gain, paid_gain = (
-        min(gain, _MAX_OPERATOR_GAIN)
-        for gain in (max(x.get_sold_operator_gain() for x in profiles), entitlement.operator_gain)
-    )
-    expected_margin = session.fusion.compute_expected_margin(deliverable, entitlement.deliverable)
-    expected_margin -= entitlement.unpriced_gain - entitlement.deliverable.gain
-    owned = [np.frombuffer(classes, np.uint8) for classes in entitlement.predictions.values()]
-    for classes in owned:
-        # `unpriced_gain` is in points of the task's metric, which understates a lead in accuracy.
-        decisions = np.eye(len(deliverable.logits), dtype=np.float32)[:, classes]
-        model = replace(deliverable, logits=np.ascontiguousarray(decisions), distillation_loss=0.0)
-        owned_margin = session.fusion.compute_expected_margin(deliverable, model)
-        expected_margin = min(expected_margin, owned_margin)
+    """Return the points that the list price of `profiles` has at least."""
+    operator_gain = min(max(x.get_sold_operator_gain() for x in profiles), _MAX_OPERATOR_GAIN)
+    expected_margin = session.fusion.compute_expected_margin(deliverable, free_fusion)
+    expected_margin -= unpriced_gain - free_fusion.gain
     gains = [
-        reserve_share * max(operator_gain - paid_gain, 0.0),
+        reserve_share * max(operator_gain, 0.0),
         min(_MARGIN_SHARE_FACTOR * reserve_share, 1) * expected_margin,
     ]
     if reserve_share and find_validation_defect(session):
-        before, after = (x.logits.argmax(axis=0) for x in (entitlement.deliverable, deliverable))
-        changed_share = min(float(np.mean(x != after)) for x in (before, *owned))
+        before, after = (x.logits.argmax(axis=0) for x in (free_fusion, deliverable))
         gains += [
-            min(_DEFECT_SHARE_FACTOR * reserve_share, 1) * (operator_gain - paid_gain),
-            _GAIN_PER_CHANGED_PERCENT * 100 * changed_share,
+            min(_DEFECT_SHARE_FACTOR * reserve_share, 1) * operator_gain,
+            _GAIN_PER_CHANGED_PERCENT * 100 * float(np.mean(before != after)),
         ]
     return _METRIC_FACTORS.get(session.task.scorer.metric, 1.0) * max(gains)

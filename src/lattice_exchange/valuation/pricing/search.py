@@ -1,4 +1,4 @@
-"""The best mix within a seller limit and a budget.
+"""The best mix within a seller limit and a budget, which applies to the price after credit.
 
 Distance and a cheap proxy shortlist the sellers, a beam search on the proxy proposes mixes, and
 only a few finalists get an estimate and a price.
@@ -6,7 +6,7 @@ only a few finalists get an estimate and a price.
 
 import functools
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import astuple, dataclass, replace
 
 import numpy as np
@@ -14,7 +14,8 @@ import numpy as np
 from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.offers import OfferBuilder
+from lattice_exchange.valuation.pricing.credit import compute_price
+from lattice_exchange.valuation.pricing.offers import OfferBuilder, build_cache_key
 from lattice_exchange.valuation.types import ValuationRequest
 
 NEAREST_COUNT = 96
@@ -67,7 +68,7 @@ class SearchResult:
 @dataclass(frozen=True)
 class _Finalist:
     shares: dict[str, float]
-    price_cents: int
+    list_cents: dict[str, int]
     objective: float
     row_values: FloatArray
 
@@ -96,20 +97,25 @@ def _search_within_budget(
 ) -> SearchResult:
     session = builder.session
     affordable_gain = budget_cents / max(builder.tariff.cents_per_point, 1)
-    max_gain = min(affordable_gain + builder.entitlement.unpriced_gain, 100)
+    max_gain = min(affordable_gain + builder.unpriced_gain, 100)
+    credit_gains = _estimate_credit_gains(builder, candidates) if max_gain < 100 else {}
     ranked = sorted(candidates, key=lambda p: abs(max_gain - builder.get_proxy_gain(p)))
-    shortlist = ranked[: max(_SHORTLIST_COUNT, request.max_seller_count or 0)]
+    shortlist_count = max(_SHORTLIST_COUNT, request.max_seller_count or 0)
+    credited = [builder.market.profiles[key] for key in credit_gains][:shortlist_count]
+    shortlist = list({x.seller_id: x for x in (*ranked[:shortlist_count], *credited)}.values())
     max_seller_count = request.max_seller_count or MAX_MIX_SIZE
     selection = _FinalistSelection(builder, budget_cents, max_seller_count)
     proposals = session.cache.get_or_compute(
-        ("proposals", builder.build_cache_key(shortlist), max_gain),
-        lambda: _BeamSearch(builder, shortlist, max_gain).propose_mixes(),
+        ("proposals", build_cache_key(shortlist), max_gain, tuple(credit_gains.items())),
+        lambda: _BeamSearch(builder, shortlist, max_gain, credit_gains).propose_mixes(),
     )
     selection.add_proposals(
         (objective, [shortlist[index] for index in members])
         for members, objective in proposals
         if len(members) <= max_seller_count
     )
+    if credited:
+        selection.add_mix(credited[:max_seller_count])
     if not selection.finalists:
         # An empty quote states its cause and the cheapest price, so it has to price every seller.
         for profile in ranked:
@@ -125,10 +131,25 @@ def _search_within_budget(
     best = max(finalists, key=lambda finalist: finalist.objective)
     return SearchResult(
         best.shares,
-        best.price_cents,
+        _compute_price(builder, best),
         estimate_selection_bias(row_values, session.task.scorer.row_weights),
         selection.reasons,
     )
+
+
+def _estimate_credit_gains(
+    builder: OfferBuilder, candidates: Sequence[SellerProfile]
+) -> dict[str, float]:
+    """Return the points that the credit with each of `candidates` can pay for, largest first."""
+    gains = {
+        profile.seller_id: min(
+            cents / max(builder.tariff.cents_per_point, 1),
+            max(builder.fuse_sellers([profile]).gain - builder.unpriced_gain, 0.0),
+        )
+        for profile in candidates
+        if (cents := builder.credits.get(profile.seller_id))
+    }
+    return dict(sorted(gains.items(), key=lambda item: (-item[1], item[0])))
 
 
 def _list_nested_mixes(
@@ -139,7 +160,7 @@ def _list_nested_mixes(
     while len(ranked) > 1:
         mixes.append(ranked)
         values = builder.session.cache.get_or_compute(
-            ("contributions", builder.build_cache_key(ranked)),
+            ("contributions", build_cache_key(ranked)),
             functools.partial(builder.compute_contributions, ranked),
         )
         ranked = sorted(ranked, key=lambda profile: -values[profile.seller_id])
@@ -176,17 +197,22 @@ def _compute_gains(builder: OfferBuilder, profiles: Sequence[SellerProfile]) -> 
     """
     fusion = builder.fuse_sellers(profiles)
     deliverable_gain = fusion.gain - fusion.optimism
-    predicted_gain = builder.estimate_mix(profiles).estimate.predicted_gain
+    predicted_gain = builder.session.estimate_mix(profiles).estimate.predicted_gain
     return predicted_gain + _MEASURED_SHARE * (deliverable_gain - predicted_gain), deliverable_gain
 
 
 def _price_mix(builder: OfferBuilder, profiles: Sequence[SellerProfile]) -> _Finalist | None:
     shares = builder.compute_shares(profiles)
-    if (offer := builder.build_offer(shares)) is None:
+    if (offer := builder.build_list_offer(shares)) is None:
         return None
     sold = [profile for profile in profiles if profile.seller_id in shares]
     objective = _compute_gains(builder, sold)[0] - _LINE_COST * len(shares)
-    return _Finalist(shares, offer.price_cents, objective, offer.entry.estimate.row_values)
+    list_cents = {line.seller_id: line.list_cents for line in offer.lines}
+    return _Finalist(shares, list_cents, objective, offer.entry.estimate.row_values)
+
+
+def _compute_price(builder: OfferBuilder, finalist: _Finalist) -> int:
+    return compute_price(finalist.list_cents, builder.credits, builder.get_list_price)
 
 
 class _FinalistSelection:
@@ -225,20 +251,18 @@ class _FinalistSelection:
 
     def add_mix(self, profiles: Sequence[SellerProfile]) -> None:
         """Price `profiles`, and record a finalist or the reason against one."""
-        builder, entitlement = self._builder, self._builder.entitlement
-        gains = entitlement.unpriced_gain, entitlement.operator_gain
-        terms = *astuple(builder.tariff), *gains, *entitlement.predictions
+        builder = self._builder
         finalist = builder.session.cache.get_or_compute(
-            ("finalist", builder.build_cache_key(profiles), terms),
+            ("finalist", build_cache_key(profiles), astuple(builder.tariff)),
             lambda: _price_mix(builder, profiles),
         )
         if finalist is None or len(finalist.shares) > self._max_seller_count:
             if len(profiles) == 1:
                 self.reasons[profiles[0].seller_id] = "no_gain"
-        elif finalist.price_cents <= self._budget_cents:
+        elif (price_cents := _compute_price(builder, finalist)) <= self._budget_cents:
             self.finalists[tuple(finalist.shares)] = finalist
         else:
-            self.excess_prices.append(finalist.price_cents)
+            self.excess_prices.append(price_cents)
             self.excess_ids.update(finalist.shares)
             if len(profiles) == 1:
                 self.reasons[profiles[0].seller_id] = "over_budget"
@@ -248,11 +272,16 @@ class _BeamSearch:
     """Ranks mixes of a shortlist by the proxy, corrected by each seller's own estimate."""
 
     def __init__(
-        self, builder: OfferBuilder, shortlist: Sequence[SellerProfile], max_gain: float
+        self,
+        builder: OfferBuilder,
+        shortlist: Sequence[SellerProfile],
+        max_gain: float,
+        credit_gains: Mapping[str, float],
     ) -> None:
-        """Take the largest deliverable gain that the budget pays for."""
+        """Take the largest deliverable gain that the budget pays for, and what credit adds."""
         self._builder, self._shortlist, self._max_gain = builder, shortlist, max_gain
-        self._terms = list(map(builder.get_added_terms, shortlist))
+        self._terms = list(map(builder.session.fusion.get_terms, shortlist))
+        self._credit_gains = [credit_gains.get(profile.seller_id, 0.0) for profile in shortlist]
         self._sizes = np.array([profile.row_count for profile in shortlist])
         # A mix inherits the proxy's errors for its members, in proportion to their sizes.
         self._proxy_errors = np.array(
@@ -265,7 +294,7 @@ class _BeamSearch:
     def propose_mixes(self) -> list[tuple[_Members, float]]:
         """Return every mix that the search visits with its objective, best first."""
         objectives: dict[_Members, float] = {}
-        beam: dict[_Members, FloatArray] = {(): self._builder.base_terms}
+        beam: dict[_Members, FloatArray] = {(): self._builder.session.fusion.free_terms}
         for size in range(1, len(self._shortlist) + 1):
             best_objective = max(objectives.values(), default=-math.inf)
             level = {
@@ -287,6 +316,7 @@ class _BeamSearch:
         supported_gain, deliverable_gain = (
             self._builder.session.fusion.score_terms(mix_terms) + errors
         )
-        excess_gain = max(deliverable_gain - self._max_gain, 0)
+        credit_gain = sum(self._credit_gains[index] for index in members)
+        excess_gain = max(deliverable_gain - self._max_gain - credit_gain, 0)
         penalty = (1 + _OVER_BUDGET_PENALTY) * excess_gain + _LINE_COST * len(members)
         return float(supported_gain - penalty)

@@ -1,0 +1,122 @@
+"""Each buyer's credit with each seller, and the conditions under which a quote may use it.
+
+A price depends on the buyer's credit with the quote's sellers. At most one of a buyer's payments to
+a seller is open at a time, so no credit changes between a payment's hold and its settlement.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.state import LedgerState
+from lattice_exchange.ledger.types import (
+    BuyerActivity,
+    BuyerCredit,
+    Payment,
+    PaymentLine,
+    PaymentStatus,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_SECONDS_PER_DAY = 86_400
+
+
+class FreeDeliveryQuotaError(LatticeError):
+    """A buyer has used its quota for the current day in UTC."""
+
+    def __init__(self, buyer_id: str, max_count: int, retry_after_seconds: float) -> None:
+        message = f"buyer {buyer_id} has reached its quota of free_deliveries_per_day={max_count}"
+        super().__init__(ErrorCode.RATE_LIMITED, message)
+        self.retry_after_seconds = retry_after_seconds
+
+
+def list_credit_keys(buyer_id: str) -> list[str]:
+    """Return the keys that the other functions read."""
+    return [keys.CREDIT_PREFIX + buyer_id, keys.ACTIVITY_PREFIX + buyer_id]
+
+
+def find_credit_conflict(
+    quoted_credits: Mapping[str, int], credit: BuyerCredit, activity: BuyerActivity
+) -> LatticeError | None:
+    """Return `quote_outdated` if a seller has an open payment, or other than its quoted credit."""
+    for seller_id, quoted_cents in quoted_credits.items():
+        if (cents := credit.cents_by_seller.get(seller_id, 0)) != quoted_cents:
+            return LatticeError(
+                ErrorCode.QUOTE_OUTDATED,
+                f"the credit with seller {seller_id} has changed from {quoted_cents} cents to "
+                f"{cents} cents; no funds moved, request a new quote",
+                seller_id,
+            )
+    for payment_id, seller_ids in activity.open_payments.items():
+        if shared_ids := quoted_credits.keys() & seller_ids:
+            return LatticeError(
+                ErrorCode.QUOTE_OUTDATED,
+                f"payment {payment_id} to seller {min(shared_ids)} is not delivered yet; no funds "
+                "moved, wait for its delivery and request a new quote",
+                min(shared_ids),
+                payment_id,
+            )
+    return None
+
+
+def require_quoted_credits(
+    state: LedgerState, buyer_id: str, lines: Sequence[PaymentLine], credits: Mapping[str, int]
+) -> None:
+    """Raise the result of `find_credit_conflict`. A seller that `credits` omits has none."""
+    quoted_credits = {line.seller_id: credits.get(line.seller_id, 0) for line in lines}
+    credit, activity = _get_credit(state, buyer_id), _get_activity(state, buyer_id)
+    if conflict := find_credit_conflict(quoted_credits, credit, activity):
+        raise conflict
+
+
+def charge_free_delivery(state: LedgerState, buyer_id: str, max_count: int) -> None:
+    """Count a hold of zero cents, or raise `FreeDeliveryQuotaError`."""
+    activity, day_index = _get_activity(state, buyer_id), _get_day_index(state.now)
+    count = activity.free_delivery_count if activity.day_index == day_index else 0
+    if count >= max_count:
+        raise FreeDeliveryQuotaError(
+            buyer_id, max_count, (day_index + 1) * _SECONDS_PER_DAY - state.now
+        )
+    activity = replace(activity, day_index=day_index, free_delivery_count=count + 1)
+    state.put_row(keys.ACTIVITY_PREFIX + buyer_id, activity)
+
+
+def record_payment_change(state: LedgerState, previous: Payment | None, payment: Payment) -> None:
+    """Update the buyer's credit and open payments for the change from `previous` to `payment`."""
+    stored = _get_credit(state, payment.buyer_id).cents_by_seller
+    cents_by_seller = Counter(stored) + Counter(payment.earned_cents)
+    cents_by_seller -= Counter(previous.earned_cents if previous else {})
+    # An unchanged row is not written, because a quote needs the primary while the row changes.
+    if dict(cents_by_seller) != stored:
+        credit = BuyerCredit(dict(cents_by_seller), state.head.journal_sequence)
+        state.put_row(keys.CREDIT_PREFIX + payment.buyer_id, credit)
+    _update_activity(state, payment)
+
+
+def _update_activity(state: LedgerState, payment: Payment) -> None:
+    activity = _get_activity(state, payment.buyer_id)
+    open_payments = activity.open_payments | {payment.payment_id: payment.seller_ids}
+    if not payment.is_open:
+        del open_payments[payment.payment_id]
+    returns_quota = (
+        payment.status is PaymentStatus.VOIDED
+        and payment.amount_cents == 0
+        and _get_day_index(payment.created_at) == activity.day_index
+    )
+    count = max(activity.free_delivery_count - returns_quota, 0)
+    activity = replace(activity, open_payments=open_payments, free_delivery_count=count)
+    state.put_row(keys.ACTIVITY_PREFIX + payment.buyer_id, activity)
+
+
+def _get_credit(state: LedgerState, buyer_id: str) -> BuyerCredit:
+    return state.get_row(keys.CREDIT_PREFIX + buyer_id, BuyerCredit) or BuyerCredit()
+
+
+def _get_activity(state: LedgerState, buyer_id: str) -> BuyerActivity:
+    return state.get_row(keys.ACTIVITY_PREFIX + buyer_id, BuyerActivity) or BuyerActivity()
+
+
+def _get_day_index(timestamp: float) -> int:
+    return int(timestamp // _SECONDS_PER_DAY)
