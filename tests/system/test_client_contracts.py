@@ -185,7 +185,7 @@ def test_estimator_selects_the_uploaded_columns_by_name(cluster, client):
     train, validation = (read_buyer_frame(cluster, split) for split in ("train", "validation"))
     task = client.create_task(train=train, validation=validation, name="named columns")
 
-    payment = client.settle_quote(client.request_quote(task, ["s0000"], ignore_purchases=True))
+    payment = client.settle_quote(client.request_quote(task, ["s0000"]))
 
     estimator = client.fetch_estimator(payment)
     expected = estimator.predict_proba(validation.drop(columns="label").to_numpy())
@@ -204,6 +204,15 @@ def test_arguments_of_another_model_kind_or_role_are_refused(cluster, client, op
         create_buyer_task(cluster, client, model=ModelSpec(hidden_units=64))
     with pytest.raises(InputError, match="keep_seller_key"):
         operator.admit_party("new-buyer", "buyer", keep_seller_key=True)
+
+
+def test_arguments_that_would_be_dropped_are_refused(cluster, client, task):
+    with pytest.raises(InputError, match="there is no seller 'S0000'"):
+        client.request_quote(task, max_seller_count=1, excluded_seller_ids=["S0000"])
+    with pytest.raises(InputError, match="got a mapping"):
+        client.request_quote(task, {"s0000": 0.3})
+    with pytest.raises(InputError, match="spell the same label"):
+        create_buyer_task(cluster, client, label_groups={"a": [0], "a ": [1], "b": "*"})
 
 
 def test_mlp_ranking_offers_the_gain_of_the_quote(cluster, client):

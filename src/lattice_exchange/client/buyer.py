@@ -4,6 +4,7 @@ import asyncio
 import time
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from numbers import Real
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -403,6 +404,11 @@ def _build_quote_request(
 def _list_seller_ids(sellers: Iterable[str] | None) -> list[str] | None:
     if sellers is None:
         return None
+    if isinstance(sellers, Mapping) and any(isinstance(x, Real) for x in sellers.values()):
+        raise InputError(
+            ErrorCode.INVALID_REQUEST,
+            "expected a list of seller IDs, got a mapping; the task's weighting sets the weights",
+        )
     is_collection = isinstance(sellers, Iterable) and not isinstance(sellers, str)
     return [_get_id(seller, "seller_id") for seller in (sellers if is_collection else [sellers])]
 

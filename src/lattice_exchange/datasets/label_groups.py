@@ -32,7 +32,10 @@ def format_label_groups(label_groups: object) -> dict[str, list[str | int]]:
             return [format_label(members)]
         return [*sorted(map(format_label, members))]
 
-    return {format_label(name): list_members(members) for name, members in label_groups.items()}
+    groups = {format_label(name): list_members(members) for name, members in label_groups.items()}
+    if len(groups) < len(label_groups):
+        raise _build_error(f"two of the names {list(label_groups)} spell the same label")
+    return groups
 
 
 def resolve_label_groups(

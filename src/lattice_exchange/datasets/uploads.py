@@ -111,10 +111,12 @@ def _unify_spellings(groups: list[str]) -> list[str]:
     return [names[group] for group in groups]
 
 
-def _build_column_names(label: object, group: object, excluded: Iterable[object]) -> ColumnNames:
+def _build_column_names(label: object, group: object, excluded: object) -> ColumnNames:
     """Convert the names to text, since a data frame's may be integers."""
+    if isinstance(excluded, str) or not isinstance(excluded, Iterable):
+        excluded = () if excluded is None else (excluded,)
     return ColumnNames(
         label=None if label is None else str(label),
         group=None if group is None else str(group),
-        excluded=(excluded,) if isinstance(excluded, str) else tuple(map(str, excluded)),
+        excluded=tuple(map(str, excluded)),
     )

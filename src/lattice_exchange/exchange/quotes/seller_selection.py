@@ -174,6 +174,9 @@ class SellerSelector:
                 return "commitment_changing"
             return self._find_reason(seller_id, buyer_id, catalogue, snapshot)
 
+        for seller_id in sorted(excluded_ids):
+            if seller_id not in catalogue.listings:
+                find_reason(seller_id)  # Refuses a misspelled ID, which would exclude nobody.
         if seller_ids is None:
             self._update_index(catalogue, snapshot)
             candidate_ids = self._listed_ids
