@@ -332,14 +332,6 @@ class ReplicaSet:
         expected_count = self.count_keepalive_entries() + count
         wait_until(lambda: self.count_keepalive_entries() >= expected_count, "the log advances")
 
-    def end_snapshots(self) -> None:
-        """Make the primary discard the history that the snapshots taken so far need."""
-        with self._connect_directly(self.wait_for_primary()) as client:
-            name = "minSnapshotHistoryWindowInSeconds"
-            reply = client.admin.command("setParameter", 1, **{name: 0})
-            self.wait_for_keepalives(8)
-            client.admin.command("setParameter", 1, **{name: reply["was"]})
-
     def _connect_directly(self, index: int) -> MongoClient:
         config = load_replica_config(self.files.replica_config_files[index])
         address = config.endpoint.database_address

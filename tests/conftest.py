@@ -47,7 +47,7 @@ def get_tier(item):
     path = get_relative_path(item)
     if path.startswith(CLUSTER_PATHS) or CLUSTER_FIXTURES & set(item.fixturenames):
         return "cluster"
-    if "mongodb" in item.name.partition("[")[2]:
+    if any(server in item.name.partition("[")[2] for server in ("mongodb", "bucket")):
         return "cluster"
     return "statistical" if path.startswith(STATISTICAL_PATHS) else "unit"
 

@@ -1,4 +1,4 @@
-"""Time of queries, verification, backup and restore with many payments stored."""
+"""Time of queries with many payments stored."""
 
 import argparse
 import asyncio
@@ -8,41 +8,30 @@ import time
 from pathlib import Path
 
 from benchmarks.ledger.workload import PaymentClient, prepare_market
-from lattice_exchange.ledger.backup import restore_backup, write_backup
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.store.config import StoreConfig, open_store
-from lattice_exchange.store.sqlite import SqliteStore
 from testing.replica_set import run_replica_set
 
 
-async def measure_history(config: StoreConfig, payment_count: int, directory: Path) -> dict:
+async def measure_history(config: StoreConfig, payment_count: int) -> dict:
     await prepare_market(config)
     store = await open_store(config)
-    target_store = await SqliteStore.open(directory / "restored.sqlite3")
     ledger = Ledger(store)
     client = PaymentClient(ledger, seed=1, line_count=8)
     await client.run_closed_loop(256, lambda: len(client.log.payment_ids) < payment_count)
     await ledger.get_catalogue()
-    backup_path = directory / "backup"
     operations = {
         "get_catalogue": ledger.get_catalogue,
         "get_statement": lambda: ledger.get_statement("seller:s0"),
         "list_payments": lambda: ledger.list_payments("b0"),
-        "verify": lambda: verify_store(store),
-        "backup": lambda: write_backup(store, backup_path),
-        "restore": lambda: restore_backup(target_store, backup_path),
     }
     figures = {"payment_count": len(client.log.payment_ids)}
     for name, operation in operations.items():
         start_time = time.monotonic()
-        result = await operation()
+        await operation()
         figures[f"{name}_ms"] = round(1000 * (time.monotonic() - start_time))
-        if problems := getattr(result, "problems", None):
-            raise SystemExit(f"{name} reported {problems}")
     await store.close()
-    await target_store.close()
-    return {**figures, "backup_megabytes": round(backup_path.stat().st_size / 1e6)}
+    return figures
 
 
 def main() -> None:
@@ -50,7 +39,7 @@ def main() -> None:
     parser.add_argument("--payments", type=int, default=100_000)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name, run_replica_set(Path(name)) as replica_set:
-        measurement = measure_history(replica_set.store_config, options.payments, Path(name))
+        measurement = measure_history(replica_set.store_config, options.payments)
         print(json.dumps(asyncio.run(measurement)))
 
 

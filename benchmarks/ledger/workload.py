@@ -82,7 +82,7 @@ class PaymentClient:
         self._seed = seed
         self._line_count = line_count
         self._generator = np.random.default_rng(seed)
-        self._seller_weights = _compute_zipf_weights(SELLER_COUNT)
+        self._seller_weights = compute_zipf_weights(SELLER_COUNT)
         self._quote_count = 0
         self._idle_buyers: list[tuple[str, Counter[str]]] = []
 
@@ -153,6 +153,6 @@ async def retry_until_known(submit_command):
             await asyncio.sleep(0.1)
 
 
-def _compute_zipf_weights(count: int) -> np.ndarray:
+def compute_zipf_weights(count: int) -> np.ndarray:
     weights = np.arange(1, count + 1) ** -ZIPF_EXPONENT
     return weights / weights.sum()

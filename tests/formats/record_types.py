@@ -23,10 +23,13 @@ from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store import base, blobs
+from lattice_exchange.store.archive import markers
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 # None marks a document whose value is empty.
 DOCUMENT_TYPES = {
+    "archive/*": markers.ArchiveMarker,
+    "archiver/progress": markers.ArchiveProgress,
     "audit/outcome/*": outcome._StoredVerdict,
     "audit/pending/*": challenges.PendingAudit,
     "audit/report/*": reports._StoredReport,

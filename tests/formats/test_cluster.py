@@ -10,7 +10,7 @@ import pytest
 
 from lattice_exchange import LatticeError
 from lattice_exchange.client import verify_quote
-from lattice_exchange.ledger.backup import read_backup
+from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.protocol.api_operator import MarketSettings
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -100,12 +100,8 @@ def assert_payment_became_credit(paths, buyer, payment):
 
 def read_stored_quotes(paths):
     """Read the quotes from the backup, because a running node purges the unsold ones."""
-
-    async def read_documents():
-        return [x async for x in read_backup(paths.backup) if x.key.startswith("quote/")]
-
     public_key = msgspec.json.decode(paths.expectations.read_bytes(), type=Expectations).public_key
-    documents = asyncio.run(read_documents())
+    documents = BackupFile(paths.backup).iterate_documents("", "quote/")
     return [verify_quote(document.decode(SignedDocument), public_key) for document in documents]
 
 

@@ -5,13 +5,13 @@ import asyncio
 import pytest
 
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
 from lattice_exchange.exchange.tasks.task_store import TaskStore, build_request_key
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.store.base import DamagedStoreError, Put
 from lattice_exchange.store.blobs import CHUNK_BYTES, put_blob
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.archives import describe_broken_references
 from testing.cli import call_lattice
 from testing.stores import anyio_backend
 
@@ -100,4 +100,6 @@ async def test_deleted_party_fails_verification_and_is_not_skipped(store, paths,
 async def test_undecodable_document_is_named(store):
     await store.put_document("schema/current", b"")
 
-    assert await describe_broken_references(store) == ["a readable value of schema/current"]
+    assert await describe_broken_references(store) == [
+        "the store lacks a readable value of schema/current"
+    ]

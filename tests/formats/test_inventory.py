@@ -42,15 +42,18 @@ RAW_DECODER_COUNTS = {
     "exchange.market.evidence": 1,
     "exchange.market.schemas": 1,
     "exchange.tasks.task_jobs": 1,
-    "ledger.backup": 1,
+    "migrations.backup_file": 1,
     "seller.records.migration": 1,
     "seller.records.record_store": 2,
     "seller.records.tombstones": 1,
     "seller.records.segment_store": 1,
     "seller.state.migration": 1,
     "seller.state.database": 4,
+    # An archive's commit: this file.
+    "store.archive.runs": 2,
     # A signed document and a delivered model: `test_unknown_versions.py`.
     "cli.buyer": 1,
+    "exchange.recovery.receipt_import": 1,
     "models.export": 1,
     # Class names in the metadata of a user's file, which other tools write.
     "datasets.arrow_sources": 1,
@@ -77,6 +80,9 @@ RAW_DECODER_COUNTS = {
     "seller.worker_main": 1,
     "simulation.truth_cache": 3,
     "valuation.estimation.constants": 1,
+    # No version: temporary files that only their own process reads.
+    "ledger.payment_verification": 2,
+    "store.external_sort": 1,
     # No version of this project: a user's NumPy file.
     "datasets.memory_arrays": 1,
 }

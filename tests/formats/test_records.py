@@ -7,6 +7,7 @@ import sqlite3
 
 import msgspec
 import numpy as np
+import pytest
 
 from lattice_exchange.audit.enrollment_verifier import verify_enrollment
 from lattice_exchange.audit.manifest import decode_manifest
@@ -14,8 +15,8 @@ from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.client import load_estimator, verify_quote, verify_receipt
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.ledger.backup import read_backup
 from lattice_exchange.ledger.types import Listing
+from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.formats import decode_record
@@ -27,7 +28,7 @@ from lattice_exchange.seller.state.migration import CommitmentV1
 from lattice_exchange.seller.state.segment_files import SegmentFiles
 from lattice_exchange.store.blobs import get_blob
 from lattice_exchange.store.sqlite import SqliteStore
-from testing.cli import run_lattice_json
+from testing.cli import call_lattice, run_lattice_json
 from tests.formats.fixture import SELLER_ID, assert_fields_preserved
 from tests.formats.record_types import BLOB_TYPES, DOCUMENT_TYPES, get_record_type
 
@@ -62,7 +63,7 @@ def read_sqlite_store(paths, *, is_migrated=True):
         store = await SqliteStore.open(paths.sqlite_store)
         if is_migrated:
             await migrate_stores(store)
-        stored = {document.key: document async for document in store.iterate_snapshot("")}
+        stored = {document.key: document async for document in store.iterate_documents("")}
         blob_keys = [key for key in stored if key.startswith("blob/")]
         contents = {key: await get_blob(store, key.removeprefix("blob/")) for key in blob_keys}
         await store.close()
@@ -86,14 +87,29 @@ def test_every_record_of_the_exchange_decodes_without_loss(paths):
 
 
 def test_backup_verifies_and_holds_the_same_records(paths, expectations):
-    async def read_values():
-        return {document.key: document.value async for document in read_backup(paths.backup)}
+    saved_values = {x.key: x.value for x in BackupFile(paths.backup).iterate_documents("")}
 
     report = run_lattice_json("ledger", "verify-backup", paths.backup)
 
     assert (report["journal_hash"], report["problems"]) == (expectations.journal_hash, [])
     stored, _ = read_sqlite_store(paths, is_migrated=False)
-    assert asyncio.run(read_values()) == {key: document.value for key, document in stored.items()}
+    assert saved_values == {key: document.value for key, document in stored.items()}
+
+
+def test_backup_restores_and_continues_as_an_archive(paths, expectations, tmp_path):
+    (config_file := tmp_path / "restored.toml").write_text('kind = "sqlite"\npath = "restored"')
+    archive = tmp_path / "archive"
+
+    for arguments in [("restore", paths.backup), ("backup", "--output", archive), ("verify",)]:
+        process = call_lattice("ledger", *arguments, "--config", config_file)
+        assert (process.returncode, expectations.journal_hash in process.stdout) == (0, True)
+
+
+@pytest.mark.parametrize("damage", [lambda x: x[:-40], lambda x: x.replace(b"b0000", b"b0001")])
+def test_damaged_backup_is_refused(paths, damage):
+    paths.backup.write_bytes(damage(paths.backup.read_bytes()))
+
+    assert "invalid_file" in call_lattice("ledger", "verify-backup", paths.backup, "--json").stderr
 
 
 def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):

@@ -12,9 +12,9 @@ import pytest
 from lattice_exchange.client import load_estimator, verify_quote, verify_receipt
 from lattice_exchange.exchange import config as exchange_config
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.ledger.backup import read_backup
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import build_buyer_account_id
+from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.protocol import api_payments, api_quotes
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import load_signer
@@ -43,10 +43,6 @@ def raise_text_version(path):
     text, count = re.subn(pattern, rf"\g<1>{UNKNOWN_VERSION}", path.read_text(), count=1)
     assert count == 1, f"{path.name} has no format_version"
     path.write_text(text)
-
-
-async def read_documents(backup_path):
-    return [document async for document in read_backup(backup_path)]
 
 
 @pytest.mark.parametrize(
@@ -126,7 +122,7 @@ def test_backup_is_refused(paths, name):
     )
 
     with expect_refusal():
-        asyncio.run(read_documents(paths.backup))
+        BackupFile(paths.backup)
 
 
 @pytest.mark.parametrize(

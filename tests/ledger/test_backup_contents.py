@@ -1,8 +1,7 @@
-"""A backup has all confirmed data, restores, and replaces no file that has more."""
+"""A backup has all confirmed data, and a store serves nothing until its restore ends."""
 
 import asyncio
 import time
-from contextlib import nullcontext
 
 import msgspec
 import pytest
@@ -10,17 +9,17 @@ import pytest
 from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.ledger import backup, keys
-from lattice_exchange.ledger.backup import restore_backup, write_backup
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.journal_replay import verify_documents
+from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import PaymentLine
-from lattice_exchange.ledger.verification import verify_documents, verify_store
+from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import MAX_VALUE_BYTES, Put, StoreError
-from lattice_exchange.store.blobs import find_intact_blob, put_blob
-from lattice_exchange.store.config import open_store
+from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.archives import open_backup, restore_backup, write_backup
 
 pytestmark = pytest.mark.anyio
 
@@ -72,8 +71,8 @@ async def fail_write(*_):
 async def test_verification_finds_a_changed_or_deleted_row(stores, prefix, value, wrong_value):
     await record_purchase(stores[0])
 
-    async def iterate_damaged_documents():
-        async for document in stores[0].iterate_snapshot(""):
+    def iterate_damaged_documents(documents):
+        for document in documents:
             if not document.key.startswith(prefix):
                 yield document
             elif value is not None:
@@ -81,76 +80,7 @@ async def test_verification_finds_a_changed_or_deleted_row(stores, prefix, value
                 yield msgspec.structs.replace(document, value=damaged)
 
     assert not (await verify_store(stores[0])).problems
-    assert (await verify_documents(iterate_damaged_documents())).problems
-
-
-@pytest.mark.parametrize(
-    ("store_index", "key", "lifetime_seconds"),
-    [(0, "evidence/pilot/p", None), (1, "task/b/t", None), (1, "quote/b/q", 3600)],
-)
-async def test_backup_does_not_replace_a_file_with_a_lost_document(
-    stores, tmp_path, store_index, key, lifetime_seconds
-):
-    path, buyer_stores = tmp_path / "backup", {"east": stores[1]}
-    expires_at = lifetime_seconds and time.time() + lifetime_seconds
-    await stores[store_index].put_document(key, b"", expires_at=expires_at)
-    await stores[1].put_many([Put("task/b/kept", b""), Put("quote/b/expired", b"", 1.0)])
-    await write_backup(stores[0], path, buyer_stores)
-    await stores[1].purge_expired(time.time())
-    await write_backup(stores[0], path, buyer_stores)
-    expected_content = path.read_bytes()
-
-    await stores[store_index].delete_document(key)
-    with pytest.raises(LatticeError, match=f"lacks {key}"):
-        await write_backup(stores[0], path, buyer_stores)
-
-    assert path.read_bytes() == expected_content
-
-
-async def test_backup_does_not_replace_intact_evidence_with_damaged_evidence(stores, tmp_path):
-    await stores[0].put_document("evidence/pilot/p", b"intact")
-    await write_backup(stores[0], tmp_path / "backup")
-    await stores[0].put_document("evidence/pilot/p", b"damaged")
-
-    with pytest.raises(LatticeError, match="another value of evidence/pilot/p"):
-        await write_backup(stores[0], tmp_path / "backup")
-
-
-@pytest.mark.parametrize("is_earlier_release", [False, True])
-async def test_backup_has_a_quote_that_is_only_in_the_spools(
-    replica_set, stores, tmp_path, is_earlier_release
-):
-    config = msgspec.structs.replace(replica_set.store_config, timeout_seconds=120.0)
-    node_store, prefix = await open_store(config), f"quote/{is_earlier_release}/"
-    try:
-        node_store._spool._replicate_rows = lambda _: asyncio.Event().wait()
-        await node_store.insert_immutable(Put(f"{prefix}q", b"signed"))
-    finally:
-        await node_store.close()
-    await asyncio.to_thread(replica_set.wait_until_healthy)
-    with replica_set.hide_readiness() if is_earlier_release else nullcontext():
-        backup_store = await open_store(config)
-        try:
-            await write_backup(backup_store, tmp_path / "backup")
-        finally:
-            await backup_store.close()
-
-    await restore_backup(stores[0], tmp_path / "backup")
-
-    assert [item.value for item in await stores[0].scan_documents(prefix)] == [b"signed"]
-
-
-async def test_blobs_are_verified_on_replicas_of_an_earlier_release(replica_set):
-    content = bytes(MAX_VALUE_BYTES + 1)
-    await asyncio.to_thread(replica_set.wait_until_healthy)
-    config = msgspec.structs.replace(replica_set.store_config, timeout_seconds=30.0)
-    with replica_set.hide_readiness():
-        store = await open_store(config)
-        try:
-            await put_blob(store, "verified", content)
-            assert await find_intact_blob(store, "verified") == content
-        finally:
-            await store.close()
+    assert verify_documents(iterate_damaged_documents(await stores[0].scan_documents(""))).problems
 
 
 @pytest.mark.parametrize("buyer_store_index", [1, 2])
@@ -170,7 +100,7 @@ async def test_backup_restores_if_a_buyer_store_is_the_ledgers(stores, tmp_path,
 async def test_partly_restored_store_authenticates_and_admits_nobody(stores, tmp_path, monkeypatch):
     admission = await Directory(stores[0], "").admit_party(AdmissionRequest("b", "buyer"))
     await write_backup(stores[0], tmp_path / "backup")
-    monkeypatch.setattr(stores[1], "put_many", fail_write)
+    monkeypatch.setattr(stores[1], "import_documents", fail_write)
     with pytest.raises(StoreError):
         await restore_backup(stores[1], tmp_path / "backup")
     directory = Directory(stores[1], hash_secret("operator-key"))
@@ -190,13 +120,13 @@ async def test_partly_restored_buyer_store_serves_nothing(stores, tmp_path, monk
     await write_backup(store, path, {"east": lost_store})
     get_store = BuyerStores(store, {"east": new_store}, directory).get_store
     with monkeypatch.context() as patch:
-        patch.setattr(new_store, "put_many", fail_write)
+        patch.setattr(new_store, "import_documents", fail_write)
         with pytest.raises(StoreError):
-            await backup.restore_buyer_store(store, path, "east", new_store)
+            await restore_buyer_store(store, open_backup(path), "east", new_store)
 
     with pytest.raises(LatticeError, match="incomplete restore"):
         await get_store("b")
-    await backup.restore_buyer_store(store, path, "east", new_store)
+    await restore_buyer_store(store, open_backup(path), "east", new_store)
 
     assert (await (await get_store("b")).get_document("task/b/t")).value == b"rows"
 
@@ -206,7 +136,7 @@ async def test_buyer_store_is_not_restored_from_another_markets_backup(stores, t
     await write_backup(stores[0], tmp_path / "backup")
 
     with pytest.raises(LatticeError, match="of another ledger"):
-        await backup.restore_buyer_store(stores[1], tmp_path / "backup", "east", stores[2])
+        await restore_buyer_store(stores[1], open_backup(tmp_path / "backup"), "east", stores[2])
 
 
 async def test_backup_writes_through_a_symbolic_link(stores, tmp_path):

@@ -12,15 +12,10 @@ from pymongo import WriteConcern
 
 from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAuditEntry
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
 from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.backup import (
-    RESTORE_MARKER_KEY,
-    restore_backup,
-    restore_buyer_store,
-    write_backup,
-)
+from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
+from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.api_quotes import ModelSpec, Task
@@ -29,6 +24,7 @@ from lattice_exchange.store.base import LeaseLostError, Put, RowChanges, StoreEr
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.archives import describe_broken_references, open_backup, write_backup
 from testing.cli import call_lattice
 from tests.ledger import test_service
 from tests.ledger.test_service import RawChanges, hold_payment
@@ -118,14 +114,14 @@ async def test_damaged_document_replaces_no_backup_and_prevents_no_restore(tmp_p
         await store.close()
     intact_path, damaged_path = tmp_path / "intact.backup", tmp_path / "damaged.backup"
     assert await run_ledger_command("backup", "--output", intact_path, *config) == (0, [])
-    intact_content = intact_path.read_bytes()
 
-    execute_sql(tmp_path / f"market/{store_name}.sqlite3", "UPDATE documents SET value = x'00'")
+    flip_stored_bit(tmp_path / f"market/{store_name}.sqlite3", f"quote/{store_name}")
 
     exit_code, problems = await run_ledger_command("verify", *config)
     assert (exit_code, [f"quote/{store_name}" in item for item in problems]) == (1, [True])
-    assert (await run_ledger_command("backup", "--output", intact_path, *config))[0] != 0
-    assert intact_path.read_bytes() == intact_content
+    # Without its position in the change log, the backup reads every document again.
+    execute_sql(tmp_path / f"market/{store_name}.sqlite3", "UPDATE changes SET nonce = 0")
+    assert await run_ledger_command("backup", "--output", intact_path, *config) == (0, [])
     assert await run_ledger_command("backup", "--output", damaged_path, *config) == (1, problems)
     assert await run_ledger_command("verify-backup", damaged_path) == (1, problems)
     restore = ("restore", damaged_path, "--config", write_node_config(tmp_path / "restored"))
@@ -156,33 +152,12 @@ async def test_index_that_hides_a_row_fails_verification_and_backup(tmp_path, st
         process = await asyncio.to_thread(call_lattice, "ledger", *arguments, *config)
         assert process.returncode == 1
         assert f"{store_name}.sqlite3 fails SQLite's integrity check" in process.stderr
-    assert not backup_path.exists()
 
     execute_sql(path, "REINDEX")
     assert await run_ledger_command("backup", "--output", backup_path, *config) == (0, [])
-    assert backup_path.read_bytes().count(b"intact") == 6
-
-
-@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
-async def test_restore_adds_no_checksum_that_release_0_2_0_would_leave_outdated(
-    ledger, store, store_config, tmp_path
-):
-    execute_sql(store_config.path, "UPDATE documents SET revision = ''")
-    await write_backup(store, earlier_path := tmp_path / "earlier.backup")
-    await hold_payment(ledger)
-    await write_backup(store, mixed_path := tmp_path / "mixed.backup")
-
-    expected_checksums = {x.key: x.checksum for x in await store.scan_documents("ledger/")}
-    assert {bool(checksum) for checksum in expected_checksums.values()} == {False, True}
-    for path in (earlier_path, mixed_path):
-        restored_store = await SqliteStore.open(path.with_suffix(".sqlite3"))
-        await restore_backup(restored_store, path)
-        checksums = {x.key: x.checksum for x in await restored_store.scan_documents("ledger/")}
-        await restored_store.close()
-        if path == earlier_path:
-            assert set(checksums.values()) == {""}
-        else:
-            assert checksums == expected_checksums
+    for name in ("", "east"):
+        documents = open_backup(backup_path).iterate_documents(name, "quote/")
+        assert [document.value for document in documents] == [b"intact"] * 3
 
 
 def flip_stored_bit(path, key, index=-1):
@@ -385,9 +360,9 @@ async def test_restore_of_a_buyer_store_treats_damaged_documents_as_lost(tmp_pat
     for key in ("quote/saved", "quote/later"):
         flip_stored_bit(tmp_path / "east", key)
 
-    report = await restore_buyer_store(store, path, "east", east)
+    report = await restore_buyer_store(store, open_backup(path), "east", east)
 
-    documents = await east.scan_documents("")
+    documents = await east.scan_documents("quote/")
     await asyncio.gather(store.close(), east.close())
     assert {x.key: x.value for x in documents} == {
         "quote/kept": b"intact",
@@ -433,28 +408,20 @@ async def test_lease_with_a_damaged_row_gets_a_new_holder(store, store_config, k
 
 
 @pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
-async def test_damaged_feed_continues_above_its_readers_version(store, store_config, tmp_path):
+async def test_damaged_feed_continues_above_its_readers_version(store, store_config):
     for value in range(3):
         await store.set_feed_entry("rosters", "old", value)
     await store.put_many([Put("presence/roster/old", b"roster"), Put("node/old", b"status")])
     for key in ("feed/rosters", "presence/roster/old", "node/old"):
         flip_stored_bit(store_config.path, key)
-    await write_backup(store, tmp_path / "backup")
-    restored_store = await SqliteStore.open(tmp_path / "restored")
-    await restore_backup(restored_store, tmp_path / "backup")
 
-    for target in (store, restored_store):
-        await target.set_feed_entry("rosters", "new", 1)
-        changes = await target.read_feed("rosters", 3)
-        assert (changes.version > 3, changes.values, changes.is_complete) == (
-            True,
-            {"new": 1},
-            True,
-        )
-        assert await target.get_document("presence/roster/old") is None
-        assert await target.scan_documents("node/") == []
-        assert not (await verify_store(target)).problems
-    await restored_store.close()
+    await store.set_feed_entry("rosters", "new", 1)
+
+    changes = await store.read_feed("rosters", 3)
+    assert (changes.version > 3, changes.values, changes.is_complete) == (True, {"new": 1}, True)
+    assert await store.get_document("presence/roster/old") is None
+    assert await store.scan_documents("node/") == []
+    assert not (await verify_store(store)).problems
 
 
 @pytest.mark.parametrize("has_checksum", [True, False])
@@ -475,10 +442,14 @@ async def test_restore_of_a_buyer_store_repairs_a_sold_tasks_request(
     problems = await describe_broken_references(east)
 
     await restore_buyer_store(
-        store, tmp_path / backup_time, "east", east, lambda: tasks.repair_incomplete_tasks("b")
+        store,
+        open_backup(tmp_path / backup_time),
+        "east",
+        east,
+        lambda: tasks.repair_incomplete_tasks("b"),
     )
 
-    assert problems == ["an intact value of blob/task/b/t/retained, which task/b/t needs"]
+    assert ["blob/task/b/t/retained, which task/b/t needs" in item for item in problems] == [True]
     task = await tasks.get_task("b", "t")
     assert (task.expires_at, await tasks.get_request(task)) == (None, request)
     assert await describe_broken_references(east) == []
@@ -508,7 +479,11 @@ async def test_restore_of_a_buyer_store_treats_an_undecodable_old_row_as_lost(
     await write_backup(store, tmp_path / "damaged", {"east": east})
 
     report = await restore_buyer_store(
-        store, tmp_path / backup_name, "east", east, lambda: tasks.repair_incomplete_tasks("b")
+        store,
+        open_backup(tmp_path / backup_name),
+        "east",
+        east,
+        lambda: tasks.repair_incomplete_tasks("b"),
     )
 
     if backup_name == "intact":

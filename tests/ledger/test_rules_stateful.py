@@ -1,6 +1,5 @@
 """Random batches of commands against a sequential escrow model, without a store."""
 
-import asyncio
 from collections import Counter
 
 from hypothesis import given, settings
@@ -14,6 +13,7 @@ from lattice_exchange.ledger.account_rules import (
     TransferFunds,
 )
 from lattice_exchange.ledger.committer import CommandBatch
+from lattice_exchange.ledger.journal_replay import verify_documents
 from lattice_exchange.ledger.listing_rules import DelistCommitment, PublishCommitment
 from lattice_exchange.ledger.payment_rules import (
     HoldPayment,
@@ -29,7 +29,6 @@ from lattice_exchange.ledger.types import (
     PaymentLine,
     derive_payment_id,
 )
-from lattice_exchange.ledger.verification import verify_documents
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.base import Document
 
@@ -311,11 +310,11 @@ class LedgerMachine(RuleBasedStateMachine):
             )
 
     def teardown(self):
-        async def iterate_documents():
+        def iterate_documents():
             for key, value in sorted(getattr(self, "table", {}).items()):
                 yield Document(key, value, "")
 
-        assert asyncio.run(verify_documents(iterate_documents())).problems == []
+        assert verify_documents(iterate_documents()).problems == []
 
 
 TestLedgerMachine = LedgerMachine.TestCase

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.backup import restore_backup, write_backup
+from lattice_exchange.ledger.recovery.restore import restore_stores
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import (
     Account,
@@ -22,6 +22,7 @@ from lattice_exchange.store.base import RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.archives import open_backup, restore_backup, write_backup
 from testing.cli import run_lattice, run_lattice_json
 
 pytestmark = pytest.mark.anyio
@@ -296,7 +297,7 @@ async def test_backup_under_load_restores_consistent_ledger(ledger, store, spare
     await restore_backup(spare_store, tmp_path / "backup")
 
     assert report.problems == []
-    assert stat.S_IMODE((tmp_path / "backup").stat().st_mode) == 0o600
+    assert stat.S_IMODE((tmp_path / "backup").stat().st_mode) == 0o700
     assert await verify_store(spare_store) == report
     sketch = await spare_store.get_document("sketch/x")
     assert (sketch.value, sketch.expires_at) == (b"irreplaceable", 5.0)
@@ -316,7 +317,7 @@ async def test_interrupted_restore_blocks_ledger_and_resumes(
         raise StoreError(ErrorCode.OUTCOME_UNKNOWN, "injected")
 
     with monkeypatch.context() as patch:
-        patch.setattr(store, "put_many", fail_write)
+        patch.setattr(store, "import_documents", fail_write)
         await assert_refused(restore_backup(store, tmp_path / "backup"), ErrorCode.OUTCOME_UNKNOWN)
     early_ledger = Ledger(store)
     for call in (
@@ -337,37 +338,36 @@ async def test_interrupted_restore_blocks_ledger_and_resumes(
     assert await Ledger(store).get_account(BUYER) == Account(BUYER, 7)
 
 
-@pytest.mark.parametrize(
-    "damage",
-    [lambda data: data[:-40], lambda data: data.replace(b"value!", b"value?"), lambda _: b"text"],
-)
+@pytest.mark.parametrize("damage", [lambda data: data[:-1], lambda data: data[::-1]])
 async def test_damaged_backup_changes_nothing(store, spare_store, tmp_path, damage):
-    await spare_store.put_document("document", b"value!")
-    path = tmp_path / "backup"
-    await write_backup(spare_store, path)
-    path.write_bytes(damage(path.read_bytes()))
+    await Ledger(spare_store).record_deposit(BUYER, 7, idempotency_key="funding")
+    await write_backup(spare_store, tmp_path / "backup")
+    paths = [path for path in (tmp_path / "backup").rglob("*") if path.is_file()]
 
-    await assert_refused(restore_backup(store, path), ErrorCode.INVALID_FILE)
-    assert await store.scan_documents("") == []
+    for path in paths:
+        path.write_bytes(damage(content := path.read_bytes()))
+        await assert_refused(restore_backup(store, tmp_path / "backup"), ErrorCode.INVALID_FILE)
+        path.write_bytes(content)
+
+    assert (len(paths), await store.scan_documents("")) == (4, [])
 
 
-async def test_backup_is_replaced_only_by_its_consistent_successor(
-    ledger, store, spare_store, tmp_path
-):
+async def test_backup_keeps_its_last_consistent_state(ledger, store, spare_store, tmp_path):
     path = tmp_path / "backup"
     await write_backup(store, path)
     await hold_payment(ledger)
-    assert (await write_backup(store, path)).payment_count == 1
-    expected_content = path.read_bytes()
+    expected_report, until = await write_backup(store, path), open_backup(path).archived_at
 
-    with pytest.raises(LatticeError, match="lacks its journal entry 4"):
+    with pytest.raises(LatticeError, match="lacks journal entry 4"):
         await write_backup(spare_store, path)
     await store.run_transaction(RawChanges(RowChanges(deletes=[keys.ACCOUNT_PREFIX + BUYER])))
+    assert (await write_backup(store, path)).problems
     with pytest.raises(LatticeError, match="inconsistent"):
-        await write_backup(store, path)
+        await restore_backup(spare_store, path)
+    await restore_stores({"": spare_store}, open_backup(path, until))
 
-    assert path.read_bytes() == expected_content
-    assert (await write_backup(store, tmp_path / "damaged-backup")).problems
+    assert (expected_report.payment_count, expected_report.problems) == (1, [])
+    assert await verify_store(spare_store) == expected_report
 
 
 async def test_commands_back_up_restore_and_verify(ledger, store, store_config, tmp_path):

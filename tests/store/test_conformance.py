@@ -9,6 +9,8 @@ from lattice_exchange.exchange.background import run_in_background, run_periodic
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import (
     MAX_VALUE_BYTES,
+    ChangeBatch,
+    ChangeLogGapError,
     FeedChanges,
     LeaseLostError,
     Put,
@@ -222,25 +224,47 @@ async def test_failed_transaction_releases_lock(store, other_store):
     assert (await store.get_document("ledger/count")).value == b"1"
 
 
-async def test_snapshot_ignores_later_writes(store):
-    # Large enough to need several pages from either engine.
-    keys = [f"k{index:04d}" for index in range(2500)]
-    await store.put_many([Put(key, b"old") for key in keys])
-    snapshot = store.iterate_snapshot("k")
-    documents = [await anext(snapshot)]
+async def test_change_log_has_each_committed_change_once(store):
+    await store.put_many([Put("changed", b"old"), Put("deleted", b""), Put("purged", b"", 1.0)])
+    position = (await store.read_changes(await store.get_change_position())).position
+    fence = await LeaseManager(store, "node").try_acquire("job")
+    await store.write_documents(
+        [Put("changed", b"new")], ["deleted"], expected_revisions={"absent": None}, fence=fence
+    )
+    await store.put_if_absent("changed", b"refused")
+    await store.run_transaction(IncrementProgram())
+    await store.purge_expired(2.0)
 
-    await store.write_documents([Put(keys[-2], b"new"), Put("k9999", b"new")], [keys[-1]])
-    documents += [document async for document in snapshot]
+    batch = await store.read_changes(position)
 
-    assert [(item.key, item.value) for item in documents] == [(key, b"old") for key in keys]
+    expected_documents = await store.get_many(batch.documents)
+    assert batch.documents == dict.fromkeys(batch.documents) | expected_documents
+    assert {"changed", "deleted", "purged", "ledger/count"} <= batch.documents.keys()
+    assert (batch.is_complete, fence.key in batch.documents) == (True, False)
+    assert await store.read_changes(batch.position) == ChangeBatch({}, batch.position, True)
+    with pytest.raises(ChangeLogGapError):
+        await store.read_changes(batch.position + "0")
 
 
-async def test_snapshot_continues_after_a_page_that_its_size_cut_short(store):
+async def test_export_and_change_log_continue_after_a_full_batch(store):
     keys = [f"k{index}" for index in range(5)]
+    batches = [await store.read_changes(await store.get_change_position())]
     for key in keys:
-        await store.put_document(key, bytes(MAX_VALUE_BYTES // 2))
+        await store.put_document(key, bytes(MAX_VALUE_BYTES))
 
-    assert [document.key async for document in store.iterate_snapshot("k")] == keys
+    exported_keys = [None]
+    while documents := await store.export_documents(exported_keys[-1]):
+        assert len(documents) <= 2
+        exported_keys += [document.key for document in documents]
+    for _ in range(3):
+        batches.append(await store.read_changes(batches[-1].position))
+
+    assert exported_keys[1:] == keys
+    assert [(sorted(batch.documents), batch.is_complete) for batch in batches[1:]] == [
+        (keys[:2], False),
+        (keys[2:4], False),
+        (keys[4:], True),
+    ]
 
 
 async def test_takeover_requires_observed_silence_and_fences_old_holder(store, other_store):

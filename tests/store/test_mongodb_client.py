@@ -13,8 +13,8 @@ from pymongo.errors import NetworkTimeout, OperationFailure, ServerSelectionTime
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
-from lattice_exchange.store import mongodb, mongodb_client, mongodb_transactions
-from lattice_exchange.store.base import Put, RowChanges, StoreError
+from lattice_exchange.store import mongodb_client, mongodb_transactions
+from lattice_exchange.store.base import RowChanges, StoreError
 from lattice_exchange.store.config import MongoConfig, open_store
 from lattice_exchange.store.mongodb_client import (
     DATABASE_NAME,
@@ -111,21 +111,6 @@ async def test_scan_is_repeated_after_a_reply_without_operation_time(replica_set
 
     monkeypatch.setattr(store._linearizable, "find_one", answer_without_time)
     assert await store.scan_documents("absent/") == []
-    await store.close()
-
-
-@pytest.mark.anyio
-async def test_read_that_outlasts_the_snapshot_window_names_the_setting(replica_set, monkeypatch):
-    monkeypatch.setattr(mongodb, "_SNAPSHOT_PAGE_SIZE", 1)
-    store = await open_store(replica_set.store_config)
-    await store.put_many([Put(f"row/{index}", b"") for index in range(2)])
-    snapshot = store.iterate_snapshot("row/")
-    await anext(snapshot)
-    await asyncio.to_thread(replica_set.end_snapshots)
-
-    with pytest.raises(StoreError, match="snapshot_window_seconds"):
-        async for _ in snapshot:
-            pass
     await store.close()
 
 

@@ -7,7 +7,9 @@ import msgspec
 import pytest
 from pymongo.errors import AutoReconnect
 
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.administration import open_stores
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import open_store
 from lattice_exchange.store.replication.config import load_replica_config
@@ -15,6 +17,7 @@ from lattice_exchange.store.replication.data_directory import DataDirectory
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.provisioning import provision_replica_set
 from lattice_exchange.store.replication.server import MongodServer
+from testing.archives import write_backup
 from testing.cli import run_lattice, run_lattice_json
 from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints
 from testing.waiting import wait_until
@@ -188,3 +191,34 @@ def test_two_lost_disks_need_operator_confirmation(replica_set):
 
     assert sum(row["is_primary"] for row in rows) == 1
     assert_no_write_is_lost(replica_set)
+
+
+def test_stale_survivor_is_completed_from_the_archive(replica_set, tmp_path):
+    leader, follower, survivor = assign_roles(replica_set)
+    store_option = ("--config", replica_set.files.store_config_file)
+    archive_option = ("--archive", tmp_path / "archive")
+
+    async def record_deposit(idempotency_key):
+        config = msgspec.structs.replace(replica_set.store_config, timeout_seconds=120.0)
+        async with open_stores({"": config}) as stores:
+            ledger = Ledger(stores[""])
+            transfer = await ledger.record_deposit("buyer:b", 1, idempotency_key=idempotency_key)
+            await write_backup(stores[""], tmp_path / "archive")
+        return transfer.account.available_cents
+
+    asyncio.run(record_deposit("on three disks"))
+    replica_set.kill_replicas(survivor)
+    replica_set.write_documents()
+    asyncio.run(record_deposit("on two disks"))
+    replica_set.kill_replicas(leader, follower)
+    for index in (leader, follower):
+        replica_set.erase_disk(index)
+    replica_set.start_replicas(*REPLICA_INDEXES)
+
+    config_option = ("--config", replica_set.files.replica_config_files[0])
+    recovery = run_lattice("replica", "force-recovery", *config_option, *archive_option)
+
+    assert "was completed" in recovery.stderr
+    assert_no_write_is_lost(replica_set)
+    run_lattice("ledger", "verify", *store_option, *archive_option)
+    assert asyncio.run(record_deposit("after the recovery")) == 3

@@ -23,7 +23,8 @@ def test_each_role_starts_from_its_own_configuration(tmp_path):
     subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
     hosts = {name: f"{subnet}.{index}" for index, name in enumerate(HOST_VARIABLES, start=1)}
     blocks = read_code_blocks("deployment.md", "sh") + read_code_blocks("operator.md", "sh")
-    environment = build_environment(hosts | {"STATE": str(tmp_path / "state")})
+    paths = {"STATE": str(tmp_path / "state"), "ARCHIVE": str(tmp_path / "archive")}
+    environment = build_environment(hosts | paths)
 
     run_code("\n".join([STOP_SERVERS_ON_EXIT, *blocks, SAVE_RESULTS]), "sh", tmp_path, environment)
 
@@ -36,6 +37,7 @@ def test_each_role_starts_from_its_own_configuration(tmp_path):
         "north-clinic": "admitted",
         "south-clinic": "listed",
     }
+    assert status["archive_lag_seconds"] is not None
     assert account["available_cents"] == 4_000_000
     assert [party["status"] for party in parties] == ["active", "revoked", "active"]
     assert parties[0]["quota"]["tasks_per_day"] == 500

@@ -44,7 +44,7 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
             cluster, buyer, train=(-features, labels), name="after the loss"
         )
 
-        assert "was not replaced" in run_command("backup", "--output", backup_file).stderr
+        assert "east is behind the archive" in run_command("backup", "--output", backup_file).stderr
         verification = run_command("verify", "--json")
         assert (verification.returncode, saved_quote.task_id in verification.stdout) == (1, True)
 

@@ -1,11 +1,16 @@
 """A market is backed up under load, its clinics change, and the backup is restored.
 
-The nodes keep their caches, and no clinic runs a command after the restore.
+Later, every disk of its stores is destroyed under load, and its archive is restored. The nodes keep
+their caches, and no clinic runs a command after a restore.
 """
 
+import itertools
 import shutil
+import threading
+import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -93,6 +98,9 @@ def drill(request, tmp_path_factory):
         replica_count=request.param,
         exchange_settings={
             "buyer_stores": {"east": {"kind": "sqlite", "path": str(buyer_store_file)}},
+            "archive": str(directory / "archive"),
+            # No receipt overtakes the archive, however slow the machine is.
+            "archive_wait_seconds": 300.0,
             # A payment right after the restore waits for its seller's reconnection.
             "market": {"audit_timeout_seconds": 300.0},
         },
@@ -133,12 +141,18 @@ def drill(request, tmp_path_factory):
         assert expected_states[ERASING].references != expected_states[ERASING].published.segments
         data_directory = Path(cluster.state.get_process(PROOFLESS).data_directory)
         next(data_directory.rglob("update-1.bin")).unlink()  # As release 0.2.0 did.
+        cluster.kill_process("archiver-0")
         replace_stores(cluster, buyer_store_file.parent)
-        run_lattice("ledger", "restore", backup_file, *get_config_option(cluster))
+        for arguments in [
+            ("restore", backup_file, "--ignore-archive"),
+            ("archive", "--once", "--accept-data-loss"),
+        ]:
+            run_lattice("ledger", *arguments, *get_config_option(cluster))
         cluster.start()
         yield SimpleNamespace(
             cluster=cluster,
             task=task,
+            buyer_store_directory=buyer_store_file.parent,
             old_quotes=old_quotes,
             expected_states=expected_states,
             statuses=statuses,
@@ -227,3 +241,74 @@ def test_clinic_sells_after_a_restore(drill, seller_id):
 
 def test_restored_market_verifies(drill):
     run_lattice("ledger", "verify", *get_config_option(drill.cluster))
+
+
+class ConfirmedWrites:
+    """Keeps paying and depositing until `stop_event` is set, and records each confirmation."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.stop_event = threading.Event()
+        self.payments = []
+        self.deposit_keys = []
+
+    def make_payments(self, buyer_id):
+        with self.cluster.create_client(buyer_id, retry_seconds=0.0) as buyer:
+            task = create_buyer_task(self.cluster, buyer, buyer_id, name="under load")
+            seller_ids = itertools.cycle([ERASING, APPENDING, REISSUING, LATE])
+            while not self.stop_event.wait(0.05):
+                with suppress(LatticeError):
+                    payment = buyer.settle_quote(buyer.request_quote(task, [next(seller_ids)]))
+                    self.payments.append(payment)
+
+    def make_deposits(self):
+        with self.cluster.create_operator_client(retry_seconds=0.0) as operator:
+            while not self.stop_event.wait(0.05):
+                with suppress(LatticeError):
+                    operator.record_deposit("b0001", 1, idempotency_key=(key := uuid.uuid4().hex))
+                    self.deposit_keys.append(key)
+
+
+def test_archive_has_every_confirmed_write_after_all_disks_are_destroyed_under_load(drill):
+    cluster, writes = drill.cluster, ConfirmedWrites(drill.cluster)
+    cluster.start()
+    expected_statuses = get_statuses(cluster)
+    with ThreadPoolExecutor() as executor:
+        loads = [executor.submit(writes.make_payments, key) for key in ("b0000", "b0001")]
+        loads.append(executor.submit(writes.make_deposits))
+        try:
+            wait_until(
+                lambda: sum(item.amount_cents > 0 for item in writes.payments) >= 3,
+                "three payments have moved funds",
+            )
+            # The stores outlive the archiver, so that they commit writes which it never sees.
+            cluster.kill_process("archiver-0")
+            time.sleep(1)
+            for process in cluster.state.list_processes("replica"):
+                cluster.kill_process(process.id)
+        finally:
+            writes.stop_event.set()
+            cluster.kill_process("exchange-0")
+    for load in loads:
+        load.result()
+    expected_spending = {key: read_node_state(cluster, key).spending for key in SELLER_IDS}
+    shutil.rmtree(cluster.state.get_process("exchange-0").data_directory)
+
+    replace_stores(cluster, drill.buyer_store_directory)
+    run_lattice("ledger", "restore", *get_config_option(cluster))
+    cluster.start()
+
+    for payment in writes.payments:
+        with cluster.create_client(payment.buyer_id) as buyer:
+            assert buyer.get_payment(payment.payment_id).receipt == payment.receipt is not None
+            if payment.status == "settled":
+                assert buyer.wait_for_delivery(payment).status == "delivered"
+    with cluster.create_client("b0001") as buyer:
+        references = {entry.reference for entry in buyer.iterate_statement()}
+    assert set() < set(writes.deposit_keys) <= references
+    for seller_id in SELLER_IDS:
+        status, expected = get_statuses(cluster)[seller_id], expected_statuses[seller_id]
+        assert (status.quotable, status.commitment_id) == (True, expected.commitment_id)
+        assert status.completed_pilot_count == expected.completed_pilot_count
+        assert read_node_state(cluster, seller_id).spending == expected_spending[seller_id]
+    run_lattice("ledger", "verify", *get_config_option(cluster))

@@ -20,6 +20,7 @@ from lattice_exchange.simulation.cluster import (
 )
 from lattice_exchange.simulation.cluster.options import DEFAULT_DEPOSIT_CENTS, LOCAL_TASKS_PER_DAY
 from lattice_exchange.simulation.cluster.state import STATE_FILE_NAME, read_own_state
+from lattice_exchange.store.archive.locations import resolve_location
 
 app = typer.Typer()
 
@@ -54,6 +55,12 @@ def start_cluster(
     wait_for_pilots: Annotated[
         bool, typer.Option(help="Wait for the first pilots, which MLP quotes need to be accurate.")
     ] = True,
+    archive: Annotated[
+        str | None,
+        typer.Option(
+            help="A directory or s3://BUCKET/PREFIX. Default: STATE/archive with replicas."
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Start whatever is not running, and wait until each seller is listed or rejected."""
@@ -65,6 +72,7 @@ def start_cluster(
         deposit_cents=deposit_cents,
         tasks_per_day=tasks_per_day,
         wait_for_pilots=wait_for_pilots,
+        exchange_settings={"archive": resolve_location(archive, Path.cwd())} if archive else {},
     )
     if is_restart := (state_directory / STATE_FILE_NAME).exists():
         restart_options.require_applicable_counts(
@@ -114,7 +122,7 @@ def show_status(state_directory: StateOption, as_json: JsonOption = False) -> No
             "running": processes.is_running(record),
             "log_file": record.log_file,
         }
-        for record in read_state(state_directory).processes
+        for record in read_state(state_directory).list_processes()
     ]
     print_result(rows, as_json=as_json)
 

@@ -19,6 +19,7 @@ from lattice_exchange.exchange.provisioning import (
 )
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.archive.locations import resolve_location
 from lattice_exchange.store.config import MongoConfig, SqliteConfig, StoreConfig, load_store_config
 
 app = typer.Typer()
@@ -40,6 +41,10 @@ def initialize_node(
         Path | None,
         typer.Option("--store", help="From `lattice replica provision`. Default: embedded SQLite."),
     ] = None,
+    archive: Annotated[
+        str | None,
+        typer.Option(help="The directory or s3://BUCKET/PREFIX of `lattice ledger archive`."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a node's configuration and keys. The first call also creates the market's keys.
@@ -55,6 +60,9 @@ def initialize_node(
         _require_same_options(context, config_file)
     node_config_files = list(directory.glob(f"nodes/*/{CONFIG_FILE_NAME}"))
     keys = MarketKeys.load_or_create(directory / "keys", node_config_files)
+    settings = settings or read_shared_settings(node_config_files)
+    if archive is not None:
+        settings["archive"] = resolve_location(archive, Path.cwd())
     endpoint = NodeEndpoint(host, api_port, gateway_port, listen_host or host)
     config_file = provision_node(
         directory / "nodes" / node_id,
@@ -62,7 +70,7 @@ def initialize_node(
         endpoint,
         keys,
         store,
-        {"worker_count": worker_count, **(settings or read_shared_settings(node_config_files))},
+        {"worker_count": worker_count, **settings},
     )
     config = load_config(config_file)
     summary = {

@@ -1,199 +1,285 @@
-"""`lattice ledger`: verify, back up and restore a store."""
+"""`lattice ledger`: verify, archive, back up and restore the stores."""
 
 import asyncio
 import sys
-from collections.abc import Awaitable, Callable, Mapping
-from contextlib import AsyncExitStack, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from datetime import datetime
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
-import msgspec
 import typer
 
 from lattice_exchange.cli.output import JsonOption, print_result
-from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.recovery.market_verification import (
+    read_store_assignments,
+    verify_market,
+    verify_saved_market,
+)
+from lattice_exchange.exchange.recovery.receipt_import import (
+    ReceiptImporter,
+    find_lost_receipts,
+    iterate_receipts,
+    read_node_receipts,
+)
 from lattice_exchange.exchange.settlement.sold_documents import (
-    MissingDocument,
-    find_missing_documents,
     repair_buyer_store,
 )
-from lattice_exchange.exchange.settlement.stored_references import (
-    describe_broken_references,
-    describe_missing_documents,
+from lattice_exchange.ledger.journal_replay import VerificationReport
+from lattice_exchange.ledger.recovery.archiver import write_backup
+from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
+from lattice_exchange.ledger.recovery.daemon import run_archiver
+from lattice_exchange.ledger.recovery.history import (
+    compare_with_archive,
+    find_continuation,
+    read_saved_head,
 )
-from lattice_exchange.ledger.backup import (
-    read_saved_store,
-    read_store_names,
-    restore_backup,
-    restore_buyer_store,
-    verify_backup_file,
-    write_backup,
-)
-from lattice_exchange.ledger.backup_succession import describe_store
+from lattice_exchange.ledger.recovery.restore import restore_stores
 from lattice_exchange.ledger.verification import (
-    MAX_PROBLEM_COUNT,
-    VerificationReport,
-    verify_store,
+    add_problems,
 )
+from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.migrations.store.runner import migrate_restored_buyer_store, migrate_stores
+from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import DamagedStoreError, Store
-from lattice_exchange.store.config import (
-    SqliteConfig,
-    StoreConfig,
-    load_buyer_store_configs,
-    load_store_config,
-    open_store,
+from lattice_exchange.protocol.formatting import format_time
+from lattice_exchange.protocol.signatures import load_signer
+from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.archive.commits import describe_gaps
+from lattice_exchange.store.archive.locations import load_archive_location, open_objects
+from lattice_exchange.store.archive.snapshot import (
+    SavedStores,
+    Snapshot,
+    describe_store,
+    read_snapshot,
 )
+from lattice_exchange.store.base import DamagedStoreError, Store
+from lattice_exchange.store.config import load_store_configs
+
+T = TypeVar("T")
+Stores = dict[str, Store]
 
 app = typer.Typer()
+
+_LOCATION_HELP = "A directory or s3://BUCKET/PREFIX. Default: `archive` in the configuration."
 
 ConfigOption = Annotated[
     Path, typer.Option("--config", help="An exchange node's configuration, or a store.toml.")
 ]
-BackupArgument = Annotated[Path, typer.Argument(exists=True, dir_okay=False)]
+OutputOption = Annotated[str | None, typer.Option("--output", help=_LOCATION_HELP)]
+UntilOption = Annotated[
+    str | None,
+    typer.Option(help="Use the last state at or before this time, as in 2027-03-01T14:30:00Z."),
+]
 
 
 @app.command("verify")
-def verify_ledger(config_file: ConfigOption, as_json: JsonOption = False) -> None:
-    """Check every row against its checksum and the journal. Exits with 1 on a difference."""
+def verify_ledger(
+    config_file: ConfigOption,
+    location: Annotated[str | None, typer.Option("--archive", help=_LOCATION_HELP)] = None,
+    ignores_archive: Annotated[
+        bool, typer.Option("--ignore-archive", help="For a machine that cannot read the archive.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Check each row against its checksum, the journal and the archive. Exits with 1 on a fault."""
 
-    async def verify_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
-        report = await verify_store(store, buyer_stores)
-        return await _add_missing_documents(report, store, buyer_stores)
+    async def verify_stores(stores: Stores) -> VerificationReport:
+        losses = []
+        with suppress(DamagedStoreError):  # The report names the damaged row.
+            if not ignores_archive:
+                archive_location = location or load_archive_location(config_file)
+                losses += await compare_with_archive(stores, archive_location)
+            receipts = await find_lost_receipts(stores[""], read_node_receipts(config_file))
+            template = "the store lacks payment {}, whose receipt this node has"
+            losses += [template.format(receipt.payment_id) for receipt in receipts]
+        return add_problems(await verify_market(stores), losses)
 
     _print_report(_run_on_stores(config_file, verify_stores), as_json)
 
 
-@app.command("backup")
-def back_up_store(
+@app.command("archive")
+def archive_stores(
     config_file: ConfigOption,
-    output_file: Annotated[Path, typer.Option("--output", dir_okay=False)],
+    location: OutputOption = None,
+    is_single_update: Annotated[
+        bool, typer.Option("--once", help="Exit as soon as the archive is up to date.")
+    ] = False,
+    accepts_data_loss: Annotated[
+        bool,
+        typer.Option("--accept-data-loss", help="With --once: follow a store that is behind."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Save a consistent snapshot of each store while it is in use, and verify the copy."""
-    if not output_file.parent.is_dir():
-        raise LatticeError(ErrorCode.INVALID_FILE, f"{output_file.parent} is not a directory")
+    """Copy each change of the stores into an archive, until SIGTERM or SIGINT."""
+    location = _require_location(location, config_file)
+    if is_single_update:
+        update = partial(_update_archive, config_file, location, accepts_data_loss)
+        snapshot = _run_on_stores(config_file, update)
+        head = read_saved_head(snapshot)
+        summary = {"entry_count": head.journal_sequence, "journal_hash": head.journal_hash}
+        print_result(summary | {"archived_at": snapshot.archived_at}, as_json=as_json)
+    elif accepts_data_loss:
+        raise typer.BadParameter("--accept-data-loss needs --once")
+    else:
+        run_archiver(config_file, location)
 
-    async def save_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
-        directory = Directory(store, operator_key_hash="")
-        with suppress(DamagedStoreError):  # The backup salvages the other rows, and reports it.
-            await directory.refresh_state()
-        for party in directory.list_parties():
-            if (name := directory.get_store_name(party.party_id)) and name not in buyer_stores:
-                raise LatticeError(
-                    ErrorCode.INVALID_REQUEST,
-                    f"{config_file} lacks buyer_stores.{name}; pass a node's configuration",
-                )
-        report = await write_backup(store, output_file, buyer_stores)
-        return await _add_missing_documents(report, store, buyer_stores)
+
+@app.command("backup")
+def back_up_stores(
+    config_file: ConfigOption, location: OutputOption = None, as_json: JsonOption = False
+) -> None:
+    """Bring an archive up to date once while the stores are in use, and verify it."""
+    output_location = _require_location(location, config_file)
+
+    async def save_stores(stores: Stores) -> VerificationReport:
+        snapshot = await _update_archive(config_file, output_location, False, stores)
+        assignments = await read_store_assignments(stores[""])
+        return await asyncio.to_thread(verify_saved_market, snapshot, assignments)
 
     _print_report(_run_on_stores(config_file, save_stores), as_json)
 
 
 @app.command("verify-backup")
-def verify_backup(backup_file: BackupArgument, as_json: JsonOption = False) -> None:
-    """Check the checksums, the ledger and the references of a backup."""
-
-    async def verify_file() -> VerificationReport:
-        report = await verify_backup_file(backup_file)
-        return await _add_missing_saved_documents(report, backup_file)
-
-    _print_report(asyncio.run(verify_file()), as_json)
+def verify_backup(location: str, until: UntilOption = None, as_json: JsonOption = False) -> None:
+    """Check the checksums, the ledger and the references of a backup or an archive."""
+    report = verify_saved_market(saved := _open_saved_stores(location, until))
+    if isinstance(saved, Snapshot):
+        report = add_problems(report, describe_gaps(saved.objects))
+    _print_report(report, as_json)
 
 
 @app.command("restore")
-def restore_store(
-    backup_file: BackupArgument,
+def restore_backup(
     config_file: ConfigOption,
+    location: Annotated[str | None, typer.Argument(help=_LOCATION_HELP)] = None,
+    until: UntilOption = None,
+    ignores_archive: Annotated[
+        bool,
+        typer.Option("--ignore-archive", help="Add nothing later from `archive` or receipts."),
+    ] = False,
     buyer_store_name: Annotated[
         str | None,
         typer.Option("--buyer-store", help="Only add what this store lacks, and keep the ledger."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Load a backup into empty stores of either engine."""
+    """Load a backup or an archive into empty stores of either engine."""
+    saved = _open_saved_stores(_require_location(location, config_file), until)
+    archive_location = load_archive_location(config_file)
+    restores_latest = until is None and not ignores_archive
+    if location and archive_location and restores_latest:
+        saved = _prefer_archive(saved, archive_location)
 
-    async def restore_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
+    async def load_stores(stores: Stores) -> VerificationReport:
         if (name := buyer_store_name) is None:
-            report = await restore_backup(store, backup_file, buyer_stores)
-            await migrate_stores(store, buyer_stores.values())
-            return await _add_missing_saved_documents(report, backup_file)
-        if name not in buyer_stores:
-            raise LatticeError(
-                ErrorCode.INVALID_REQUEST, f"{config_file} lacks buyer_stores.{name}"
-            )
-        repair_store = partial(_repair_and_report_losses, store, name, buyer_stores[name])
-        return await restore_buyer_store(store, backup_file, name, buyer_stores[name], repair_store)
+            report = await restore_stores(stores, saved)
+            await migrate_stores(stores[""], [stores[key] for key in stores if key])
+            report = await asyncio.to_thread(verify_saved_market, saved, ledger_report=report)
+            receipts = read_node_receipts(config_file) if restores_latest else []
+            return add_problems(report, await _import_lost_receipts(stores, receipts))
+        if not name or name not in stores:
+            raise _build_missing_store_error(config_file, name)
+        repair_store = partial(_repair_and_report_losses, stores[""], name, stores[name])
+        return await restore_buyer_store(stores[""], saved, name, stores[name], repair_store)
 
-    _print_report(_run_on_stores(config_file, restore_stores, may_create=True), as_json)
+    report = _run_on_stores(config_file, load_stores, may_create=True)
+    if saved.archived_at:
+        print(f"restored {saved.location} as of {format_time(saved.archived_at)}", file=sys.stderr)
+    _print_report(report, as_json)
+
+
+@app.command("import-receipts")
+def import_receipts(
+    paths: Annotated[
+        list[Path],
+        typer.Argument(exists=True, help="JSON files of payments, or their directories."),
+    ],
+    config_file: Annotated[Path, typer.Option("--config", help="A node's configuration.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Add each lost payment that a signed receipt proves, once. Exits with 1 on a refusal."""
+    public_key = load_signer(Path(load_config(config_file).signing_key_file)).public_key
+    receipts = list(iterate_receipts(paths, public_key))
+    results = _run_on_stores(
+        config_file, lambda stores: ReceiptImporter(stores).import_receipts(receipts)
+    )
+    print_result(results, as_json=as_json)
+    if any(result.outcome == "refused" for result in results):
+        raise typer.Exit(1)
+
+
+async def _update_archive(
+    config_file: Path, location: str, accepts_data_loss: bool, stores: Stores
+) -> Snapshot:
+    if names := set((await read_store_assignments(stores[""])).values()) - stores.keys():
+        raise _build_missing_store_error(config_file, min(names))
+    return await write_backup(stores, open_objects(location), accepts_data_loss=accepts_data_loss)
+
+
+async def _import_lost_receipts(stores: Stores, receipts: list[Receipt]) -> list[str]:
+    """Return a problem for each refusal."""
+    lost_receipts = await find_lost_receipts(stores[""], receipts)
+    results = await ReceiptImporter(stores).import_receipts(lost_receipts)
+    if imported_count := sum(result.outcome == "imported" for result in results):
+        print(f"imported {imported_count} later payments from their receipts", file=sys.stderr)
+    return [f"payment {x.payment_id} is not imported: {x.message}" for x in results if x.message]
+
+
+def _open_saved_stores(location: str, until: str | None) -> SavedStores:
+    if until is None and Path(location).is_file():
+        return BackupFile(Path(location))
+    return read_snapshot(open_objects(location), None if until is None else _parse_time(until))
+
+
+def _prefer_archive(saved: SavedStores, location: str) -> SavedStores:
+    """Return the archive at `location` if it continues `saved`, so that no payment is left out."""
+    try:
+        return find_continuation(open_objects(location), saved) or saved
+    except LatticeError as error:
+        message = f"{error.message}. To restore {saved.location} without it, add --ignore-archive"
+        raise LatticeError(error.code, message) from error
 
 
 async def _repair_and_report_losses(store: Store, name: str, buyer_store: Store) -> None:
     await migrate_restored_buyer_store(buyer_store)
     for lost in await repair_buyer_store(store, name, buyer_store):
         print(
-            f"warning: {_describe_missing(lost)}; its buyer must upload it again", file=sys.stderr
+            f"warning: {describe_store(name)} lacks a permanent copy of {lost.key}, which payment "
+            f"{lost.payment.payment_id} needs; its buyer must upload it again",
+            file=sys.stderr,
         )
 
 
-async def _add_missing_documents(
-    report: VerificationReport, store: Store, buyer_stores: Mapping[str, Store]
-) -> VerificationReport:
-    if report.problems:
-        return report
-    problems = [
-        f"{describe_store(name)} lacks {description}"
-        for name, source in {"": store, **buyer_stores}.items()
-        for description in await describe_broken_references(source)
-    ]
-    if not problems:
-        problems += map(_describe_missing, await find_missing_documents(store, buyer_stores))
-    return msgspec.structs.replace(report, problems=problems[:MAX_PROBLEM_COUNT])
+def _build_missing_store_error(config_file: Path, name: str) -> LatticeError:
+    message = f"{config_file} lacks buyer_stores.{name}; pass a node's configuration"
+    return LatticeError(ErrorCode.INVALID_REQUEST, message)
 
 
-async def _add_missing_saved_documents(
-    report: VerificationReport, backup_file: Path
-) -> VerificationReport:
-    problems = report.problems or [
-        f"{describe_store(name)} lacks {description}"
-        for name in ["", *sorted(await read_store_names(backup_file))]
-        for description in await describe_missing_documents(read_saved_store(backup_file, name))
-    ]
-    return msgspec.structs.replace(report, problems=problems[:MAX_PROBLEM_COUNT])
+def _require_location(location: str | None, config_file: Path) -> str:
+    if (location := location or load_archive_location(config_file)) is None:
+        raise typer.BadParameter(f"{config_file} has no `archive`, so name the archive's location")
+    return location
 
 
-def _describe_missing(missing: MissingDocument) -> str:
-    payment_id = missing.payment.payment_id
-    store_name = describe_store(missing.store_name)
-    return f"{store_name} lacks a permanent copy of {missing.key}, which payment {payment_id} needs"
+def _parse_time(text: str) -> float:
+    with suppress(ValueError):
+        instant = datetime.fromisoformat(text.strip().upper().replace(" UTC", "Z"))
+        if instant.tzinfo is not None:
+            return instant.timestamp()
+    raise typer.BadParameter(
+        f"--until needs a date, a time and a time zone, as in 2027-03-01T14:30:00Z; got {text!r}"
+    )
 
 
 def _run_on_stores(
-    config_file: Path,
-    operation: Callable[[Store, Mapping[str, Store]], Awaitable[VerificationReport]],
-    *,
-    may_create: bool = False,
-) -> VerificationReport:
-    main_config = load_store_config(config_file)
-    buyer_configs = load_buyer_store_configs(config_file)
-    for config in (main_config, *buyer_configs.values()):
-        if isinstance(config, SqliteConfig) and not may_create and not Path(config.path).exists():
-            raise LatticeError(ErrorCode.NOT_FOUND, f"the store {config.path} does not exist")
-
-    async def enter_store(stack: AsyncExitStack, config: StoreConfig) -> Store:
-        store = await open_store(config)
-        stack.push_async_callback(store.close)
-        return store
-
-    async def run_operation() -> VerificationReport:
-        async with AsyncExitStack() as stack:
-            store = await enter_store(stack, main_config)
-            buyer_stores = {
-                name: await enter_store(stack, config) for name, config in buyer_configs.items()
-            }
-            return await operation(store, buyer_stores)
+    config_file: Path, operation: Callable[[Stores], Awaitable[T]], *, may_create: bool = False
+) -> T:
+    async def run_operation() -> T:
+        async with open_stores(load_store_configs(config_file), may_create=may_create) as stores:
+            return await operation(stores)
 
     return asyncio.run(run_operation())
 

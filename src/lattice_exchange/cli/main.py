@@ -25,7 +25,7 @@ COMMAND_GROUPS = {
     "operator": CommandGroup("Manage buyers, sellers, funds and tariffs.", "buyer"),
     "exchange": CommandGroup("Configure and run an exchange node.", "exchange"),
     "replica": CommandGroup("Run a store replica.", "replica"),
-    "ledger": CommandGroup("Verify, back up and restore the ledger.", "replica"),
+    "ledger": CommandGroup("Verify, archive, back up and restore the ledger.", "exchange"),
     "market": CommandGroup("Generate a market directory, or partition a feature file.", "all"),
     "cluster": CommandGroup("Start and stop a whole market on this machine.", "all"),
 }

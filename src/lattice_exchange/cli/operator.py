@@ -262,5 +262,9 @@ def show_status(context: typer.Context, as_json: JsonOption = False) -> None:
             print(f"{node.node_id}: {node.certificate_warning}")
     print()
     print_result(status.replicas, as_json=False)
+    if status.archive_warning is not None:
+        print(status.archive_warning)
+    elif status.archive_lag_seconds is not None:
+        print(f"the archive is at most {status.archive_lag_seconds:.1f} s behind")
     print()
     print_result(status.sellers, as_json=False, text_fields=seller_columns)

@@ -1,6 +1,7 @@
 """`lattice replica`: set up, run and inspect the three store replicas."""
 
 import asyncio
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -8,8 +9,19 @@ import msgspec
 import typer
 
 from lattice_exchange.cli.output import JsonOption, print_result
+from lattice_exchange.ledger.recovery.history import find_archive_progress
+from lattice_exchange.ledger.recovery.restore import complete_store
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.archive.locations import open_objects
+from lattice_exchange.store.archive.snapshot import Snapshot, read_snapshot
+from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.replication import provisioning
-from lattice_exchange.store.replication.config import ReplicaEndpoint, load_replica_config
+from lattice_exchange.store.replication.config import (
+    ReplicaConfig,
+    ReplicaEndpoint,
+    load_replica_config,
+)
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.supervisor import run_supervisor
 from lattice_exchange.store.replication.transport import SupervisorClient
@@ -89,16 +101,55 @@ def print_status(config_file: ConfigOption, as_json: JsonOption = False) -> None
 def force_recovery(
     config_file: ConfigOption,
     accepts_data_loss: Annotated[bool, typer.Option("--accept-data-loss")] = False,
+    location: Annotated[
+        str | None,
+        typer.Option("--archive", help="Default: the archive that last followed this store."),
+    ] = None,
+    buyer_store_name: Annotated[
+        str | None,
+        typer.Option("--buyer-store", help="This store's name, if no archiver has recorded it."),
+    ] = None,
     timeout_seconds: TimeoutOption = 120.0,
     as_json: JsonOption = False,
 ) -> None:
-    """Continue from the only disk that has data, after two were lost."""
-    if not accepts_data_loss:
+    """Continue from the only disk that has data, and add what it lacks from the archive."""
+    if not (accepts_data_loss or location):
         raise typer.BadParameter(
-            "the remaining disk may lack acknowledged payments; confirm with --accept-data-loss"
+            "the remaining disk may lack acknowledged payments; "
+            "name the --archive that has them, or confirm with --accept-data-loss"
         )
-    asyncio.run(provisioning.force_recovery(load_replica_config(config_file), timeout_seconds))
+    config = load_replica_config(config_file)
+    snapshot = read_snapshot(open_objects(location)) if location else None
+    asyncio.run(provisioning.force_recovery(config, timeout_seconds))
+    print(asyncio.run(_complete_from_archive(config, snapshot, buyer_store_name)), file=sys.stderr)
     print_status(config_file, as_json)
+
+
+async def _complete_from_archive(
+    config: ReplicaConfig, snapshot: Snapshot | None, store_name: str | None
+) -> str:
+    """Return a description of the outcome."""
+    addresses = tuple(endpoint.database_address for endpoint in config.endpoints)
+    async with open_stores({"": MongoConfig(addresses, config.tls)}) as stores:
+        if (progress := await find_archive_progress(stores[""])) is not None:
+            snapshot = snapshot or _read_recorded_archive(progress.location)
+            store_name = store_name or progress.store_name
+        if snapshot is None:
+            return "warning: no archive has followed this store, so it may lack confirmed payments"
+        if await complete_store(stores[""], snapshot, store_name or ""):
+            return f"the remaining disk was behind, and was completed from {snapshot.location}"
+        return f"the remaining disk has all that {snapshot.location} has"
+
+
+def _read_recorded_archive(location: str) -> Snapshot:
+    try:
+        return read_snapshot(open_objects(location))
+    except LatticeError as error:
+        raise LatticeError(
+            error.code,
+            f"{error.message}. The replicas run, but may lack confirmed payments; before any "
+            "exchange node starts, repeat this command where it can read the --archive",
+        ) from error
 
 
 def _parse_endpoint(address: str) -> ReplicaEndpoint:

@@ -29,6 +29,10 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         buyer_stores: Further stores by name, for the tasks and quotes of new buyers. They take most
             writes off `store`. There are none by default, because each needs three more replicas;
             add them beyond about 8 nodes (journal/quote-traffic.md).
+        archive: The directory or `s3://BUCKET/PREFIX` that `lattice ledger archive` writes.
+        archive_wait_seconds: With `archive`, how long a receipt or transfer waits until the archive
+            has it. 0 never waits, and `inf` stops payments while no archiver runs
+            (journal/archive.md).
         worker_count: Valuation processes; each uses at most one core.
         result_cache_bytes_per_worker: Shared memory for intermediate results of valuations. It is
             allocated at start-up.
@@ -54,6 +58,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     operator_key_hash: str
     store: StoreConfig
     buyer_stores: dict[Identifier, StoreConfig] = {}
+    archive: str | None = None
+    archive_wait_seconds: Annotated[float, msgspec.Meta(ge=0)] = 5.0
     market: MarketConfig = MarketConfig()
     worker_count: PositiveInt = 2
     result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = DEFAULT_CACHE_BYTES

@@ -15,6 +15,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.signatures import generate_signing_key_pem
 from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.store.archive.locations import load_archive_location
 from lattice_exchange.store.config import MongoConfig, StoreConfig, load_buyer_store_configs
 
 CONFIG_FILE_NAME = "config.toml"
@@ -22,6 +23,8 @@ _MIN_OPERATOR_KEY_LENGTH = 32
 # Each node has a copy of these.
 _SHARED_KEY_FILE_NAMES = ("ca.key", "signing.key")
 _SHARED_SETTING_NAMES = (
+    "archive",
+    "archive_wait_seconds",
     "buyer_stores",
     "market",
     "max_upload_bytes",
@@ -72,6 +75,8 @@ def read_shared_settings(node_config_files: Iterable[Path]) -> dict[str, object]
     settings = read_config_file(config_file, dict[str, object])
     if buyer_stores := load_buyer_store_configs(config_file):  # It resolves relative paths.
         settings["buyer_stores"] = msgspec.to_builtins(buyer_stores)
+    if location := load_archive_location(config_file):
+        settings["archive"] = location
     return {name: settings[name] for name in _SHARED_SETTING_NAMES if name in settings}
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from prometheus_client import Gauge
 
-from lattice_exchange.exchange import node_registry
+from lattice_exchange.exchange import archive_monitor, node_registry
 from lattice_exchange.exchange.audits import possession, stalled_pilots
 from lattice_exchange.exchange.audits.challenges import Challenger
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
@@ -49,6 +49,7 @@ from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
+from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
@@ -101,6 +102,10 @@ class ExchangeNode:
         self.leases = LeaseManager(store, config.node_id)
         self.signer = load_signer(Path(config.signing_key_file))
         self.metrics = NodeMetrics()
+        archive_wait_seconds = config.archive_wait_seconds if config.archive else 0.0
+        self.archive = archive_monitor.ArchiveMonitor(
+            store, buyer_stores, archive_wait_seconds, self.metrics.registry
+        )
         self.directory = Directory(store, config.operator_key_hash, sorted(buyer_stores))
         get_buyer_store = BuyerStores(store, buyer_stores, self.directory).get_store
         self.evidence = EvidenceStore(store)
@@ -349,6 +354,8 @@ class ExchangeNode:
             config=self.config,
             store=self.store,
             ledger=self.ledger,
+            archive=self.archive,
+            receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.public_key),
             signer=self.signer,
             metrics=self.metrics,
             directory=self.directory,
@@ -423,6 +430,7 @@ async def open_node(
         await migrate_stores(store, buyer_stores.values())
         node = ExchangeNode(config, store, buyer_stores)
         stack.push_async_callback(node.ledger.close)
+        stack.push_async_callback(node.archive.close)
         cache_bytes = config.worker_count * config.result_cache_bytes_per_worker
         cache_memory = stack.enter_context(create_cache_memory(cache_bytes))
         setup = WorkerSetup(initialize_worker, (cache_memory.fileno(),))
@@ -446,6 +454,9 @@ async def open_node(
                 node.nodes.publish_heartbeat,
                 node_registry.HEARTBEAT_INTERVAL_SECONDS,
                 alignment_clock=node.clock,
+            ),
+            run_periodically(
+                node.archive.refresh_progress, archive_monitor.REFRESH_INTERVAL_SECONDS
             ),
             run_periodically(
                 node.nodes.log_certificate_warning, node_registry.CERTIFICATE_CHECK_INTERVAL_SECONDS

@@ -10,7 +10,7 @@ from lattice_exchange.ledger.state import (
     describe_lost_entry,
     hash_journal_entry,
 )
-from lattice_exchange.ledger.types import LedgerHead
+from lattice_exchange.ledger.types import JournalPosition, LedgerHead
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import DamagedStoreError, RowChanges, Store, StoreError
 from lattice_exchange.store.batching import Batcher
@@ -54,7 +54,8 @@ class CommandBatch:
 
     def compute_changes(self, rows: Mapping[str, bytes | None]) -> RowChanges:
         """Apply the commands in order. A refusal does not affect the other commands."""
-        self._require_confirmed_entry(rows[self._confirmed_entry_key])
+        confirmed, encoded_entry = self._confirmed_head, rows[self._confirmed_entry_key]
+        _require_entry(confirmed.journal_sequence, confirmed.journal_hash, encoded_entry)
         state = self._create_state(rows)
         self.results = []
         for command in self._commands:
@@ -67,13 +68,6 @@ class CommandBatch:
         self.inserted_keys = list(changes.inserts)
         return changes
 
-    def _require_confirmed_entry(self, encoded_entry: bytes | None) -> None:
-        confirmed = self._confirmed_head
-        if confirmed.journal_sequence and (
-            encoded_entry is None or hash_journal_entry(encoded_entry) != confirmed.journal_hash
-        ):
-            raise StoreError(ErrorCode.UNAVAILABLE, describe_lost_entry(confirmed.journal_sequence))
-
 
 class Committer:
     """One process's writer. The store's lock orders the batches of different processes."""
@@ -82,6 +76,7 @@ class Committer:
         self._store = store
         self._clock = clock
         self._confirmed_head = LedgerHead()
+        self._reported_position = (0, "")
         self._batcher = Batcher(self._commit_batch, max_batch_size=MAX_BATCH_SIZE)
 
     async def submit_command(self, command: Command[T]) -> T:
@@ -90,6 +85,22 @@ class Committer:
         if isinstance(result, LatticeError):
             raise result
         return cast(T, result)
+
+    def confirm_position(self, position: JournalPosition) -> None:
+        """Record a committed entry that this process has read and is about to report."""
+        if position.journal_sequence > self._confirmed_head.journal_sequence:
+            self._reported_position = max(
+                self._reported_position, (position.journal_sequence, position.journal_hash)
+            )
+
+    async def require_confirmed_history(self) -> None:
+        """Raise `unavailable` if the store has lost an entry that this process has confirmed."""
+        head = self._confirmed_head
+        positions = {self._reported_position, (head.journal_sequence, head.journal_hash)}
+        for sequence, entry_hash in positions:
+            key = keys.build_sequence_key(keys.JOURNAL_PREFIX, sequence)
+            entry = await self._store.get_document(key) if sequence else None
+            _require_entry(sequence, entry_hash, None if entry is None else entry.value)
 
     async def close(self) -> None:
         """Cancel the commands that have no answer yet."""
@@ -110,3 +121,8 @@ class Committer:
 
     def _create_state(self, rows: Mapping[str, bytes | None]) -> LedgerState:
         return LedgerState(rows, self._clock(), self._store.replica_count, self._store.quorum_size)
+
+
+def _require_entry(sequence: int, entry_hash: str, encoded_entry: bytes | None) -> None:
+    if sequence and (encoded_entry is None or hash_journal_entry(encoded_entry) != entry_hash):
+        raise StoreError(ErrorCode.UNAVAILABLE, describe_lost_entry(sequence))

@@ -17,6 +17,7 @@ from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_re
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import (
     EntryKind,
+    JournalPosition,
     Payment,
     PaymentLine,
     PaymentStatus,
@@ -87,7 +88,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
                 raise
             if self.amount_cents == 0 and self.free_deliveries_per_day is not None:
                 charge_free_delivery(state, self.buyer_id, self.free_deliveries_per_day)
-            payment = self._create_payment(state)
+            payment = self.create_payment(state)
         if is_new_key:
             state.put_row(outcome_key, Outcome(self.quote_id))
         return payment
@@ -102,17 +103,9 @@ class HoldPayment(msgspec.Struct, frozen=True):
         require_quoted_credits(state, self.buyer_id, self.lines, self.credits)
         require_available_funds(buyer_account, self.amount_cents)
 
-    def _create_payment(self, state: LedgerState) -> Payment:
-        payment_id = derive_payment_id(self.quote_id)
-        posting = Posting(
-            build_buyer_account_id(self.buyer_id),
-            available_cents=-self.amount_cents,
-            held_cents=self.amount_cents,
-        )
-        state.head.held_count += 1
-        receipt = state.append_entry(
-            EntryKind.HOLD, payment_id, [posting], {"quote_id": self.quote_id}
-        )
+    def create_payment(self, state: LedgerState) -> Payment:
+        """Hold the price, without checking any condition."""
+        payment_id, receipt = derive_payment_id(self.quote_id), append_hold(state, self, {})
         payment = Payment(
             payment_id=payment_id,
             quote_id=self.quote_id,
@@ -180,20 +173,7 @@ class SettlePayment(_PaymentCommand, frozen=True):
             return _void_payment(state, payment, EXPIRY_VOID_REASON, None)
         _require_unpaused(state)
         self._require_audits(payment)
-        postings = [Posting(buyer_account_id, held_cents=-payment.amount_cents)] + [
-            Posting(build_seller_account_id(line.seller_id), pending_cents=line.amount_cents)
-            for line in payment.lines
-        ]
-        state.head.held_count -= 1
-        state.head.settled_count += 1
-        state.head.settled_cents += payment.amount_cents
-        details = {line.seller_id: line.commitment_id for line in payment.lines}
-        receipt = state.append_entry(EntryKind.SETTLEMENT, self.payment_id, postings, details)
-        state.delete_row(keys.HELD_PREFIX + self.payment_id)
-        state.put_row(keys.UNDELIVERED_PREFIX + self.payment_id, self.payment_id)
-        return _store_payment(
-            state, replace(payment, status=PaymentStatus.SETTLED, receipt=receipt)
-        )
+        return credit_sellers(state, payment, {})
 
     def _require_audits(self, payment: Payment) -> None:
         for line in payment.lines:
@@ -251,6 +231,35 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
         for seller_id, refund_cents in self.refunds.items():
             validate_integer(f"refunds[{seller_id!r}]", refund_cents, 0, credits.get(seller_id, 0))
         return {seller_id: cents for seller_id, cents in self.refunds.items() if cents}
+
+
+def append_hold(state: LedgerState, hold: HoldPayment, details: dict[str, str]) -> JournalPosition:
+    """Move the price of `hold` into escrow, in an entry that also has `details`."""
+    posting = Posting(
+        build_buyer_account_id(hold.buyer_id),
+        available_cents=-hold.amount_cents,
+        held_cents=hold.amount_cents,
+    )
+    state.head.held_count += 1
+    details = {"quote_id": hold.quote_id} | details
+    return state.append_entry(EntryKind.HOLD, derive_payment_id(hold.quote_id), [posting], details)
+
+
+def credit_sellers(state: LedgerState, payment: Payment, details: dict[str, str]) -> Payment:
+    """Settle the held `payment`, in an entry that also has `details`."""
+    buyer_account_id = build_buyer_account_id(payment.buyer_id)
+    postings = [Posting(buyer_account_id, held_cents=-payment.amount_cents)] + [
+        Posting(build_seller_account_id(line.seller_id), pending_cents=line.amount_cents)
+        for line in payment.lines
+    ]
+    state.head.held_count -= 1
+    state.head.settled_count += 1
+    state.head.settled_cents += payment.amount_cents
+    details = {line.seller_id: line.commitment_id for line in payment.lines} | details
+    receipt = state.append_entry(EntryKind.SETTLEMENT, payment.payment_id, postings, details)
+    state.delete_row(keys.HELD_PREFIX + payment.payment_id)
+    state.put_row(keys.UNDELIVERED_PREFIX + payment.payment_id, payment.payment_id)
+    return _store_payment(state, replace(payment, status=PaymentStatus.SETTLED, receipt=receipt))
 
 
 def _list_party_keys(buyer_id: str, lines: Sequence[PaymentLine]) -> list[str]:

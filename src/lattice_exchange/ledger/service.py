@@ -26,6 +26,7 @@ from lattice_exchange.ledger.types import (
     Account,
     Catalogue,
     EntryKind,
+    JournalPosition,
     Listing,
     Payment,
     PaymentLine,
@@ -53,6 +54,14 @@ class Ledger(LedgerReader):
         """Cancel pending calls. The store stays open."""
         await self._committer.close()
         await self._catalogue_reader.close()
+
+    def confirm_position(self, position: JournalPosition) -> None:
+        """Record that a client is told of the entry at `position`."""
+        self._committer.confirm_position(position)
+
+    async def require_confirmed_history(self) -> None:
+        """Raise `unavailable` if the store lacks an entry that this node committed or reported."""
+        await self._committer.require_confirmed_history()
 
     async def record_deposit(
         self, account_id: str, amount_cents: int, *, idempotency_key: str

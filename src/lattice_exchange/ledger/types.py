@@ -13,6 +13,8 @@ LEDGER_FORMAT_VERSION = 2
 GENESIS_HASH = "0" * 64
 # The counterparty of deposits and withdrawals. It has postings but no stored balance.
 EXTERNAL_ACCOUNT_ID = "external"
+# In the `details` of an entry that repeats a lost one. No seller ID has a space.
+IMPORT_DETAIL = "imported receipt"
 
 
 def build_buyer_account_id(buyer_id: str) -> str:
@@ -130,6 +132,7 @@ class Payment(msgspec.Struct, frozen=True):
         receipt: The entry that gave the payment its `status`.
         is_released: Whether delivery has unlocked the sellers' credits.
         refunds: Cents that each seller returned to the buyer at delivery.
+        imported_receipt: The lost entry that the signed receipt names, if that was imported.
     """
 
     payment_id: str
@@ -148,6 +151,12 @@ class Payment(msgspec.Struct, frozen=True):
     refunds: dict[str, int] = {}
     void_seller_id: str | None = None
     task_id: str | None = None
+    imported_receipt: JournalPosition | None = None
+
+    @property
+    def is_purchase_lost(self) -> bool:
+        """Whether only its receipt was recovered, so that it has no quote, task or model."""
+        return self.imported_receipt is not None and self.task_id is None
 
     @property
     def refunded_cents(self) -> int:
@@ -237,6 +246,11 @@ class JournalEntry(msgspec.Struct, frozen=True, kw_only=True):
     reference: str
     postings: tuple[Posting, ...]
     details: dict[str, str]
+
+    @property
+    def reopens_payment(self) -> bool:
+        """Whether it holds a voided payment again, which an imported receipt proves settled."""
+        return self.kind is EntryKind.HOLD and IMPORT_DETAIL in self.details
 
 
 class StatementLine(msgspec.Struct, frozen=True, array_like=True):

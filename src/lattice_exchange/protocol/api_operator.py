@@ -200,9 +200,16 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
-    """The operator's view of the cluster. `offline_nodes` went silent within the last week."""
+    """The operator's view of the cluster.
+
+    Attributes:
+        offline_nodes: Those that went silent within the last week.
+        archive_lag_seconds: The time since the archive was last complete. Null if it never was.
+    """
 
     nodes: list[NodeStatus]
     replicas: list[ReplicaStatus]
     sellers: list[SellerStatus]
     offline_nodes: list[NodeStatus] = []
+    archive_lag_seconds: float | None = None
+    archive_warning: str | None = None

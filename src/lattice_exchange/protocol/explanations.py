@@ -15,6 +15,7 @@ _VOID_CAUSES = {
     "purpose_not_approved": "{party} no longer approves the sale of its pilots",
     "pilots_lost": "The exchange's store has lost pilots of {party}; request a new quote",
     "task_lost": "The quote's task was lost with the exchange's store; create it again",
+    "reason_lost": "The payment was imported from its receipt, which does not state the cause",
     "hold_expired": "The hold expired before the audits ended",
 }
 

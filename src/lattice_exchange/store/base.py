@@ -14,6 +14,9 @@ from lattice_exchange.protocol.formats import decode_record
 # Covers the engines' layouts, the keys, and each document that has no `format_version` of its own.
 STORE_FORMAT_VERSION = 1
 MAX_VALUE_BYTES = 15 * 1024 * 1024
+# `Store.export_documents` and `Store.read_changes` stop at the first of these limits.
+EXPORT_BATCH_BYTES = 16 * 1024 * 1024
+EXPORT_BATCH_SIZE = 20_000
 # Keys under this prefix change only through `Store.run_transaction`.
 TRANSACTION_PREFIX = "ledger/"
 FEED_PREFIX = "feed/"
@@ -39,6 +42,17 @@ class DamagedStoreError(StoreError):
         message = f"the store is damaged: {cause}; its operator must run `lattice ledger verify`"
         super().__init__(ErrorCode.INTERNAL_ERROR, message)
         self.key = key
+
+
+class ChangeLogGapError(StoreError):
+    """The change log lacks a position, because it was trimmed or the store has another history."""
+
+    def __init__(self) -> None:
+        super().__init__(ErrorCode.UNAVAILABLE, "the store's change log has lost unread changes")
+
+
+class StoreReplacedError(StoreError):
+    """The open store is no longer the one at its address. The caller must open it again."""
 
 
 class LeaseLostError(LatticeError):
@@ -96,15 +110,25 @@ class WriteBatch(msgspec.Struct, frozen=True):
 
 
 class RowChanges(msgspec.Struct, frozen=True):
-    """The writes of an exclusive transaction. Each key appears at most once.
-
-    SQLite stores no checksum for `keys_without_checksum`, because 0.2.0 would not update it.
-    """
+    """The writes of an exclusive transaction. Each key appears at most once."""
 
     inserts: dict[str, bytes] = {}
     updates: dict[str, bytes] = {}
     deletes: list[str] = []
-    keys_without_checksum: frozenset[str] = frozenset()
+
+
+class ChangeBatch(msgspec.Struct, frozen=True):
+    """Committed changes up to `position` of the change log, which omits `RUNTIME_PREFIXES`.
+
+    Attributes:
+        documents: The new document of each changed key, or None after a deletion.
+        is_complete: Whether this and the earlier batches give the store's state at one instant,
+            which follows every write that was acknowledged before the read.
+    """
+
+    documents: dict[str, Document | None]
+    position: str
+    is_complete: bool
 
 
 class LogTail(msgspec.Struct, frozen=True):
@@ -226,12 +250,29 @@ class Store(ABC):
         """Return up to `limit` documents under `prefix` that follow the key `after`."""
 
     @abstractmethod
-    def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
-        """Yield the documents under `prefix` as of one instant, in key order, without locking.
+    async def export_documents(self, after: str | None, prefix: str = "") -> list[Document]:
+        """Return the first documents under `prefix` that follow the key `after`, at most 32 MiB.
 
-        It is the only read that yields a document whose bytes a disk has changed. With an empty
-        `prefix`, it raises `StoreError` if a damaged index could hide a document.
+        Like `read_changes`, it also returns a document whose bytes a disk has changed.
         """
+
+    @abstractmethod
+    async def import_documents(self, documents: Mapping[str, Document | None]) -> None:
+        """Write `documents` with their own revisions and checksums, and delete the keys of None.
+
+        It is not atomic, and bypasses the exclusive lock. Only a restore may call it.
+        """
+
+    @abstractmethod
+    async def get_change_position(self) -> str:
+        """Return the end of the change log, as an opaque `position` for `read_changes`."""
+
+    @abstractmethod
+    async def read_changes(self, position: str) -> ChangeBatch:
+        """Return at most 32 MiB of the changes after `position`, or raise `ChangeLogGapError`."""
+
+    async def check_integrity(self) -> None:  # noqa: B027
+        """Raise `StoreError` if a damaged index could hide a document from `export_documents`."""
 
     @abstractmethod
     async def purge_expired(self, now: float) -> int:
@@ -298,6 +339,14 @@ class Store(ABC):
             if len(page) < page_size:
                 return
             after = page[-1].key
+
+    async def iterate_exported_documents(self, prefix: str) -> AsyncIterator[Document]:
+        """Like `iterate_documents`, but also yield the damaged documents."""
+        after = None
+        while documents := await self.export_documents(after, prefix):
+            for document in documents:
+                yield document
+            after = documents[-1].key
 
     def report_written_keys(self, keys: Collection[str]) -> None:
         """Note a committed write. The caller of `run_transaction` reports its own keys."""

@@ -8,6 +8,7 @@ from lattice_exchange.store.base import DamagedStoreError, Document, Fence, Stor
 
 CHUNK_BYTES = 2 * 1024 * 1024
 MANIFEST_PREFIX = "blob/"
+CHUNK_PREFIX = "blob-chunk/"
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -93,6 +94,19 @@ def list_chunk_keys(manifest_document: Document) -> list[str]:
     return [_build_chunk_key(key, manifest.sha256, x) for x in range(1, manifest.chunk_count)]
 
 
+def remove_blob_content(document: Document) -> Document:
+    """Return `document` without the bytes of a blob, unless it is damaged."""
+    if not document.key.startswith((MANIFEST_PREFIX, CHUNK_PREFIX)) or document.is_damaged:
+        return document
+    if document.key.startswith(CHUNK_PREFIX):
+        return msgspec.structs.replace(document, value=b"", checksum="")
+    try:
+        manifest = msgspec.structs.replace(document.decode(_Manifest), first_chunk=b"")
+    except ValueError:
+        return document
+    return msgspec.structs.replace(document, value=msgspec.msgpack.encode(manifest), checksum="")
+
+
 async def _get_document(store: Store, key: str, allow_stale: bool) -> Document | None:
     document = await store.get_document(key, allow_stale=True) if allow_stale else None
     return document or await store.get_document(key)
@@ -107,4 +121,4 @@ def _build_chunk_key(key: str, digest: str, index: int) -> str:
 
 
 def _build_chunk_prefix(key: str) -> str:
-    return f"blob-chunk/{hashlib.sha256(key.encode()).hexdigest()}/"
+    return f"{CHUNK_PREFIX}{hashlib.sha256(key.encode()).hexdigest()}/"

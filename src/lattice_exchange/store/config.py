@@ -64,6 +64,11 @@ def load_buyer_store_configs(path: Path) -> dict[str, StoreConfig]:
     return _convert_tables(path, read_config_file(path, dict[str, object]).get("buyer_stores", {}))
 
 
+def load_store_configs(path: Path) -> dict[str, StoreConfig]:
+    """Read the buyer stores by name, and the ledger's store under an empty name."""
+    return {"": load_store_config(path), **load_buyer_store_configs(path)}
+
+
 def _convert_tables(path: Path, tables: object) -> dict[str, StoreConfig]:
     try:
         configs = msgspec.convert(tables, dict[str, StoreConfig])

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any, TypeVar
 
 from bson import Timestamp
+from pymongo import ReplaceOne
 from pymongo.asynchronous.client_session import AsyncClientSession
 from pymongo.errors import AutoReconnect, DuplicateKeyError, OperationFailure, PyMongoError
 from pymongo.read_concern import ReadConcern
@@ -15,7 +16,9 @@ from pymongo.read_concern import ReadConcern
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.store.base import (
+    EXPORT_BATCH_SIZE,
     STORE_FORMAT_VERSION,
+    ChangeBatch,
     Document,
     EventHandler,
     FeedChanges,
@@ -30,6 +33,7 @@ from lattice_exchange.store.base import (
 )
 from lattice_exchange.store.batching import Batcher, CoalescedLookup
 from lattice_exchange.store.config import MongoConfig
+from lattice_exchange.store.mongodb_changes import encode_position, read_changes
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
     DATABASE_NAME,
@@ -37,7 +41,6 @@ from lattice_exchange.store.mongodb_client import (
     FORMAT_COLLECTION_NAME,
     QUORUM_SIZE,
     REPLICA_COUNT,
-    SNAPSHOT_TOO_OLD,
     BsonDocument,
     close_client,
     convert_driver_error,
@@ -57,6 +60,7 @@ from lattice_exchange.store.mongodb_rows import (
     build_prefix_filter,
     build_put_operation,
     decode_document,
+    encode_document,
     encode_put,
     has_expected_revisions,
     is_single_put,
@@ -74,7 +78,6 @@ from lattice_exchange.store.spool import Spool
 
 T = TypeVar("T")
 
-_SNAPSHOT_PAGE_SIZE = 1000
 _READ_RETRY_DELAY_SECONDS = 0.05
 _STATUS_TIMEOUT_SECONDS = 2.0
 _PURGE_BATCH_SIZE = 1000
@@ -106,7 +109,7 @@ class MongoStore(Store):
     replica_count = REPLICA_COUNT
     quorum_size = QUORUM_SIZE
 
-    def __init__(self, config: MongoConfig) -> None:
+    def __init__(self, config: MongoConfig, *, reports_health: bool = True) -> None:
         self._timeout_seconds = config.timeout_seconds
         self._replica_clock = ReplicaClock()
         self._client = create_set_client(
@@ -119,7 +122,7 @@ class MongoStore(Store):
         self._collection = self._database[COLLECTION_NAME]
         self._linearizable = self._collection.with_options(read_concern=ReadConcern("linearizable"))
         self._is_format_checked = False
-        self._replicas = ReplicaGroup(config, self._client)
+        self._replicas = ReplicaGroup(config, self._client, reports_health=reports_health)
         self._events = MongoEvents(self._database, self._replicas, config.tls)
         self._last_key_reads = CoalescedLookup(super().find_last_key)
         self._key_reads = Batcher(
@@ -160,16 +163,35 @@ class MongoStore(Store):
         )
         return [decode_document(row) for row in rows]
 
-    async def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
-        # Each page is its own query, because one cursor would have one deadline for all pages.
-        snapshot_time = await self._run_read(self._confirm_present_time)
-        after = None
-        while rows := await self._run_read(
-            partial(self._find_snapshot_page, prefix, after, snapshot_time)
-        ):
-            for row in rows:
-                yield decode_document(row)
-            after = rows[-1]["_id"]
+    async def export_documents(self, after: str | None, prefix: str = "") -> list[Document]:
+        async def find_batch(session: AsyncClientSession, _: Timestamp) -> list[Document]:
+            cursor = self._collection.find(
+                build_prefix_filter(prefix, after),
+                limit=-EXPORT_BATCH_SIZE,  # A single batch, which the server also ends at 16 MiB.
+                batch_size=EXPORT_BATCH_SIZE,
+                session=session,
+            )
+            return [decode_document(row) for row in await cursor.sort("_id").to_list()]
+
+        return await self._run_current_read(find_batch)
+
+    async def import_documents(self, documents: Mapping[str, Document | None]) -> None:
+        async def write_rows() -> None:
+            if deleted_keys := [key for key, item in documents.items() if item is None]:
+                await self._collection.delete_many({"_id": {"$in": deleted_keys}})
+            # An insertion costs a fraction of an upsert, and a restore replaces few rows.
+            rows = [encode_document(item) for item in documents.values() if item is not None]
+            if rows and (existing_rows := await insert_absent_rows(self._collection, rows)):
+                operations = [ReplaceOne({"_id": row["_id"]}, row, True) for row in existing_rows]
+                await self._collection.bulk_write(operations, ordered=False)
+
+        await self._run_operation(write_rows(), ErrorCode.OUTCOME_UNKNOWN)
+
+    async def get_change_position(self) -> str:
+        return encode_position(await self._run_read(self._confirm_present_time))
+
+    async def read_changes(self, position: str) -> ChangeBatch:
+        return await self._run_current_read(partial(read_changes, self._collection, position))
 
     async def insert_immutable(self, put: Put) -> None:
         await self._insertions.submit_request([encode_put(put, create_revision())])
@@ -338,19 +360,17 @@ class MongoStore(Store):
             )
             return await cursor.sort("_id", -1 if reverse else 1).to_list()
 
-    async def _find_snapshot_page(
-        self, prefix: str, after: str | None, snapshot_time: Timestamp
-    ) -> list[BsonDocument]:
-        reply = await self._database.command(
-            "find",
-            COLLECTION_NAME,
-            filter=build_prefix_filter(prefix, after),
-            sort={"_id": 1},
-            batchSize=_SNAPSHOT_PAGE_SIZE,
-            singleBatch=True,  # The server also ends a batch at 16 MiB.
-            readConcern={"level": "snapshot", "atClusterTime": snapshot_time},
-        )
-        return list(reply["cursor"]["firstBatch"])
+    async def _run_current_read(
+        self, read: Callable[[AsyncClientSession, Timestamp], Awaitable[T]]
+    ) -> T:
+        """Call `read` with the present time, and a session whose reads follow that time."""
+
+        async def read_in_session() -> T:
+            async with self._client.start_session(causal_consistency=True) as session:
+                session.advance_operation_time(present_time := await self._confirm_present_time())
+                return await read(session, present_time)
+
+        return await self._run_read(read_in_session)
 
     async def _confirm_present_time(self) -> Timestamp:
         """Return a committed time that follows every write acknowledged before this call."""
@@ -370,8 +390,8 @@ class MongoStore(Store):
             while True:
                 try:
                     return await read()
-                except (AutoReconnect, OperationFailure) as error:
-                    if time.monotonic() >= deadline or _is_permanent(error):
+                except (AutoReconnect, OperationFailure):
+                    if time.monotonic() >= deadline:
                         raise
                 await asyncio.sleep(_READ_RETRY_DELAY_SECONDS)
 
@@ -407,7 +427,3 @@ class MongoStore(Store):
                 raise _RevisionMismatchError
         if operations := build_batch_operations(batch):
             await self._collection.bulk_write(operations, session=session)
-
-
-def _is_permanent(error: PyMongoError) -> bool:
-    return isinstance(error, OperationFailure) and error.code == SNAPSHOT_TOO_OLD

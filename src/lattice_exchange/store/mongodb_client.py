@@ -29,7 +29,6 @@ SPOOL_COLLECTION_NAME = "lattice_spool"
 HEALTH_COLLECTION_NAME = "lattice_health"
 EXPIRY_FIELD = "expires_at"
 UNAUTHORIZED = 13
-SNAPSHOT_TOO_OLD = 239
 JOURNAL_FLUSH_INTERVAL_MILLISECONDS = 30
 
 BsonDocument = dict[str, Any]
@@ -42,7 +41,6 @@ _FAILURE_CAUSES = {
     11: "the replicas do not know the client certificate in `tls`",
     UNAUTHORIZED: "the replicas do not authorize the client certificate in `tls`",
     18: "the replicas rejected the client certificate in `tls`",
-    SNAPSHOT_TOO_OLD: "the read outlasted the replicas' snapshot_window_seconds",
 }
 # The driver's own error names the cause, so it gets this long to raise it.
 _DEADLINE_GRACE_SECONDS = 0.6
@@ -114,14 +112,16 @@ async def close_client(client: MongoClient) -> None:
 
 async def insert_absent_rows(
     collection: AsyncCollection[BsonDocument], rows: Sequence[BsonDocument]
-) -> None:
-    """Insert those of `rows` whose keys do not exist. The write concern covers the others too."""
+) -> list[BsonDocument]:
+    """Insert the `rows` with new keys, and return the others. The write concern covers both."""
     try:
         await collection.insert_many(rows, ordered=False)
     except BulkWriteError as error:
         codes = {failure["code"] for failure in error.details["writeErrors"]}
         if codes != {_DUPLICATE_KEY} or error.details["writeConcernErrors"]:
             raise
+        return [rows[failure["index"]] for failure in error.details["writeErrors"]]
+    return []
 
 
 async def delete_local_rows(

@@ -86,6 +86,17 @@ def encode_put(put: Put, revision: str) -> BsonDocument:
     return {"_id": put.key, **fields, "revision": revision}
 
 
+def encode_document(document: Document) -> BsonDocument:
+    """Return the row that `decode_document` converts to `document`."""
+    fields = {
+        "revision": document.revision,
+        "checksum": document.checksum,
+        EXPIRY_FIELD: document.expires_at,
+    }
+    present_fields = {name: value for name, value in fields.items() if value not in ("", None)}
+    return {"_id": document.key, "value": document.value, **present_fields}
+
+
 def decode_document(row: BsonDocument) -> Document:
     """Convert a stored row. The rows of exclusive transactions have no revision."""
     revision, checksum = row.get("revision", ""), row.get("checksum", "")

@@ -28,15 +28,20 @@ _MAX_LAG_SECONDS = 1.5
 
 
 class ReplicaGroup:
-    """Links to the replicas that `set_client`, a client of the whole set, has discovered."""
+    """Links to the replicas that `set_client`, a client of the whole set, has discovered.
 
-    def __init__(self, config: MongoConfig, set_client: MongoClient) -> None:
+    With `reports_health`, it probes the replicas and so votes on replacing the primary.
+    """
+
+    def __init__(
+        self, config: MongoConfig, set_client: MongoClient, *, reports_health: bool = True
+    ) -> None:
         self._config = config
         self._set_client = set_client
         self._links: dict[str, ReplicaLink] = {}
         self._single_hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
         self._quorum_hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
-        self._probe_task = asyncio.create_task(self._probe_replicas())
+        self._probe_task = asyncio.create_task(self._probe_replicas()) if reports_health else None
 
     def rank_links(self) -> dict[str, ReplicaLink]:
         """Return the links to the current members by address, in order of preference."""
@@ -128,7 +133,8 @@ class ReplicaGroup:
 
     async def close(self) -> None:
         """Stop the probes and close the links."""
-        self._probe_task.cancel()
+        if self._probe_task is not None:
+            self._probe_task.cancel()
         await asyncio.gather(*[link.close() for link in self._links.values()])
 
     async def _call_replicas(

@@ -1,9 +1,14 @@
-"""The documents that running nodes and sellers write again, so that damage to one loses nothing."""
+"""The documents that running processes write again. An archive holds all others."""
 
-from lattice_exchange.store.base import FEED_PREFIX, Put, encode_emptied_feed
+from lattice_exchange.store.base import FEED_PREFIX, Document, Put, encode_emptied_feed
 from lattice_exchange.store.leases import LEASE_PREFIXES
 
-RUNTIME_PREFIXES = (*LEASE_PREFIXES, FEED_PREFIX, "consent/", "node/", "presence/")
+RUNTIME_PREFIXES = (*LEASE_PREFIXES, FEED_PREFIX, "archiver/", "consent/", "node/", "presence/")
+
+
+def omit_runtime_document(document: Document) -> Document | None:
+    """Return `document`, or None if it is under `RUNTIME_PREFIXES`."""
+    return None if document.key.startswith(RUNTIME_PREFIXES) else document
 
 
 def build_replacement(key: str, now: float) -> Put | None:

@@ -4,7 +4,7 @@ import asyncio
 import os
 import sqlite3
 import time
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import zip_longest
@@ -19,6 +19,7 @@ from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.store.base import (
     STORE_FORMAT_VERSION,
+    ChangeBatch,
     DamagedStoreError,
     Document,
     EventHandler,
@@ -26,6 +27,7 @@ from lattice_exchange.store.base import (
     ReplicaRole,
     Store,
     StoreError,
+    StoreReplacedError,
     StoreStatus,
     TransactionProgram,
     WriteBatch,
@@ -36,6 +38,12 @@ from lattice_exchange.store.base import (
 from lattice_exchange.store.batching import Batcher, CoalescedLookup
 from lattice_exchange.store.purge_clock import ClockReading, PurgeClock
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES, build_replacement
+from lattice_exchange.store.sqlite_changes import (
+    create_change_log,
+    fetch_batch,
+    select_changed_keys,
+    select_last_position,
+)
 
 T = TypeVar("T")
 
@@ -45,7 +53,6 @@ _PURGE_BATCH_SIZE = 2000
 # SQLite cannot notify another process.
 _EVENT_POLL_SECONDS = 0.1
 _MAX_EVENT_BATCH_COUNT = 1000
-_SNAPSHOT_PAGE_SIZE = 64
 _SELECT = (
     "SELECT key, value, revision, expires_at FROM documents INDEXED BY sqlite_autoindex_documents_1"
 )
@@ -121,7 +128,7 @@ class SqliteStore(Store):
 
     def __init__(self, path: str, timeout_seconds: float) -> None:
         self._path = path
-        self._timeout_seconds = timeout_seconds
+        self._inode = _find_inode(path)
         self._reader = _ConnectionThread(path, timeout_seconds, ErrorCode.UNAVAILABLE)
         self._writer = _ConnectionThread(path, timeout_seconds, ErrorCode.OUTCOME_UNKNOWN)
         self._batcher = Batcher(self._commit_batches, max_batch_size=256)
@@ -164,24 +171,54 @@ class SqliteStore(Store):
             lambda connection: _select_documents(connection, clause, parameters)
         )
 
-    async def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
-        # An open cursor pins its connection to one snapshot, so it cannot share the reader's.
-        thread = _ConnectionThread(self._path, self._timeout_seconds, ErrorCode.UNAVAILABLE)
-        query = f"{_SELECT} WHERE key >= ? AND key < ? ORDER BY key"
-        bounds = compute_key_range(prefix, None, reverse=False)
-        try:
-            if not prefix:
-                await thread.run_operation(self._begin_checked_snapshot)
-            cursor = await thread.run_operation(
-                lambda connection: connection.execute(query, bounds)
+    async def export_documents(self, after: str | None, prefix: str = "") -> list[Document]:
+        def select_documents(connection: sqlite3.Connection) -> list[Document]:
+            bounds = compute_key_range(prefix, after, reverse=False)
+            query = f"{_SELECT} WHERE key >= ? AND key < ? ORDER BY key"
+            return [_decode_row(*row) for row in fetch_batch(connection.execute(query, bounds))]
+
+        return await self._run_read(select_documents)
+
+    async def import_documents(self, documents: Mapping[str, Document | None]) -> None:
+        rows = [
+            (key, item.value, item.revision + _CHECKSUM_SEPARATOR + item.checksum, item.expires_at)
+            for key, item in documents.items()
+            if item is not None
+        ]
+
+        def write_rows(connection: sqlite3.Connection) -> None:
+            _require_intact_entries(connection, list(documents))
+            connection.executemany(_UPSERT, rows)
+            connection.executemany(_DELETE, [(key,) for key in documents if not documents[key]])
+
+        await self._writer.run_exclusively(write_rows)
+
+    async def get_change_position(self) -> str:
+        return await self._run_read(select_last_position)
+
+    async def read_changes(self, position: str) -> ChangeBatch:
+        def select_changes(connection: sqlite3.Connection) -> ChangeBatch:
+            if _find_inode(self._path) != self._inode:
+                raise StoreReplacedError(ErrorCode.UNAVAILABLE, f"{self._path} was replaced")
+            keys, end_position = select_changed_keys(connection, position)
+            _require_intact_entries(connection, keys)
+            parameters = [msgspec.json.encode(keys).decode()]
+            rows = connection.execute(f"{_SELECT} {_KEYS_CLAUSE}", parameters)
+            documents = dict.fromkeys(keys) | {row[0]: _decode_row(*row) for row in rows}
+            is_complete = end_position == select_last_position(connection)
+            return ChangeBatch(documents, end_position, is_complete)
+
+        return await self._run_read(select_changes)
+
+    async def check_integrity(self) -> None:
+        (result,) = await self._run_read(
+            lambda connection: connection.execute("PRAGMA integrity_check(1)").fetchone()
+        )
+        if result != "ok":
+            raise StoreError(
+                ErrorCode.INVALID_FILE,
+                f"{self._path} fails SQLite's integrity check: {' '.join(result.split())}",
             )
-            while rows := await thread.run_operation(
-                lambda _: cursor.fetchmany(_SNAPSHOT_PAGE_SIZE)
-            ):
-                for row in rows:
-                    yield _decode_row(*row)
-        finally:
-            await thread.close()
 
     async def purge_expired(self, now: float) -> int:
         def delete_batch(connection: sqlite3.Connection) -> int:
@@ -266,17 +303,6 @@ class SqliteStore(Store):
                 discarded_keys.add(error.key)
                 await self._writer.run_exclusively(partial(_discard_damaged_row, key=error.key))
 
-    def _begin_checked_snapshot(self, connection: sqlite3.Connection) -> None:
-        """A scan follows the key index, so a damaged page can hide rows without any error."""
-        if not connection.in_transaction:
-            connection.execute("BEGIN")
-        (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
-        if result != "ok":
-            raise StoreError(
-                ErrorCode.INVALID_FILE,
-                f"{self._path} fails SQLite's integrity check: {' '.join(result.split())}",
-            )
-
     async def _apply_batch(self, batch: WriteBatch) -> bool:
         return await self._batcher.submit_request(batch)
 
@@ -292,6 +318,10 @@ class SqliteStore(Store):
 def _is_busy(error: Exception) -> bool:
     primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
     return isinstance(error, Timeout) or primary_code == sqlite3.SQLITE_BUSY
+
+
+def _find_inode(path: str) -> int | None:
+    return os.stat(path).st_ino if os.path.exists(path) else None
 
 
 def _create_private_file(path: Path) -> None:
@@ -332,6 +362,7 @@ def _create_schema(connection: sqlite3.Connection, path: str) -> None:
             f"{path} has a malformed page and cannot be upgraded; "
             "restore a backup into an empty store",
         ) from error
+    create_change_log(connection)
     connection.execute(
         "CREATE TABLE IF NOT EXISTS events (position INTEGER PRIMARY KEY, batch BLOB NOT NULL)"
     )
@@ -433,13 +464,5 @@ def _run_program(connection: sqlite3.Connection, program: TransactionProgram) ->
     changed_keys = (*changes.inserts, *changes.updates, *changes.deletes)
     _require_intact_entries(connection, [key for key in changed_keys if key not in rows])
     for statement, values in ((_INSERT, changes.inserts), (_UPSERT, changes.updates)):
-        connection.executemany(
-            statement,
-            [
-                (key, value, "", None)
-                if key in changes.keys_without_checksum
-                else _encode_row(Put(key, value), "")
-                for key, value in values.items()
-            ],
-        )
+        connection.executemany(statement, [_encode_row(Put(*item), "") for item in values.items()])
     connection.executemany(_DELETE, [(key,) for key in changes.deletes])

@@ -9,9 +9,7 @@ from lattice_exchange.exchange.gateway import rosters
 from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
 from lattice_exchange.exchange.gateway.presence import Presence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.exchange.settlement.stored_references import describe_broken_references
 from lattice_exchange.exchange.training.pilot_copies import PilotCopies
-from lattice_exchange.ledger.backup import restore_backup, write_backup
 from lattice_exchange.protocol.api_quotes import QuoteLine
 from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
 from lattice_exchange.protocol.training_messages import (
@@ -23,6 +21,7 @@ from lattice_exchange.protocol.training_messages import (
 )
 from lattice_exchange.store.runtime_rows import build_replacement
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.archives import describe_broken_references, restore_backup, write_backup
 from tests.exchange.market.harness import (
     LINE_CENTS,
     reply_with,

@@ -87,7 +87,7 @@ def test_backup_and_restore_cover_every_buyer_store_or_fail(tmp_path):
 
     assert "lacks buyer_stores.one" in run_command(backup, "main").stderr
     assert run_command(backup, "main", one="one", two="two").returncode == 0
-    assert "['two'] are absent or empty" in run_command(backup, "main", one="one").stderr
+    assert "buyer_stores ['two']" in run_command(backup, "main", one="one").stderr
     assert "buyer_stores ['two']" in run_command(restore, "new", one="new-one").stderr
     assert "two is not empty" in run_command(restore, "new", one="new-one", two="two").stderr
     assert run_command(restore, "new", one="new-one", two="new-two").returncode == 0

@@ -198,6 +198,8 @@ async def get_cluster_status(call: ApiCall) -> ClusterStatus:
     return ClusterStatus(
         nodes=nodes,
         offline_nodes=offline_nodes,
+        archive_lag_seconds=call.services.archive.measure_lag(),
+        archive_warning=call.services.archive.find_warning(),
         replicas=[ReplicaStatus(item.address, item.role) for item in store_status.replicas],
         sellers=await call.services.seller_statuses.list_seller_statuses(
             [party.party_id for party in sellers]
@@ -219,6 +221,7 @@ async def _record_transfer(
     transfer = await submit(
         build_account_id(party), request.amount_cents, idempotency_key=request.idempotency_key
     )
+    await call.services.archive.wait_after_commit(transfer.receipt.journal_sequence)
     sequence = transfer.receipt.journal_sequence
     await log_transfer(call.services.directory, transfer.kind, request, sequence)
     return describe_account(party, transfer.account)

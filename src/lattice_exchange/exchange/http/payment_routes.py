@@ -1,5 +1,6 @@
 """HTTP handlers for payments and deliveries."""
 
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from msgspec import UNSET
@@ -13,6 +14,7 @@ from lattice_exchange.exchange.http.endpoints import (
 )
 from lattice_exchange.exchange.http.requests import TypedRequest, decode_json_body, get_api_key
 from lattice_exchange.exchange.http.services import ApiServices
+from lattice_exchange.exchange.settlement.receipt_copies import require_receipted_state
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page
@@ -41,7 +43,7 @@ async def create_payment(
     """
     payment = await call.services.payments.create_payment(call.identity.party_id, data)
     payment = await call.services.payments.wait_until_final(payment, wait_seconds)
-    return describe_payment(payment, call.services.signer)
+    return await _confirm_payment(call.services, payment, call.services.archive.wait_after_commit)
 
 
 @implement_route(api_routes.GET_PAYMENT)
@@ -49,7 +51,7 @@ async def get_payment(call: ApiCall, payment_id: str, wait_seconds: WaitSeconds 
     """Return a payment in its current state, with a signed receipt once that state is final."""
     payment = await _get_visible_payment(call, payment_id)
     payment = await call.services.payments.wait_until_final(payment, wait_seconds)
-    return describe_payment(payment, call.services.signer)
+    return await _confirm_payment(call.services, payment, call.services.archive.wait_for_entry)
 
 
 @implement_route(api_routes.LIST_PAYMENTS)
@@ -60,6 +62,9 @@ async def list_payments(
     page = await call.services.ledger.list_payments(
         call.identity.party_id, cursor=cursor, limit=limit
     )
+    await call.services.ledger.require_confirmed_history()
+    if sequences := [item.receipt.journal_sequence for item in page.items]:
+        await call.services.archive.wait_for_entry(max(sequences))
     return Page(
         [describe_payment(item, call.services.signer) for item in page.items], page.next_cursor
     )
@@ -117,12 +122,13 @@ def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> P
         "amount_cents": payment.amount_cents,
         "lines": [PaymentLine(x.seller_id, x.commitment_id, x.amount_cents) for x in payment.lines],
     }
+    position = payment.imported_receipt or payment.receipt
     receipt = Receipt(
         **shared_fields,
-        journal_sequence=payment.receipt.journal_sequence,
-        journal_hash=payment.receipt.journal_hash,
-        replica_count=payment.receipt.replica_count,
-        quorum_size=payment.receipt.quorum_size if payment.receipt.is_quorum_signed else UNSET,
+        journal_sequence=position.journal_sequence,
+        journal_hash=position.journal_hash,
+        replica_count=position.replica_count,
+        quorum_size=position.quorum_size if position.is_quorum_signed else UNSET,
     )
     is_final = payment.status is not ledger_types.PaymentStatus.HELD
     return Payment(
@@ -138,10 +144,28 @@ def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> P
     )
 
 
+async def _confirm_payment(
+    services: ApiServices,
+    payment: ledger_types.Payment,
+    wait_for_archive: Callable[[int], Awaitable[bool]],
+) -> Payment:
+    """Describe `payment`. Its receipt leaves only once the archive or this node has a copy."""
+    description = describe_payment(payment, services.signer)
+    services.ledger.confirm_position(payment.receipt)
+    if description.receipt and not await wait_for_archive(payment.receipt.journal_sequence):
+        await services.receipt_copies.save_receipt(payment.payment_id, description.receipt)
+    return description
+
+
 async def _get_visible_payment(call: ApiCall, payment_id: str) -> ledger_types.Payment:
     """Return the payment. Another buyer's is indistinguishable from one that does not exist."""
-    payment = await call.services.ledger.get_payment(payment_id)
-    is_operator = call.identity.role == "operator"
+    ledger, is_operator = call.services.ledger, call.identity.role == "operator"
+    # It is read first, so that a payment which settles meanwhile does not appear to be lost.
+    receipt = await call.services.receipt_copies.find_receipt(payment_id)
+    if (payment := await ledger.get_payment(payment_id)) is None:
+        await ledger.require_confirmed_history()
+    if receipt is not None and (is_operator or receipt.buyer_id == call.identity.party_id):
+        require_receipted_state(receipt, payment)
     if payment is None or not (is_operator or payment.buyer_id == call.identity.party_id):
         raise LatticeError(ErrorCode.NOT_FOUND, f"no payment has {payment_id=}")
     return payment

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -16,6 +17,7 @@ from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.payments import PaymentService
+from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
@@ -32,6 +34,8 @@ class ApiServices:
     clock: MarketClock
     store: Store
     ledger: Ledger
+    archive: ArchiveMonitor
+    receipt_copies: ReceiptCopies
     signer: DocumentSigner
     metrics: NodeMetrics
     directory: Directory

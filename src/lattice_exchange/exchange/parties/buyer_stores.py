@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.ledger.backup import require_complete_restore
+from lattice_exchange.ledger.recovery.restore_marker import require_complete_restore
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import Store, StoreError
 

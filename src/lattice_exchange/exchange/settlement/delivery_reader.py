@@ -24,7 +24,7 @@ class DeliveryReader:
 
     async def get_delivery(self, payment: Payment) -> Delivery:
         """Return the progress of delivery. It is final once the ledger has released the funds."""
-        purchase = await self._purchases.get_purchase(_require_not_voided(payment).payment_id)
+        purchase = await self._purchases.get_purchase(_require_delivery(payment).payment_id)
         quote, job = purchase.decode_quote(), purchase.job
         result = purchase.result if payment.is_released else None
         return Delivery(
@@ -45,7 +45,7 @@ class DeliveryReader:
     async def export_model(self, payment: Payment) -> bytes:
         """Return the delivered model in the format of `models.export`."""
         schema = await self.schemas.wait_for_schema()
-        return await self._purchases.get_model_file(_require_not_voided(payment).payment_id, schema)
+        return await self._purchases.get_model_file(_require_delivery(payment).payment_id, schema)
 
 
 def _get_delivery_status(payment: Payment, purchase: Purchase) -> DeliveryStatus:
@@ -55,9 +55,15 @@ def _get_delivery_status(payment: Payment, purchase: Purchase) -> DeliveryStatus
     return "training" if is_training else "pending"
 
 
-def _require_not_voided(payment: Payment) -> Payment:
+def _require_delivery(payment: Payment) -> Payment:
     if payment.status is PaymentStatus.VOIDED:
         raise LatticeError(
             ErrorCode.NOT_FOUND, f"payment {payment.payment_id} was voided and has no delivery"
+        )
+    if payment.is_purchase_lost:
+        raise LatticeError(
+            ErrorCode.NOT_FOUND,
+            f"payment {payment.payment_id} was imported from its receipt, and its model is lost; "
+            "create the task again and request a quote, which counts the payment as credit",
         )
     return payment

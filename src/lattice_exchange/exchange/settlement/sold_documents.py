@@ -33,7 +33,7 @@ async def find_missing_documents(
                 key: payment
                 for payment in payments
                 if (directory.get_store_name(payment.buyer_id) or "") == name
-                for key in _list_required_keys(payment)
+                for key in list_sold_keys(payment)
             }
             keys = [*required, *(LOST_PREFIX + key for key in required)]
             stored = await buyer_store.get_many(keys) if keys else {}
@@ -62,7 +62,9 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
         if missing.store_name != name:
             continue
         purchase = await purchases.find_purchase(missing.payment.payment_id)
-        if purchase is not None and missing.key == _build_quote_key(missing.payment):
+        if purchase is not None and missing.key == build_quote_key(
+            missing.payment.buyer_id, missing.payment.quote_id
+        ):
             await buyer_store.put_object(missing.key, purchase.signed_quote)
         elif not await _retain_task(tasks, missing):
             await buyer_store.put_document(LOST_PREFIX + missing.key, b"")
@@ -93,10 +95,14 @@ async def _iterate_settled_payments(store: Store) -> AsyncIterator[list[Payment]
             return
 
 
-def _list_required_keys(payment: Payment) -> list[str]:
+def list_sold_keys(payment: Payment) -> list[str]:
+    """Return the keys that the store of the buyer must keep for the settled `payment`."""
+    if payment.is_purchase_lost:
+        return []
     task_keys = [build_task_key(payment.buyer_id, payment.task_id)] if payment.task_id else []
-    return [_build_quote_key(payment), *task_keys]
+    return [build_quote_key(payment.buyer_id, payment.quote_id), *task_keys]
 
 
-def _build_quote_key(payment: Payment) -> str:
-    return f"quote/{payment.buyer_id}/{payment.quote_id}"
+def build_quote_key(buyer_id: str, quote_id: str) -> str:
+    """Return the key of a signed quote in its buyer's store."""
+    return f"quote/{buyer_id}/{quote_id}"

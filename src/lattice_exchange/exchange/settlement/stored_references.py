@@ -4,66 +4,129 @@ Each document is stored before, or together with, any that refers to it. One sna
 store therefore has all of them.
 """
 
-from collections.abc import AsyncIterable, Iterator
+from collections.abc import Iterator, Mapping
 
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.settlement.purchases import Purchase
-from lattice_exchange.exchange.tasks.task_store import build_request_key
+from lattice_exchange.exchange.settlement.sold_documents import list_sold_keys
+from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, build_request_key
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.backup import RESTORE_MARKER_KEY
+from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.types import Listing, Payment, PaymentStatus
 from lattice_exchange.protocol.api_quotes import Task
-from lattice_exchange.store.base import Document, Store
-from lattice_exchange.store.blobs import MANIFEST_PREFIX, find_intact_blob, list_chunk_keys
+from lattice_exchange.store.archive.snapshot import describe_store
+from lattice_exchange.store.base import TRANSACTION_PREFIX, Document, Store
+from lattice_exchange.store.blobs import (
+    CHUNK_PREFIX,
+    MANIFEST_PREFIX,
+    find_intact_blob,
+    list_chunk_keys,
+)
+from lattice_exchange.store.external_sort import ExternalSorter
 
 # Nothing here refers to these, and they are most of a store.
 _UNREFERENCED_PREFIXES = ("ledger/", "quote/")
+_REFERRING_LEDGER_PREFIXES = (keys.PAYMENT_PREFIX, keys.LISTING_PREFIX)
+_SOLD_PREFIXES = ("quote/", "task/", LOST_PREFIX)
 
 
-async def describe_broken_references(store: Store) -> list[str]:
-    """Describe each document or log entry that `store` lacks, and each blob that is damaged."""
-    descriptions, blob_referrers = await _check_references(store.iterate_snapshot(""))
-    return descriptions or [
-        f"an intact value of {key}, which {referrer} needs"
-        for key, referrer in sorted(blob_referrers.items())
-        if await find_intact_blob(store, key.removeprefix(MANIFEST_PREFIX)) is None
-    ]
+class ReferenceChecker:
+    """Takes the documents of one consistent state of each store, and groups them on disk.
 
+    It looks for the sold quotes and tasks of each buyer in `store_names_by_buyer`.
+    """
 
-async def describe_missing_documents(snapshot: AsyncIterable[Document]) -> list[str]:
-    """Describe each document or log entry that the `snapshot` of one store lacks."""
-    return (await _check_references(snapshot))[0]
+    def __init__(self, store_names_by_buyer: Mapping[str, str] | None = None) -> None:
+        self._store_names_by_buyer = store_names_by_buyer or {}
+        self._records = ExternalSorter()
+        self._chunk_records = ExternalSorter()
+        self._blob_referrers = ExternalSorter()
+        self._schema_store_names: set[str] = set()
+        # By store name, a problem that makes the references meaningless.
+        self._fatal_problems: dict[str, str] = {}
 
-
-async def _check_references(snapshot: AsyncIterable[Document]) -> tuple[list[str], dict[str, str]]:
-    """Return what is missing, and a referrer of each permanent blob by its manifest's key."""
-    stored: set[str] = set()
-    referrers: dict[str, str] = {}
-    chunk_keys: dict[str, list[str]] = {}
-    listing_referrers: dict[str, str] = {}
-    async for document in snapshot:
+    def add_document(self, store_name: str, document: Document) -> None:
+        """Record what `document` is, and what it refers to."""
+        key, scope = document.key, f"{store_name} "
+        if key.startswith(TRANSACTION_PREFIX) and not key.startswith(_REFERRING_LEDGER_PREFIXES):
+            return
         try:
-            stored.update(_iterate_contents(document))
-            referrers.update(dict.fromkeys(_iterate_references(document), document.key))
-            if document.key.startswith(MANIFEST_PREFIX) and document.expires_at is None:
-                chunk_keys[document.key] = list_chunk_keys(document)
-            elif document.key.startswith(keys.LISTING_PREFIX):
+            for name in _iterate_contents(document):
+                self._records.add_record(scope + name, "stored")
+            for name in _iterate_references(document):
+                self._records.add_record(scope + name, "referrer", key.encode())
+            if key.startswith(MANIFEST_PREFIX) and document.expires_at is None:
+                chunk_keys = " ".join(list_chunk_keys(document))
+                self._records.add_record(scope + key, "chunks", chunk_keys.encode())
+            elif key.startswith(CHUNK_PREFIX):
+                self._chunk_records.add_record(scope + key, "stored")
+            elif key.startswith(_SOLD_PREFIXES) and document.expires_at is None:
+                self._records.add_record(scope + _describe_copy(key), "stored")
+            elif key.startswith(keys.PAYMENT_PREFIX) and not store_name:
+                self._add_payment(document.decode(Payment))
+            elif key.startswith(keys.LISTING_PREFIX):
                 name = _describe_commitment(document.decode(Listing).commitment_id)
-                listing_referrers[name] = document.key
-        except ValueError:  # A row of release 0.2.0 has no checksum to show its damage.
-            return [f"a readable value of {document.key}"], {}
-    if RESTORE_MARKER_KEY in stored:
-        return ["the end of its restore; run the same `lattice ledger restore` again"], {}
-    if SCHEMA_KEY in stored:  # A ledger can be used without a market.
-        referrers |= listing_referrers
-    blob_referrers = {key: referrers[key] for key in chunk_keys.keys() & referrers.keys()}
-    for key in blob_referrers:
-        referrers.update(dict.fromkeys(chunk_keys[key], key))
-    missing_names = sorted(referrers.keys() - stored)
-    return [f"{name}, which {referrers[name]} needs" for name in missing_names], blob_referrers
+                self._records.add_record(scope + name, "listing", key.encode())
+        except ValueError:  # A row without a checksum does not show its damage otherwise.
+            self._fatal_problems.setdefault(store_name, f"a readable value of {key}")
+        if key == SCHEMA_KEY:
+            self._schema_store_names.add(store_name)
+        elif key == RESTORE_MARKER_KEY:
+            problem = "the end of its restore; run the same `lattice ledger restore` again"
+            self._fatal_problems.setdefault(store_name, problem)
+
+    def iterate_problems(self) -> Iterator[str]:
+        """Describe each missing document or log entry, once all documents have been added."""
+        if self._fatal_problems:
+            for store_name, problem in self._fatal_problems.items():
+                yield f"{describe_store(store_name)} lacks {problem}"
+            return
+        for sorter in (self._records, self._chunk_records):
+            for scoped_name, records in sorter.iterate_groups():
+                yield from self._check_name(scoped_name, dict(records))
+
+    async def describe_damaged_blobs(self, stores: Mapping[str, Store]) -> list[str]:
+        """Compare each referenced permanent blob with its hash, after `iterate_problems`."""
+        problems = []
+        for scoped_name, ((_, referrer),) in self._blob_referrers.iterate_groups():
+            store_name, _, key = scoped_name.partition(" ")
+            blob_key = key.removeprefix(MANIFEST_PREFIX)
+            if await find_intact_blob(stores[store_name], blob_key) is None:
+                problems.append(_describe_loss(store_name, f"an intact value of {key}", referrer))
+        return problems
+
+    def close(self) -> None:
+        """Delete the temporary files."""
+        for sorter in (self._records, self._chunk_records, self._blob_referrers):
+            sorter.close()
+
+    def _add_payment(self, payment: Payment) -> None:
+        if payment.status is not PaymentStatus.SETTLED or payment.is_purchase_lost:
+            return
+        referrer = f"payment {payment.payment_id}".encode()
+        self._records.add_record(f" purchase/{payment.payment_id}", "referrer", referrer)
+        if (store_name := self._store_names_by_buyer.get(payment.buyer_id)) is not None:
+            for name in map(_describe_copy, list_sold_keys(payment)):
+                self._records.add_record(f"{store_name} {name}", "referrer", referrer)
+
+    def _check_name(self, scoped_name: str, values: Mapping[str, bytes]) -> Iterator[str]:
+        store_name, _, name = scoped_name.partition(" ")
+        has_market = store_name in self._schema_store_names  # A ledger can be used without one.
+        if not (referrer := values.get("referrer") or (has_market and values.get("listing"))):
+            return
+        if "stored" not in values:
+            yield _describe_loss(store_name, name, referrer)
+        elif "chunks" in values:
+            self._blob_referrers.add_record(scoped_name, "referrer", referrer)
+            for key in values["chunks"].decode().split():
+                self._chunk_records.add_record(f"{store_name} {key}", "referrer", name.encode())
+
+
+def _describe_loss(store_name: str, name: str, referrer: bytes) -> str:
+    return f"{describe_store(store_name)} lacks {name}, which {referrer.decode()} needs"
 
 
 def _iterate_contents(document: Document) -> Iterator[str]:
@@ -93,9 +156,6 @@ def _iterate_references(document: Document) -> Iterator[str]:
         yield f"{MANIFEST_PREFIX}schema/reference/{document.decode(Schema).hash}"
     elif key.startswith("task/") and document.expires_at is None:
         yield MANIFEST_PREFIX + build_request_key(document.decode(Task))
-    elif key.startswith(keys.PAYMENT_PREFIX):
-        if document.decode(Payment).status is PaymentStatus.SETTLED:
-            yield f"purchase/{name}"
     elif key.startswith("purchase/") and (purchase := document.decode(Purchase)).result:
         model_key, digest = f"purchased-model/{name}", purchase.model_sha256
         yield model_key if digest is None else f"{MANIFEST_PREFIX}{model_key}/{digest}"
@@ -118,6 +178,11 @@ def _iterate_evidence_references(document: Document) -> Iterator[str]:
 def _decode_evidence_entries(document: Document) -> list[evidence._Entry]:
     is_record = document.key.startswith(evidence.LOG_PREFIX)
     return document.decode(list[evidence._Entry]) if is_record else []
+
+
+def _describe_copy(key: str) -> str:
+    """A recorded loss stands for the lost document."""
+    return f"a permanent copy of {key.removeprefix(LOST_PREFIX)}"
 
 
 def _describe_action(action: str, *, is_log: bool) -> str:

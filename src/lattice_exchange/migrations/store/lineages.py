@@ -19,11 +19,17 @@ _BATCH_KEY_COUNT = 200
 
 async def delete_lineage_documents(store: Store) -> None:
     """Delete the index of training sets, and the option `ignore_purchases` of stored requests."""
-    # Only a snapshot yields damaged documents, which must not prevent an upgrade.
-    keys = [x.key for prefix in _OBSOLETE_PREFIXES async for x in store.iterate_snapshot(prefix)]
+    # Only an export yields damaged documents, which must not prevent an upgrade.
+    keys = [
+        x.key
+        for prefix in _OBSOLETE_PREFIXES
+        async for x in store.iterate_exported_documents(prefix)
+    ]
     for start in range(0, len(keys), _BATCH_KEY_COUNT):
         await store.write_documents(deletes=keys[start : start + _BATCH_KEY_COUNT])
-    for key in [x.key async for x in store.iterate_snapshot("valuation/job/") if not x.is_damaged]:
+    for key in [
+        x.key async for x in store.iterate_exported_documents("valuation/job/") if not x.is_damaged
+    ]:
         with suppress(msgspec.DecodeError):
             await _convert_job(store, key)
 

@@ -32,6 +32,7 @@ from lattice_exchange.simulation.cluster.state import (
     read_own_state,
 )
 from lattice_exchange.simulation.market_directory import MarketDirectory
+from lattice_exchange.store.archive.locations import load_archive_location
 from lattice_exchange.store.config import SqliteConfig, StoreConfig
 from lattice_exchange.store.replication.config import ReplicaEndpoint
 from lattice_exchange.store.replication.provisioning import provision_replica_set
@@ -52,6 +53,7 @@ def configure_cluster(
     keys = MarketKeys.load_or_create(state_directory / "keys", node_config_files)
     state = _load_or_create_state(state_directory, keys, options)
     _add_exchange_nodes(state, state_directory, keys, options, len(market.list_seller_ids()))
+    _add_archiver(state, options)
     _add_sellers(state, state_directory, keys, options, market)
     return state
 
@@ -129,6 +131,8 @@ def _add_exchange_nodes(
         **read_shared_settings(Path(node.config_file) for node in state.list_processes("exchange")),
         **options.exchange_settings,
     }
+    if existing_count == 0 and state.replica_count > 1:
+        settings.setdefault("archive", str(state_directory / "archive"))
     store = _configure_store(state, state_directory)
     for index in range(existing_count, node_count):
         node_id = f"exchange-{index}"
@@ -139,6 +143,20 @@ def _add_exchange_nodes(
         state.api_urls.append(config.api_url)
         state.gateway_urls.append(config.gateway_url)
         add_process(state, "exchange", node_id, config_file, Path(config.data_directory))
+
+
+def _add_archiver(state: ClusterState, options: ClusterOptions) -> None:
+    """Add an archiver if the first node has an `archive`. It reads that node's configuration."""
+    config_file = Path(state.list_processes("exchange")[0].config_file)
+    location = load_archive_location(config_file)
+    if (requested := options.exchange_settings.get("archive")) and requested != location:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"the cluster was created with archive={location!r}, got {requested!r}; "
+            f"set `archive` in {config_file} and the other nodes' files",
+        )
+    if location and not state.archivers:
+        add_process(state, "archiver", "archiver-0", config_file, location)
 
 
 def _add_sellers(
@@ -166,7 +184,11 @@ def _add_sellers(
 
 
 def add_process(
-    state: ClusterState, role: ProcessRole, process_id: str, config_file: Path, data_directory: Path
+    state: ClusterState,
+    role: ProcessRole,
+    process_id: str,
+    config_file: Path,
+    data_directory: Path | str,
 ) -> None:
     """Add a process that has not started to `state`."""
     record = ProcessRecord(
@@ -176,4 +198,4 @@ def add_process(
         config_file=str(config_file),
         log_file=str(config_file.with_name(f"{process_id}.log")),
     )
-    state.processes.append(record)
+    (state.archivers if role == "archiver" else state.processes).append(record)

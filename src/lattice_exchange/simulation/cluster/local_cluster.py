@@ -80,7 +80,7 @@ class LocalCluster:
         self.state_directory.mkdir(parents=True, exist_ok=True, mode=0o700)
         with FileLock(self.state_directory / LOCK_FILE_NAME):
             self.state = configure_cluster(self.market, self.state_directory, self.options)
-            was_running = any(map(processes.is_running, self.state.processes))
+            was_running = any(map(processes.is_running, self.state.list_processes()))
             try:
                 self._start_servers()
                 with self.create_operator_client(retry_seconds=60.0) as operator:
@@ -137,10 +137,11 @@ class LocalCluster:
         # Both calls run an event loop. They get a thread, because a notebook's thread has a loop.
         if replicas:
             start_daemon_call(locate_mongod).result()  # Fails with the cause, not with a timeout.
-        self._start_processes(replicas + nodes)
+        self._start_processes(replicas + nodes + self.state.archivers)
         if replicas:
             start_daemon_call(lambda: asyncio.run(self._initialize_replicas(replicas))).result()
         readiness.wait_for_nodes(self.state)
+        readiness.wait_for_archive(self.state)
 
     async def _initialize_replicas(self, replicas: Sequence[ProcessRecord]) -> None:
         directory = self.state_directory / REPLICA_DIRECTORY_NAME
@@ -177,4 +178,5 @@ def stop_cluster(state_directory: Path) -> None:
 def _stop_all_processes(state: ClusterState) -> None:
     # Nodes release their leases on shutdown, so the store outlives them.
     processes.stop_processes(state.list_processes("seller") + state.list_processes("exchange"))
+    processes.stop_processes(state.archivers)
     processes.stop_processes(state.list_processes("replica"))

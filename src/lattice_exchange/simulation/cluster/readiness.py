@@ -23,6 +23,7 @@ POLL_INTERVAL_SECONDS = 0.2
 SERVER_START_TIMEOUT_SECONDS = 300.0
 # After this time without progress, the pending sellers' own databases are read.
 _IDLE_CHECK_SECONDS = 2.0
+_ARCHIVE_TIMEOUT_SECONDS = 30.0
 
 ProgressCallback = Callable[[int, int], None]
 
@@ -60,6 +61,17 @@ def wait_for_nodes(state: ClusterState) -> None:
                         f"{api_url} is not ready after {SERVER_START_TIMEOUT_SECONDS} s",
                     )
                 time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def wait_for_archive(state: ClusterState) -> None:
+    """Give the archiver time to catch up. The market also runs without it, and reports its lag."""
+    if all(map(processes.is_paused, state.archivers)):
+        return
+    deadline = time.monotonic() + _ARCHIVE_TIMEOUT_SECONDS
+    with _connect_to_node(state, _list_unpaused_api_urls(state)[0], retry_seconds=60.0) as client:
+        while client.get_cluster_status().archive_warning and time.monotonic() < deadline:
+            require_running(state.archivers)
+            time.sleep(POLL_INTERVAL_SECONDS)
 
 
 def wait_for_sellers(

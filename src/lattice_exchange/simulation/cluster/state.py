@@ -11,7 +11,7 @@ from lattice_exchange.protocol.formats import decode_record
 
 STATE_FILE_NAME = "cluster.json"
 
-ProcessRole = Literal["exchange", "replica", "seller"]
+ProcessRole = Literal["exchange", "replica", "seller", "archiver"]
 
 
 class ProcessRecord(msgspec.Struct, kw_only=True):
@@ -42,14 +42,15 @@ class ClusterState(msgspec.Struct, kw_only=True):
     seller_api_keys: dict[str, str] = {}
     replica_count: int
     processes: list[ProcessRecord] = []
+    archivers: list[ProcessRecord] = []
 
-    def list_processes(self, role: ProcessRole) -> list[ProcessRecord]:
-        """Return the processes that have `role`."""
-        return [process for process in self.processes if process.role == role]
+    def list_processes(self, role: ProcessRole | None = None) -> list[ProcessRecord]:
+        """Return those of `processes` and `archivers` that have `role`, or all of them."""
+        return [item for item in self.processes + self.archivers if role in (None, item.role)]
 
     def get_process(self, process_id: str) -> ProcessRecord:
         """Return the process whose `id` is `process_id`."""
-        for process in self.processes:
+        for process in self.list_processes():
             if process.id == process_id:
                 return process
         raise LatticeError(ErrorCode.NOT_FOUND, f"the cluster has no process {process_id!r}")

@@ -36,7 +36,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         mongod_path: An existing server binary. By default the pinned one is installed.
         min_free_megabytes: With less free disk space, the server is not started.
         exclusion_delay_seconds: How long a peer may be silent before it loses its vote.
-        snapshot_window_seconds: The longest possible duration of a backup or verification.
+        snapshot_window_seconds: The history that the server keeps for other tools' snapshot reads.
     """
 
     index: Annotated[int, msgspec.Meta(ge=0, lt=REPLICA_COUNT)]
@@ -49,7 +49,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     oplog_megabytes: Annotated[int, msgspec.Meta(ge=1)] = 990
     min_free_megabytes: int = 256
     exclusion_delay_seconds: float = 30.0
-    snapshot_window_seconds: int = 300
+    snapshot_window_seconds: int = 5
     format_version: int = REPLICA_CONFIG_FORMAT_VERSION
 
     @property

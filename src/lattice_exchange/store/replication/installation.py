@@ -36,34 +36,38 @@ def _install_once() -> Path:
         raise LatticeError(
             ErrorCode.UNAVAILABLE, f"MongoDB is installed only on x86-64 Linux; {_ALTERNATIVES}"
         )
+    try:
+        return install_package("mongodb", MONGODB_VERSION) / "bin" / "mongod"
+    except LatticeError as error:
+        raise LatticeError(error.code, f"{error.message}; {_ALTERNATIVES}") from error
+
+
+def install_package(name: str, version: str) -> Path:
+    """Install a conda-forge package in the user's cache directory once, and return its prefix."""
     cache_root = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
     cache_directory = cache_root / "lattice-exchange"
     cache_directory.mkdir(parents=True, exist_ok=True)
-    prefix = cache_directory / f"mongodb-{MONGODB_VERSION}"
+    prefix = cache_directory / f"{name}-{version}"
     completion_marker = prefix / ".installed"
     with FileLock(cache_directory / "install.lock"):
         if not completion_marker.exists():
-            asyncio.run(_install_packages(prefix))
+            asyncio.run(_solve_and_install(f"{name} =={version}", prefix))
             completion_marker.touch()
-    return prefix / "bin" / "mongod"
+    return prefix
 
 
-async def _install_packages(prefix: Path) -> None:
+async def _solve_and_install(specification: str, prefix: Path) -> None:
     # Imported here because a running supervisor has no further use for its 40 MB library.
     import rattler
 
     try:
         records = await rattler.solve(
-            ["conda-forge"],
-            [f"mongodb =={MONGODB_VERSION}"],
-            virtual_packages=rattler.VirtualPackage.detect(),
+            ["conda-forge"], [specification], virtual_packages=rattler.VirtualPackage.detect()
         )
         await rattler.install(records, prefix, show_progress=False)
     except Exception as error:  # rattler's exceptions have no common base class.
-        raise LatticeError(
-            ErrorCode.UNAVAILABLE,
-            f"cannot install MongoDB {MONGODB_VERSION} from conda-forge ({error}); {_ALTERNATIVES}",
-        ) from error
+        message = f"cannot install {specification} from conda-forge ({error})"
+        raise LatticeError(ErrorCode.UNAVAILABLE, message) from error
 
 
 def _check_version(binary: Path) -> None:

@@ -6,7 +6,6 @@ recovery round chooses it. In both cases, clients ignore it until it has caught 
 """
 
 import asyncio
-import logging
 import signal
 import time
 from collections.abc import Awaitable, Callable
@@ -18,6 +17,7 @@ import structlog
 from pymongo.errors import PyMongoError
 
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.process_logging import configure_logging
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.crashes import CrashHistory
 from lattice_exchange.store.replication.data_directory import DataDirectory
@@ -360,16 +360,7 @@ class Supervisor:
 
 def run_supervisor(config: ReplicaConfig) -> None:
     """Run a replica until SIGTERM or SIGINT."""
-    # The standard handler survives a full disk, whereas structlog's own logger would raise.
-    logging.basicConfig(level=logging.INFO, format="%(message)s")
-    structlog.configure(
-        logger_factory=structlog.stdlib.LoggerFactory(),
-        processors=[
-            structlog.processors.add_log_level,
-            structlog.processors.TimeStamper(fmt="iso"),
-            structlog.processors.JSONRenderer(),
-        ],
-    )
+    configure_logging()
     binary = locate_mongod(config.mongod_path)
 
     async def run_until_signal() -> None:

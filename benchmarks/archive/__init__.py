@@ -1,0 +1,1 @@
+"""Benchmarks of the archive: its scale, and what waiting for it costs."""

@@ -1,0 +1,103 @@
+"""A node's view of the archive: its lag, and whether it has a journal entry."""
+
+import asyncio
+import math
+import time
+from collections.abc import Collection
+
+import structlog
+from prometheus_client import CollectorRegistry, Gauge
+
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.archive.markers import PROGRESS_KEY, ArchiveProgress
+from lattice_exchange.store.base import Store, StoreError
+from lattice_exchange.store.batching import CoalescedCall
+
+REFRESH_INTERVAL_SECONDS = 1.0
+
+_POLL_INTERVAL_SECONDS = 0.02
+_MAX_LAG_SECONDS = 5.0
+
+_logger = structlog.get_logger()
+
+
+class ArchiveMonitor:
+    """Reads the `ArchiveProgress` of an archiver that follows all of `buyer_store_names`."""
+
+    def __init__(
+        self,
+        store: Store,
+        buyer_store_names: Collection[str],
+        wait_seconds: float,
+        registry: CollectorRegistry,
+    ) -> None:
+        self._store = store
+        self._buyer_store_names = frozenset(buyer_store_names)
+        self._wait_seconds = wait_seconds
+        self._progress: ArchiveProgress | None = None
+        self._is_stalled = False
+        self._shared_refresh = CoalescedCall(self.refresh_progress)
+        Gauge(
+            "lattice_archive_lag_seconds",
+            "Upper bound on the age of the oldest write that the archive lacks.",
+            registry=registry,
+        ).set_function(lambda: math.inf if (lag := self.measure_lag()) is None else lag)
+
+    async def refresh_progress(self, *, allow_stale: bool = True) -> None:
+        """Read the archiver's latest heartbeat."""
+        progress = await self._store.get_object(
+            PROGRESS_KEY, ArchiveProgress, allow_stale=allow_stale
+        )
+        is_new = progress is not None and progress != self._progress
+        if progress and is_new and self._buyer_store_names.issubset(progress.store_names):
+            self._progress, self._is_stalled = progress, False
+
+    def measure_lag(self) -> float | None:
+        """Return the seconds since the archive was last complete, or None if it never was."""
+        if self._progress is None:
+            return None
+        return max(0.0, self._store.read_time() - self._progress.complete_at)
+
+    def find_warning(self) -> str | None:
+        """Return a sentence for the operator if the archive is absent or lags."""
+        if (lag_seconds := self.measure_lag()) is None:
+            return "no archiver has copied all stores; run `lattice ledger archive`"
+        if lag_seconds > _MAX_LAG_SECONDS:
+            return f"the archive is {lag_seconds:.0f} s behind; see the archiver's log"
+        return None
+
+    async def wait_for_entry(self, sequence: int) -> bool:
+        """Return True once the archive has journal entry `sequence`, or False if it has stalled.
+
+        It has stalled after `wait_seconds`, and until the archiver's next heartbeat.
+
+        Raises:
+            StoreError: The store does not answer either, so it may have lost the entry.
+        """
+        deadline = time.monotonic() + self._wait_seconds
+        while self._wait_seconds > 0 and not self._has_entry(sequence):
+            if self._is_stalled or time.monotonic() >= deadline:
+                await self.refresh_progress(allow_stale=False)
+                if time.monotonic() >= deadline and not self._has_entry(sequence):
+                    _logger.error("archive_stalled", lag_seconds=self.measure_lag())
+                    self._is_stalled = True
+                if self._is_stalled:
+                    break
+            await self._shared_refresh()
+            if not self._has_entry(sequence):
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        return self._has_entry(sequence)
+
+    async def wait_after_commit(self, sequence: int) -> bool:
+        """Like `wait_for_entry`, but raise `outcome_unknown`, because funds may have moved."""
+        try:
+            return await self.wait_for_entry(sequence)
+        except StoreError as error:
+            raise StoreError(ErrorCode.OUTCOME_UNKNOWN, error.message) from error
+
+    async def close(self) -> None:
+        """Cancel the pending reads."""
+        await self._shared_refresh.close()
+
+    def _has_entry(self, sequence: int) -> bool:
+        return self._progress is not None and self._progress.journal_sequence >= sequence

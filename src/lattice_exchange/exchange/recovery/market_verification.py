@@ -1,0 +1,53 @@
+"""Verifies a whole market: its ledger, its checksums and the references between its documents."""
+
+import asyncio
+from collections.abc import Mapping
+from contextlib import closing, suppress
+
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
+from lattice_exchange.ledger.journal_replay import VerificationReport
+from lattice_exchange.ledger.verification import (
+    add_damaged_documents,
+    add_problems,
+    verify_saved_stores,
+    verify_store,
+)
+from lattice_exchange.store.archive.snapshot import SavedStores
+from lattice_exchange.store.base import DamagedStoreError, Store
+
+
+async def verify_market(stores: Mapping[str, Store]) -> VerificationReport:
+    """Verify `stores`, which may be in use. It omits the buyers of other stores."""
+    assignments = await read_store_assignments(stores[""])
+    store_names = {buyer_id: name for buyer_id, name in assignments.items() if name in stores}
+    with closing(ReferenceChecker(store_names)) as references:
+        report = await verify_store(stores[""], stores, references.add_document)
+        if not report.problems:
+            report = await asyncio.to_thread(add_problems, report, references.iterate_problems())
+        if not report.problems:
+            report = add_problems(report, await references.describe_damaged_blobs(stores))
+    return report
+
+
+def verify_saved_market(
+    saved: SavedStores,
+    store_names_by_buyer: Mapping[str, str] | None = None,
+    ledger_report: VerificationReport | None = None,
+) -> VerificationReport:
+    """Verify `saved`. With its `ledger_report`, the journal is not replayed again."""
+    with closing(ReferenceChecker(store_names_by_buyer)) as references:
+        if ledger_report is None:
+            report = verify_saved_stores(saved, references.add_document)
+        else:
+            report = add_damaged_documents(ledger_report, saved, references.add_document)
+        return report if report.problems else add_problems(report, references.iterate_problems())
+
+
+async def read_store_assignments(store: Store) -> dict[str, str]:
+    """Return the name of each party's store."""
+    directory = Directory(store, operator_key_hash="")
+    with suppress(DamagedStoreError):  # A verification reports it, and a backup salvages the rest.
+        await directory.refresh_state()
+    party_ids = (party.party_id for party in directory.list_parties())
+    return {party_id: directory.get_store_name(party_id) or "" for party_id in party_ids}

@@ -1,0 +1,84 @@
+"""A node's own copies of the receipts that it issued before any archive had their payments.
+
+If the store then loses such a payment, the node does not deny it, even after a restart, and the
+operator can pass the directory to `lattice ledger import-receipts`.
+"""
+
+import asyncio
+import os
+import re
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import structlog
+
+from lattice_exchange.ledger.types import Payment
+from lattice_exchange.protocol.api_payments import Receipt
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.signatures import SignedDocument, verify_document
+
+_MAX_COPY_COUNT = 100_000
+_TRIM_INTERVAL = 1000
+
+_logger = structlog.get_logger()
+
+
+class ReceiptCopies:
+    """The newest `_MAX_COPY_COUNT` copies, as one JSON file each in `directory`."""
+
+    def __init__(self, data_directory: str, public_key: bytes) -> None:
+        self.directory = Path(data_directory) / "receipts"
+        self._public_key = public_key
+        self._saved_count = 0
+
+    async def save_receipt(self, payment_id: str, receipt: SignedDocument) -> None:
+        """Keep `receipt`. A failing disk does not stop a payment that the replicas have."""
+        try:
+            await asyncio.to_thread(self._write_copy, payment_id, msgspec.json.encode(receipt))
+        except OSError as error:
+            _logger.error("receipt_not_copied", payment_id=payment_id, error=str(error))
+
+    async def find_receipt(self, payment_id: str) -> Receipt | None:
+        """Return the copied receipt of `payment_id`, or None."""
+        is_valid_id = re.fullmatch(r"\w{1,64}", payment_id, re.ASCII)  # A client chooses it.
+        return await asyncio.to_thread(self._read_copy, payment_id) if is_valid_id else None
+
+    def list_receipts(self) -> list[Receipt]:
+        """Return every readable copy. It blocks."""
+        copies = (self._read_copy(path.stem) for path in self.directory.glob("*.json"))
+        return [receipt for receipt in copies if receipt is not None]
+
+    def _read_copy(self, payment_id: str) -> Receipt | None:
+        with suppress(OSError, ValueError, LatticeError):  # A node's own disk may be damaged.
+            content = (self.directory / f"{payment_id}.json").read_bytes()
+            signed = decode_record(content, SignedDocument, msgspec.json.decode)
+            return verify_document(signed, Receipt, self._public_key)
+        return None
+
+    def _write_copy(self, payment_id: str, content: bytes) -> None:
+        if self._read_copy(payment_id) is not None:
+            return
+        write_private_file(self.directory / f"{payment_id}.json", content)
+        self._saved_count += 1
+        if self._saved_count % _TRIM_INTERVAL == 1:
+            paths = sorted(self.directory.glob("*.json"), key=os.path.getmtime)
+            for path in paths[:-_MAX_COPY_COUNT]:
+                path.unlink()
+
+
+def is_receipt_lost(receipt: Receipt, payment: Payment | None) -> bool:
+    """Return whether the stored `payment` lacks the state that `receipt` confirms."""
+    return payment is None or (receipt.status == "settled" and payment.status != "settled")
+
+
+def require_receipted_state(receipt: Receipt, payment: Payment | None) -> None:
+    """Raise `unavailable` if `is_receipt_lost`."""
+    if is_receipt_lost(receipt, payment):
+        raise LatticeError(
+            ErrorCode.UNAVAILABLE,
+            f"the store has lost payment {receipt.payment_id}, which this node confirmed; "
+            "its operator must run `lattice ledger import-receipts`",
+        )

@@ -1,0 +1,74 @@
+"""Re-creates a payment that the ledger has lost, from its verified receipt."""
+
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.account_rules import require_available_funds
+from lattice_exchange.ledger.idempotency import Outcome
+from lattice_exchange.ledger.payment_rules import (
+    HoldPayment,
+    ReleaseCredits,
+    VoidPayment,
+    append_hold,
+    credit_sellers,
+)
+from lattice_exchange.ledger.state import LedgerState
+from lattice_exchange.ledger.types import (
+    IMPORT_DETAIL,
+    JournalPosition,
+    Payment,
+    PaymentStatus,
+    build_buyer_account_id,
+    derive_payment_id,
+)
+
+IMPORT_VOID_REASON = "reason_lost"
+
+
+class ImportReceipt(msgspec.Struct, frozen=True):
+    """Give a payment the final `status` of its receipt, and return whether that changed it.
+
+    The receipt proves that every condition held at `position`, so only the funds are checked.
+    Without `hold.task_id` no delivery can follow, and a settlement is released at once.
+    """
+
+    hold: HoldPayment
+    status: PaymentStatus
+    position: JournalPosition
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        return self.hold.list_required_keys(rows)
+
+    def apply_to_state(self, state: LedgerState) -> bool:
+        key = keys.PAYMENT_PREFIX + derive_payment_id(self.hold.quote_id)
+        payment = state.get_row(key, Payment)
+        # A buyer can have paid again for a quote whose void was lost.
+        if payment is not None and payment.status in (self.status, PaymentStatus.SETTLED):
+            return False
+        details = {IMPORT_DETAIL: f"{self.position.journal_sequence} {self.position.journal_hash}"}
+        if payment is None or payment.status is PaymentStatus.VOIDED:
+            payment = self._hold_funds(state, payment, details)
+        payment = replace(payment, task_id=self.hold.task_id, imported_receipt=self.position)
+        if self.status is PaymentStatus.VOIDED:
+            state.put_row(key, payment)
+            VoidPayment(payment.payment_id, IMPORT_VOID_REASON).apply_to_state(state)
+            return True
+        credit_sellers(state, payment, details)
+        if payment.task_id is None:
+            ReleaseCredits(payment.payment_id, {}).apply_to_state(state)
+        return True
+
+    def _hold_funds(
+        self, state: LedgerState, voided: Payment | None, details: dict[str, str]
+    ) -> Payment:
+        """`voided` is a hold that was restored without its settlement, and has since ended."""
+        hold, account_id = self.hold, build_buyer_account_id(self.hold.buyer_id)
+        require_available_funds(state.get_account(account_id), hold.amount_cents)
+        if voided is not None:
+            append_hold(state, hold, details)
+            return replace(voided, void_reason=None, void_seller_id=None)
+        state.put_row(keys.build_idempotency_key("import", hold.quote_id), Outcome(hold.quote_id))
+        return hold.create_payment(state)

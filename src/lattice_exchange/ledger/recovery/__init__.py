@@ -1,0 +1,1 @@
+"""Archiving of the stores, and their recovery from an archive."""

@@ -1,0 +1,115 @@
+"""Compares the history of a store with that of an archive."""
+
+import asyncio
+from collections.abc import Mapping
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.state import hash_journal_entry
+from lattice_exchange.ledger.types import LedgerHead
+from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.store.archive.commits import find_commit_number
+from lattice_exchange.store.archive.locations import open_objects
+from lattice_exchange.store.archive.markers import (
+    PROGRESS_KEY,
+    ArchiveMarker,
+    ArchiveProgress,
+    build_marker_key,
+)
+from lattice_exchange.store.archive.objects import ObjectStore
+from lattice_exchange.store.archive.snapshot import (
+    SavedStores,
+    Snapshot,
+    describe_store,
+    find_saved_document,
+    load_snapshot,
+)
+from lattice_exchange.store.base import DamagedStoreError, Document, Store
+
+
+def decode_journal_end(head_value: bytes | None) -> LedgerHead:
+    """Decode a head row. An absent one, and that of an incomplete restore, have no entries."""
+    head = LedgerHead() if head_value is None else decode_record(head_value, LedgerHead)
+    return LedgerHead() if head.is_restoring else head
+
+
+def read_saved_head(saved: SavedStores) -> LedgerHead:
+    """Return the end of the journal in `saved`."""
+    document = find_saved_document(saved, "", keys.HEAD_KEY)
+    return decode_journal_end(None if document is None else document.value)
+
+
+def is_head_saved(saved: SavedStores, head: LedgerHead) -> bool:
+    """Return whether the journal in `saved` includes the one that ends at `head`."""
+    return _is_last_entry(find_saved_document(saved, "", _build_entry_key(head)), head)
+
+
+async def is_head_stored(store: Store, head: LedgerHead) -> bool:
+    """Return whether the journal in `store` includes the one that ends at `head`."""
+    return _is_last_entry(await store.get_document(_build_entry_key(head)), head)
+
+
+def find_continuation(objects: ObjectStore, saved: SavedStores) -> Snapshot | None:
+    """Return the last state in `objects`, if it is a newer copy of the ledger in `saved`."""
+    snapshot, head = load_snapshot(objects, find_commit_number(objects)), read_saved_head(saved)
+    end = (read_saved_head(snapshot).journal_sequence, snapshot.archived_at)
+    is_newer = end > (head.journal_sequence, saved.archived_at)
+    return snapshot if is_newer and is_head_saved(snapshot, head) else None
+
+
+async def find_archive_progress(store: Store) -> ArchiveProgress | None:
+    """Return the last heartbeat of an archiver that followed `store`, which names its archive."""
+    return await store.get_object(PROGRESS_KEY, ArchiveProgress)
+
+
+async def compare_with_archive(stores: Mapping[str, Store], location: str | None) -> list[str]:
+    """Describe what `stores` lack of the archive at `location`, by default their archiver's."""
+    progress = await find_archive_progress(stores[""])
+    if (location := location or (progress.location if progress else None)) is None:
+        return []
+    objects = open_objects(location)
+    if (number := await asyncio.to_thread(find_commit_number, objects)) == 0:
+        return [f"the archive {location} is empty or cannot be reached from this machine"]
+    snapshot = await asyncio.to_thread(load_snapshot, objects, number)
+    if progress is not None and progress.store_name not in stores:  # A buyer store's own file.
+        stores = {progress.store_name: stores[""]}
+    losses = [await describe_lost_history(snapshot, name, stores[name]) for name in stores]
+    return [loss for loss in losses if loss is not None]
+
+
+async def describe_lost_history(snapshot: Snapshot, name: str, store: Store) -> str | None:
+    """Describe what the store `name` lacks of `snapshot`, or return None if it continues it."""
+    if not name:
+        head = await asyncio.to_thread(read_saved_head, snapshot)
+        if not _is_last_entry(entry := await store.get_document(_build_entry_key(head)), head):
+            relation, verb = (
+                ("has diverged from", "has another") if entry else ("is behind", "lacks")
+            )
+            return (
+                f"the store {relation} the archive {snapshot.location}: "
+                f"it {verb} journal entry {head.journal_sequence}"
+            )
+    key = build_marker_key(snapshot.commit.archive_id, name)
+    saved_marker = await asyncio.to_thread(find_saved_document, snapshot, name, key)
+    if saved_marker is None or saved_marker.is_damaged:
+        return None
+    commit_number = saved_marker.decode(ArchiveMarker).commit_number
+    try:
+        marker = await store.get_object(key, ArchiveMarker)
+    except DamagedStoreError:
+        return None  # A verification reports the damage.
+    if marker is not None and marker.commit_number >= commit_number:
+        return None
+    return (
+        f"{describe_store(name)} is behind the archive {snapshot.location}: "
+        f"it lacks changes that were archived by commit {commit_number}"
+    )
+
+
+def _build_entry_key(head: LedgerHead) -> str:
+    return keys.build_sequence_key(keys.JOURNAL_PREFIX, head.journal_sequence)
+
+
+def _is_last_entry(entry: Document | None, head: LedgerHead) -> bool:
+    if head.journal_sequence == 0:
+        return True
+    return entry is not None and hash_journal_entry(entry.value) == head.journal_hash

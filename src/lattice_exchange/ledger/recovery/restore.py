@@ -1,0 +1,153 @@
+"""Restores empty stores from a saved copy, or completes a store that is behind its archive."""
+
+import asyncio
+from collections.abc import Mapping
+
+import msgspec
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.journal_replay import VerificationReport
+from lattice_exchange.ledger.recovery.buyer_store import iterate_buyer_documents
+from lattice_exchange.ledger.recovery.history import (
+    decode_journal_end,
+    describe_lost_history,
+    is_head_saved,
+)
+from lattice_exchange.ledger.recovery.loading import load_documents, prefer_saved
+from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY, is_restoring
+from lattice_exchange.ledger.types import LedgerHead
+from lattice_exchange.ledger.verification import require_consistent_ledger
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.archive.markers import MARKER_PREFIX
+from lattice_exchange.store.archive.snapshot import (
+    SavedStores,
+    Snapshot,
+    describe_store,
+    find_saved_document,
+)
+from lattice_exchange.store.base import Document, RowChanges, Store
+from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES
+
+
+async def restore_stores(stores: Mapping[str, Store], saved: SavedStores) -> VerificationReport:
+    """Verify the ledger of `saved` and load it into empty `stores`, or resume doing so.
+
+    Until the end, the head row has `is_restoring`, so the ledger refuses every call.
+    """
+    if names := set(saved.list_store_names()) - stores.keys():
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{saved.location} needs a configuration with buyer_stores {sorted(names)}",
+        )
+    head_value = await _read_head_value(stores[""])
+    if head_value != (placeholder := _encode_placeholder(saved)):
+        await _require_empty_stores(stores)
+    report = await require_consistent_ledger(saved)
+    await stores[""].run_transaction(_ReplaceHead(head_value, placeholder))
+    await _load_ledger_store(stores[""], saved)
+    for name in filter(None, saved.list_store_names()):
+        await _load_buyer_store(stores[name], saved, name)
+    await _load_head(stores[""], saved)
+    return report
+
+
+async def complete_store(store: Store, snapshot: Snapshot, name: str) -> bool:
+    """Bring the store `name` up to `snapshot` if it is behind, and return whether it was.
+
+    Raises:
+        LatticeError: Its journal has entries that `snapshot` lacks, and lacks others.
+    """
+    if not (await is_restoring(name, store) or await describe_lost_history(snapshot, name, store)):
+        return False
+    if name:
+        await store.put_document(RESTORE_MARKER_KEY, b"")
+        await _load_buyer_store(store, snapshot, name)
+        await store.delete_document(RESTORE_MARKER_KEY)
+        return True
+    head = decode_journal_end(head_value := await _read_head_value(store))
+    if not await asyncio.to_thread(is_head_saved, snapshot, head):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"the store has diverged from {snapshot.location}, which lacks its journal entry "
+            f"{head.journal_sequence}; restore the archive into empty stores, and import the "
+            "receipts of this store's later payments",
+        )
+    # A node that still runs must not append to the journal during the verification.
+    await store.run_transaction(_ReplaceHead(head_value, _encode_placeholder(snapshot)))
+    try:
+        await require_consistent_ledger(snapshot)
+    except LatticeError:
+        await store.run_transaction(_ReplaceHead(_encode_placeholder(snapshot), head_value))
+        raise
+    await _load_ledger_store(store, snapshot)
+    await _load_head(store, snapshot)
+    return True
+
+
+async def _load_ledger_store(store: Store, saved: SavedStores) -> None:
+    """Make `store` equal to its saved copy, but for the head row."""
+
+    def resolve(key: str, stored: Document | None, document: Document | None) -> Document | None:
+        is_kept = key == keys.HEAD_KEY or (document is None and key.startswith(MARKER_PREFIX))
+        return stored if is_kept else prefer_saved(stored, document)
+
+    await load_documents(store, saved.iterate_documents(""), resolve)
+
+
+async def _load_buyer_store(store: Store, saved: SavedStores, name: str) -> None:
+    """Delete nothing, because `store` may also be the ledger's."""
+    await load_documents(
+        store,
+        iterate_buyer_documents(saved, name),
+        lambda _, stored, document: prefer_saved(stored, document) or stored,
+    )
+
+
+async def _load_head(store: Store, saved: SavedStores) -> None:
+    head = await asyncio.to_thread(find_saved_document, saved, "", keys.HEAD_KEY)
+    await store.import_documents({keys.HEAD_KEY: prefer_saved(None, head)})
+
+
+async def _read_head_value(store: Store) -> bytes | None:
+    document = await store.get_document(keys.HEAD_KEY)
+    return None if document is None else document.value
+
+
+def _encode_placeholder(saved: SavedStores) -> bytes:
+    """It names `saved`, because two copies with the same journal can differ in other documents."""
+    return msgspec.msgpack.encode(LedgerHead(is_restoring=True, journal_hash=saved.digest))
+
+
+async def _require_empty_stores(stores: Mapping[str, Store]) -> None:
+    if await is_restoring("", stores[""]):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            "the store holds an incomplete restore of another backup; repeat it with the same "
+            "arguments, or restore into new stores",
+        )
+    for name, store in stores.items():
+        async for document in store.iterate_documents("", page_size=16):
+            if not document.key.startswith((MARKER_PREFIX, *RUNTIME_PREFIXES)):
+                raise LatticeError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"{describe_store(name)} is not empty; restore into a new one before any "
+                    "exchange node starts, or restore one lost buyer store with --buyer-store",
+                )
+
+
+class _ReplaceHead(msgspec.Struct):
+    expected_value: bytes | None
+    value: bytes | None
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        return [keys.HEAD_KEY]
+
+    def compute_changes(self, rows: Mapping[str, bytes | None]) -> RowChanges:
+        if rows[keys.HEAD_KEY] != self.expected_value:
+            message = "the ledger is changing; stop every exchange node, and repeat the command"
+            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
+        if self.value is None:
+            return RowChanges(deletes=[keys.HEAD_KEY])
+        if self.expected_value is None:
+            return RowChanges(inserts={keys.HEAD_KEY: self.value})
+        return RowChanges(updates={keys.HEAD_KEY: self.value})

@@ -1,0 +1,113 @@
+"""Immutable named objects, in a directory or an S3-compatible bucket."""
+
+import hashlib
+import os
+import tempfile
+from abc import ABC, abstractmethod
+from pathlib import Path
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import sync_path
+
+
+class DamagedArchiveError(LatticeError):
+    """An object that the archive needs is absent, or differs from what was written."""
+
+    def __init__(self, location: str, cause: str) -> None:
+        super().__init__(ErrorCode.INVALID_FILE, f"the archive {location} is damaged: {cause}")
+
+
+class ObjectStore(ABC):
+    """The objects at `location`. Its methods block."""
+
+    location: str
+
+    @abstractmethod
+    def find_object(self, name: str) -> bytes | None:
+        """Return the content of the object `name`, or None."""
+
+    @abstractmethod
+    def has_object(self, name: str) -> bool:
+        """Return whether the object `name` exists."""
+
+    @abstractmethod
+    def create_object(self, name: str, content: bytes) -> bool:
+        """Create the object `name` atomically and durably. Return False if it already exists."""
+
+    @abstractmethod
+    def list_children(self, directory_name: str) -> list[str]:
+        """Return the last path component of each object and directory in `directory_name`."""
+
+    def put_content(self, content: bytes) -> str:
+        """Store `content` under its SHA-256 digest unless it is stored, and return the digest."""
+        name = _build_content_name(digest := compute_digest(content))
+        if not self.has_object(name):
+            self.create_object(name, content)
+        return digest
+
+    def get_content(self, digest: str) -> bytes:
+        """Return what `put_content` stored under `digest`, or raise `DamagedArchiveError`."""
+        content = self.find_object(name := _build_content_name(digest))
+        if content is None:
+            raise DamagedArchiveError(self.location, f"{name} is missing")
+        if compute_digest(content) != digest:
+            raise DamagedArchiveError(self.location, f"{name} does not match its hash")
+        return content
+
+
+class DirectoryObjects(ObjectStore):
+    """Files that only their owner can read. Without `is_durable`, they are not synchronized."""
+
+    def __init__(self, directory: Path, *, is_durable: bool = True) -> None:
+        self._directory = directory.resolve()
+        self._is_durable = is_durable
+        self.location = str(self._directory)
+
+    def find_object(self, name: str) -> bytes | None:
+        try:
+            return (self._directory / name).read_bytes()
+        except FileNotFoundError:
+            return None
+
+    def has_object(self, name: str) -> bool:
+        return (self._directory / name).exists()
+
+    def create_object(self, name: str, content: bytes) -> bool:
+        path = self._directory / name
+        self._create_directory(path.parent)
+        with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".") as file:
+            file.write(content)
+            file.flush()
+            self._sync_path(Path(file.name))
+            try:
+                os.link(file.name, path)  # Unlike a rename, it never replaces a file.
+            except FileExistsError:
+                return False
+        self._sync_path(path.parent)
+        return True
+
+    def list_children(self, directory_name: str) -> list[str]:
+        try:
+            return os.listdir(self._directory / directory_name)
+        except FileNotFoundError:
+            return []
+
+    def _create_directory(self, directory: Path) -> None:
+        if not directory.is_dir():
+            if directory != self._directory:  # An absent parent may be an unmounted disk.
+                self._create_directory(directory.parent)
+            directory.mkdir(mode=0o700, exist_ok=True)
+            self._sync_path(directory.parent)
+
+    def _sync_path(self, path: Path) -> None:
+        if self._is_durable:
+            sync_path(path)
+
+
+def compute_digest(content: bytes) -> str:
+    """Return the hexadecimal SHA-256 digest of `content`."""
+    return hashlib.sha256(content).hexdigest()
+
+
+def _build_content_name(digest: str) -> str:
+    return f"objects/{digest[:2]}/{digest}"

@@ -1,0 +1,29 @@
+"""A consistent, temporary copy of stores that are in use."""
+
+import asyncio
+import tempfile
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from lattice_exchange.store.archive.capture import StoreCapture
+from lattice_exchange.store.archive.objects import DirectoryObjects
+from lattice_exchange.store.archive.snapshot import Snapshot
+from lattice_exchange.store.archive.writer import ArchiveWriter
+from lattice_exchange.store.base import Store
+from lattice_exchange.store.blobs import remove_blob_content
+
+
+@asynccontextmanager
+async def copy_stores(stores: Mapping[str, Store]) -> AsyncIterator[Snapshot]:
+    """Yield a copy of `stores` without the content of intact blobs. It writes to no store."""
+    with tempfile.TemporaryDirectory(prefix="lattice-verify-") as directory:
+        objects = DirectoryObjects(Path(directory), is_durable=False)
+        writer = ArchiveWriter(objects)
+        for name, store in stores.items():
+            await store.check_integrity()
+            position = await store.get_change_position()
+            capture = StoreCapture(store, objects, position, remove_blob_content)
+            await capture.scan_store(iter(()))
+            await asyncio.to_thread(writer.commit_captures, {name: capture}, 0.0)
+        yield writer.snapshot

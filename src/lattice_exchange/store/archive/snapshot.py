@@ -1,0 +1,123 @@
+"""The state of all stores at one commit of an archive."""
+
+import itertools
+import secrets
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Protocol
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formatting import format_time
+from lattice_exchange.store.archive.commits import Commit, find_commit_number, read_commit
+from lattice_exchange.store.archive.objects import DamagedArchiveError, ObjectStore
+from lattice_exchange.store.archive.runs import Row, load_document, merge_rows
+from lattice_exchange.store.base import Document
+
+
+class SavedStores(Protocol):
+    """An unchanging copy of the ledger's store, whose name is empty, and of the buyer stores."""
+
+    @property
+    def location(self) -> str:
+        """Where the copy is stored."""
+
+    @property
+    def digest(self) -> str:
+        """Identifies the content."""
+
+    @property
+    def archived_at(self) -> float:
+        """The time of the copy, or 0 if it is unknown."""
+
+    def list_store_names(self) -> list[str]:
+        """Return the names of the stores in order."""
+
+    def iterate_documents(self, store_name: str, prefix: str = "") -> Iterator[Document]:
+        """Yield one store's documents under `prefix` in key order."""
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """The `SavedStores` at `commit`. `tails` has each store's rows that are in no run yet."""
+
+    objects: ObjectStore
+    commit: Commit
+    digest: str
+    tails: dict[str, dict[str, Row]]
+
+    @property
+    def location(self) -> str:
+        """The location of the archive."""
+        return self.objects.location
+
+    @property
+    def archived_at(self) -> float:
+        """The time of the commit."""
+        return self.commit.archived_at
+
+    def list_store_names(self) -> list[str]:
+        """Return the names of the stores in order."""
+        return sorted(self.commit.stores)
+
+    def iterate_rows(self, store_name: str, prefix: str = "") -> Iterator[Row]:
+        """Like `iterate_documents`, but without reading the large values."""
+        if (store := self.commit.stores.get(store_name)) is None:
+            return iter(())
+        rows = merge_rows(self.objects, store.runs, self.tails[store_name].values(), prefix)
+        rows = itertools.takewhile(lambda row: row.key.startswith(prefix), rows) if prefix else rows
+        return (row for row in rows if row.value is not None)
+
+    def iterate_documents(self, store_name: str, prefix: str = "") -> Iterator[Document]:
+        """Yield one store's documents under `prefix` in key order."""
+        return (load_document(self.objects, row) for row in self.iterate_rows(store_name, prefix))
+
+
+def read_snapshot(objects: ObjectStore, until: float | None = None) -> Snapshot:
+    """Return the last state that was archived at or before `until`, or raise `invalid_file`."""
+    if (number := find_commit_number(objects, until)) == 0:
+        condition = "" if until is None else f" at or before {format_time(until)}"
+        message = f"{objects.location} has no archived state{condition}"
+        raise LatticeError(ErrorCode.INVALID_FILE, message)
+    return load_snapshot(objects, number)
+
+
+def load_snapshot(objects: ObjectStore, number: int) -> Snapshot:
+    """Return the state at commit `number`. Commit 0 is that of a new, empty archive."""
+    if number == 0:
+        archive_id = secrets.token_hex(8)
+        commit = Commit(
+            archive_id=archive_id,
+            number=0,
+            previous_digest="",
+            tail_start=1,
+            archived_at=0.0,
+            stores={},
+        )
+        return Snapshot(objects, commit, "", {})
+    last_commit, last_digest = read_commit(objects, number)
+    tails: defaultdict[str, dict[str, Row]] = defaultdict(dict)
+    commit = last_commit
+    while True:
+        for name, store in commit.stores.items():
+            tail = tails[name]
+            for row in store.rows:
+                tail.setdefault(row.key, row)
+        if commit.number == last_commit.tail_start:
+            return Snapshot(objects, last_commit, last_digest, dict(tails))
+        expected_digest = commit.previous_digest
+        commit, digest = read_commit(objects, commit.number - 1)
+        if digest != expected_digest:
+            cause = f"commit {commit.number + 1} does not continue commit {commit.number}"
+            raise DamagedArchiveError(objects.location, cause)
+
+
+def find_saved_document(saved: SavedStores, store_name: str, key: str) -> Document | None:
+    """Return the document at `key` in one of the `saved` stores, or None."""
+    document = next(saved.iterate_documents(store_name, key), None)
+    return document if document is not None and document.key == key else None
+
+
+def describe_store(name: str) -> str:
+    """Return how a message names the buyer store `name`, or the ledger's store if it is empty."""
+    return f"buyer_stores.{name}" if name else "the store"

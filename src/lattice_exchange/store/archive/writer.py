@@ -1,0 +1,89 @@
+"""Appends commits to an archive, and compacts its runs."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from lattice_exchange.store.archive.capture import MAX_BUFFER_BYTES, StoreCapture
+from lattice_exchange.store.archive.commits import (
+    CommitConflictError,
+    StoreCommit,
+    build_commit_name,
+    find_commit_number,
+    write_commit,
+)
+from lattice_exchange.store.archive.objects import DamagedArchiveError, ObjectStore
+from lattice_exchange.store.archive.runs import Run, RunCompactor, write_run
+from lattice_exchange.store.archive.snapshot import Snapshot, load_snapshot
+
+# A reader requests this many commits at most, however old the archive is.
+_MAX_TAIL_COMMIT_COUNT = 64
+
+
+class ArchiveWriter:
+    """Continues the archive in `objects`, or starts one. Its methods block.
+
+    After any error, discard the instance.
+
+    Attributes:
+        snapshot: The state at the last commit.
+    """
+
+    def __init__(self, objects: ObjectStore) -> None:
+        self.snapshot = load_snapshot(objects, find_commit_number(objects))
+        self._objects = objects
+        self._runs: dict[str, list[Run]] = {}
+        self._compactors: list[RunCompactor] = []
+        for name, store in self.snapshot.commit.stores.items():
+            self._get_runs(name).extend(store.runs)
+        tails = self.snapshot.tails.values()
+        self._tail_bytes = sum(row.byte_count for tail in tails for row in tail.values())
+
+    def commit_captures(self, captures: Mapping[str, StoreCapture], archived_at: float) -> None:
+        """Add `captures` by store name in one atomic commit. Other stores keep their state."""
+        previous, tails = self.snapshot.commit, dict(self.snapshot.tails)
+        number, tail_start = previous.number + 1, previous.tail_start
+        if (
+            any(capture.runs for capture in captures.values())
+            or number - tail_start >= _MAX_TAIL_COMMIT_COUNT
+            or self._tail_bytes >= MAX_BUFFER_BYTES
+        ):
+            for name, tail in tails.items():
+                self._get_runs(name).extend(write_run(self._objects, tail.values()))
+            tails, tail_start, self._tail_bytes = {name: {} for name in tails}, number, 0
+        stores = {
+            name: StoreCommit(store.position, list(self._get_runs(name)), [])
+            for name, store in previous.stores.items()
+        }
+        for name, capture in captures.items():
+            (runs := self._get_runs(name)).extend(capture.runs)
+            stores[name] = StoreCommit(capture.position, list(runs), list(capture.rows.values()))
+            tails[name] = tails.get(name, {}) | capture.rows
+            self._tail_bytes += sum(row.byte_count for row in capture.rows.values())
+        commit = msgspec.structs.replace(
+            previous,
+            number=number,
+            previous_digest=self.snapshot.digest,
+            tail_start=tail_start,
+            archived_at=archived_at,
+            stores=stores,
+        )
+        self.snapshot = Snapshot(self._objects, commit, write_commit(self._objects, commit), tails)
+
+    def merge_runs(self, timeout_seconds: float) -> None:
+        """Compact each store's runs for at most `timeout_seconds`. The next commit names them."""
+        for compactor in self._compactors:
+            compactor.merge_runs(timeout_seconds)
+
+    def require_last_commit(self) -> None:
+        """Raise if the archive was emptied or unmounted, or another process has continued it."""
+        if self._objects.has_object(build_commit_name(self.snapshot.commit.number + 1)):
+            raise CommitConflictError(self._objects.location)
+        if not self._objects.has_object(name := build_commit_name(self.snapshot.commit.number)):
+            raise DamagedArchiveError(self._objects.location, f"{name} is missing")
+
+    def _get_runs(self, name: str) -> list[Run]:
+        if name not in self._runs:
+            runs = self._runs[name] = []
+            self._compactors.append(RunCompactor(self._objects, runs, keeps_deletions=False))
+        return self._runs[name]

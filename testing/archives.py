@@ -1,0 +1,90 @@
+"""Backups in a directory, and an S3 server for those in a bucket."""
+
+import asyncio
+import json
+import subprocess
+from contextlib import closing, contextmanager
+
+from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
+from lattice_exchange.ledger.recovery import archiver
+from lattice_exchange.ledger.recovery.restore import restore_stores
+from lattice_exchange.ledger.verification import verify_saved_stores, verify_store
+from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
+from lattice_exchange.store.archive.locations import open_objects
+from lattice_exchange.store.archive.snapshot import read_snapshot
+from lattice_exchange.store.replication.installation import install_package
+
+SEAWEEDFS_VERSION = "4.18"
+BUCKET_NAME = "lattice"
+
+_ACCESS_KEY, _SECRET_KEY = "test-access-key", "test-secret-key"
+
+
+def open_backup(location, until=None):
+    return read_snapshot(open_objects(location), until)
+
+
+async def write_backup(store, location, buyer_stores=None):
+    """Bring the archive at `location` up to date, and return its verification report."""
+    stores = {"": store, **(buyer_stores or {})}
+    snapshot = await archiver.write_backup(stores, open_objects(location))
+    return await asyncio.to_thread(verify_saved_stores, snapshot)
+
+
+async def restore_backup(store, location, buyer_stores=None):
+    return await restore_stores({"": store, **(buyer_stores or {})}, open_backup(location))
+
+
+async def describe_broken_references(store):
+    with closing(ReferenceChecker()) as checker:
+        await verify_store(store, observe_document=checker.add_document)
+        return list(checker.iterate_problems()) or await checker.describe_damaged_blobs({"": store})
+
+
+@contextmanager
+def run_s3_server(directory):
+    """Run SeaweedFS on loopback, and yield the variables that connect to `BUCKET_NAME` on it.
+
+    The server needs a few seconds until it answers. Its first upload creates the bucket.
+    """
+    credentials = {"accessKey": _ACCESS_KEY, "secretKey": _SECRET_KEY}
+    identity = {"name": "test", "credentials": [credentials], "actions": ["Admin"]}
+    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    options = {
+        f"{service}.{port_name}": reserve_port()
+        for service in ("master", "volume", "filer", "s3")
+        for port_name in ("port", "port.grpc")
+    } | {
+        "dir": ".",
+        "ip": LOOPBACK_HOST,
+        "ip.bind": LOOPBACK_HOST,
+        "master.telemetry": "false",
+        "master.peers": "none",
+        "master.volumeSizeLimitMB": 256,
+        "volume.max": 200,
+        "volume.minFreeSpace": "64MiB",
+        "filer.localSocket": "filer.sock",
+        "s3": "true",
+        "s3.config": "s3.json",
+        "s3.localSocket": "s3.sock",
+        "s3.port.iceberg": 0,
+    }
+    binary = install_package("seaweedfs", SEAWEEDFS_VERSION) / "bin" / "weed"
+    command = [binary, "server", *(f"-{name}={value}" for name, value in options.items())]
+    with (
+        (directory / "server.log").open("wb") as log_file,
+        # An empty environment gives it no credentials, and no address for error reports.
+        subprocess.Popen(
+            command, cwd=directory, env={}, stdout=log_file, stderr=log_file
+        ) as server,
+    ):
+        try:
+            yield {
+                "AWS_ENDPOINT_URL": f"http://{LOOPBACK_HOST}:{options['s3.port']}",
+                "AWS_ACCESS_KEY_ID": _ACCESS_KEY,
+                "AWS_SECRET_ACCESS_KEY": _SECRET_KEY,
+                "AWS_REGION": "us-east-1",
+                "NO_PROXY": LOOPBACK_HOST,
+            }
+        finally:
+            server.kill()

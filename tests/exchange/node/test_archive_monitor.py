@@ -1,0 +1,72 @@
+"""A receipt waits for the archive, unless the archiver has stalled while the store answers."""
+
+import asyncio
+import math
+from unittest.mock import AsyncMock
+
+import pytest
+from prometheus_client import CollectorRegistry
+
+from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.archive.markers import PROGRESS_KEY, ArchiveProgress
+from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.sqlite import SqliteStore
+from testing.stores import anyio_backend
+
+__all__ = ["anyio_backend"]
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def store(tmp_path):
+    opened_store = await SqliteStore.open(tmp_path / "store.sqlite3")
+    yield opened_store
+    await opened_store.close()
+
+
+async def publish_progress(store, sequence, store_names=("", "east"), age_seconds=0.0):
+    complete_at = store.read_time() - age_seconds
+    progress = ArchiveProgress("archive", "", list(store_names), sequence, complete_at)
+    await store.put_object(PROGRESS_KEY, progress)
+
+
+async def test_wait_ends_once_an_archiver_of_all_stores_has_the_entry(store):
+    monitor = ArchiveMonitor(store, ["east"], math.inf, CollectorRegistry())
+    wait = asyncio.create_task(monitor.wait_for_entry(7))
+
+    for sequence, store_names in [(6, ["", "east"]), (7, [""])]:
+        await publish_progress(store, sequence, store_names)
+        assert not (await asyncio.wait([wait], timeout=0.2))[0]
+    await publish_progress(store, 7)
+
+    assert await wait
+
+
+async def test_stalled_archiver_is_reported_and_stops_no_payment(store):
+    monitor = ArchiveMonitor(store, [], 0.05, registry := CollectorRegistry())
+    assert registry.get_sample_value("lattice_archive_lag_seconds") == math.inf
+    await publish_progress(store, 6, age_seconds=3600)
+
+    assert [await monitor.wait_for_entry(sequence) for sequence in (7, 8, 6)] == [
+        False,
+        False,
+        True,
+    ]
+
+    assert registry.get_sample_value("lattice_archive_lag_seconds") >= 3600
+    assert "s behind" in monitor.find_warning()
+    await publish_progress(store, 9)
+    assert await monitor.wait_for_entry(9)
+
+
+async def test_unarchived_entry_is_not_confirmed_while_the_store_is_silent():
+    silent_store = AsyncMock()
+    silent_store.get_object.side_effect = StoreError(ErrorCode.UNAVAILABLE, "injected")
+    monitor = ArchiveMonitor(silent_store, [], 0.05, CollectorRegistry())
+
+    with pytest.raises(StoreError) as failure:
+        await monitor.wait_after_commit(1)
+
+    assert failure.value.code is ErrorCode.OUTCOME_UNKNOWN
