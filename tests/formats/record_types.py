@@ -58,7 +58,7 @@ DOCUMENT_TYPES = {
     "ledger/payment/*": ledger_types.Payment,
     "ledger/retired/*": bool,
     "ledger/statement/*": list[tuple[int, ledger_types.StatementLine]],
-    "ledger/transfer-owner/*": str,
+    "ledger/transfer-spelling/*": str,
     "lost/*": None,
     "market/prior-sample": market_cache._PriorSample,
     "migration/progress": MigrationProgress,

@@ -37,8 +37,8 @@ def require_available_funds(account: Account, amount_cents: int) -> None:
 class TransferFunds(msgspec.Struct, frozen=True):
     """Move money into or out of the market. All accounts share one namespace of keys.
 
-    Attributes:
-        is_key_used: Some account has an outcome for the key. Releases up to 0.2.0 stored no owner.
+    A key is often a bank's reference that somebody types, so its other spellings are refused. They
+    are not treated as repeats, which would silently drop a distinct transfer of the same amount.
     """
 
     kind: Literal[EntryKind.DEPOSIT, EntryKind.WITHDRAWAL]
@@ -46,7 +46,6 @@ class TransferFunds(msgspec.Struct, frozen=True):
     amount_cents: int
     idempotency_key: str
     allow_suspended: bool = False
-    is_key_used: bool = False
 
     def __post_init__(self) -> None:
         validate_account_id(self.account_id)
@@ -54,8 +53,8 @@ class TransferFunds(msgspec.Struct, frozen=True):
         validate_text(idempotency_key=self.idempotency_key)
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
-        owner_key = keys.TRANSFER_OWNER_PREFIX + self.idempotency_key
-        return [self._build_outcome_key(), owner_key, keys.ACCOUNT_PREFIX + self.account_id]
+        spelling_key = keys.build_transfer_spelling_key(self.idempotency_key)
+        return [self._build_outcome_key(), spelling_key, keys.ACCOUNT_PREFIX + self.account_id]
 
     def apply_to_state(self, state: LedgerState) -> Transfer:
         outcome_key, request = self._build_outcome_key(), f"{self.kind} {self.amount_cents}"
@@ -85,13 +84,17 @@ class TransferFunds(msgspec.Struct, frozen=True):
         return transfer
 
     def _claim_key(self, state: LedgerState) -> None:
-        owner_key = keys.TRANSFER_OWNER_PREFIX + self.idempotency_key
-        if self.is_key_used or state.get_row(owner_key, str) is not None:
-            raise LatticeError(
-                ErrorCode.IDEMPOTENCY_CONFLICT,
-                "idempotency_key was already used for a transfer of another party",
+        spelling_key = keys.build_transfer_spelling_key(self.idempotency_key)
+        if (used_spelling := state.get_row(spelling_key, str)) is not None:
+            cause = (
+                "for a transfer of another party"
+                if used_spelling == self.idempotency_key
+                else f"as {used_spelling!r}, which differs only in spacing, case or Unicode form"
             )
-        state.put_row(owner_key, self.account_id)
+            raise LatticeError(
+                ErrorCode.IDEMPOTENCY_CONFLICT, f"idempotency_key was already used {cause}"
+            )
+        state.put_row(spelling_key, self.idempotency_key)
 
     def _check_funds(self, state: LedgerState) -> None:
         if self.kind is EntryKind.WITHDRAWAL:

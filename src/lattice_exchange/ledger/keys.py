@@ -1,5 +1,8 @@
 """The layout of ledger rows in the store."""
 
+import hashlib
+import stringprep
+import unicodedata
 from urllib.parse import quote
 
 from lattice_exchange.store.base import TRANSACTION_PREFIX
@@ -17,8 +20,8 @@ UNDELIVERED_PREFIX = f"{TRANSACTION_PREFIX}undelivered/"
 IDEMPOTENCY_PREFIX = f"{TRANSACTION_PREFIX}idempotency/"
 # The operator chooses a transfer's key, so it does not share the buyer's namespace.
 TRANSFER_OUTCOME_PREFIX = f"{IDEMPOTENCY_PREFIX}transfer:"
-# The account that first used each transfer's key.
-TRANSFER_OWNER_PREFIX = f"{TRANSACTION_PREFIX}transfer-owner/"
+# The first spelling of each transfer's key.
+TRANSFER_SPELLING_PREFIX = f"{TRANSACTION_PREFIX}transfer-spelling/"
 STATEMENT_PREFIX = f"{TRANSACTION_PREFIX}statement/"
 # One row of each for a buyer.
 CREDIT_PREFIX = f"{TRANSACTION_PREFIX}credit/"
@@ -40,6 +43,17 @@ def build_idempotency_key(account_id: str, idempotency_key: str) -> str:
 def build_transfer_outcome_key(account_id: str, idempotency_key: str) -> str:
     """Return the key of the stored outcome of a deposit or withdrawal."""
     return f"{TRANSFER_OUTCOME_PREFIX}{_escape_identifier(account_id)}/{idempotency_key}"
+
+
+def build_transfer_spelling_key(idempotency_key: str) -> str:
+    """Return one key for all spellings that differ in spacing, letter case or Unicode form."""
+    # This is the compatibility caseless match of the Unicode Standard, section 3.13.
+    text = unicodedata.normalize("NFD", idempotency_key)
+    for _ in range(2):
+        text = unicodedata.normalize("NFKD", text.casefold())
+    # Table B.1 has the invisible characters, such as variation selectors.
+    visible_text = "".join(x for x in text if not (x.isspace() or stringprep.in_table_b1(x)))
+    return TRANSFER_SPELLING_PREFIX + hashlib.sha256(visible_text.encode()).hexdigest()
 
 
 def build_retired_key(seller_id: str, commitment_id: str) -> str:

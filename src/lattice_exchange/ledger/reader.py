@@ -53,12 +53,6 @@ class LedgerReader:
         store = await self._get_checked_store()
         return [item.decode(Account) async for item in store.iterate_documents(keys.ACCOUNT_PREFIX)]
 
-    async def list_transfer_keys(self) -> set[str]:
-        """Return the idempotency key of every deposit and withdrawal, refused ones included."""
-        store, prefix = await self._get_checked_store(), keys.TRANSFER_OUTCOME_PREFIX
-        documents = store.iterate_documents(prefix)
-        return {item.key.removeprefix(prefix).partition("/")[2] async for item in documents}
-
     async def get_listing(self, seller_id: str) -> Listing | None:
         """Return the latest commitment of `seller_id`, listed or delisted."""
         store = await self._get_checked_store()

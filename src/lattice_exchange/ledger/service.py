@@ -3,8 +3,6 @@
 import asyncio
 from collections.abc import Iterable, Mapping
 
-from msgspec.structs import replace
-
 from lattice_exchange.ledger.account_rules import (
     SetAccountSuspended,
     SetSettlementPaused,
@@ -48,7 +46,6 @@ class Ledger(LedgerReader):
         self._clock = clock or store.read_time
         self._committer = Committer(store, self._clock)
         self._catalogue_reader = CatalogueReader(store)
-        self._earlier_transfer_keys: set[str] | None = None
 
     async def close(self) -> None:
         """Cancel pending calls. The store stays open."""
@@ -68,7 +65,7 @@ class Ledger(LedgerReader):
     ) -> Transfer:
         """Add funds from outside the market, once for each `idempotency_key`."""
         command = TransferFunds(EntryKind.DEPOSIT, account_id, amount_cents, idempotency_key)
-        return await self._submit_transfer(command)
+        return await self._committer.submit_command(command)
 
     async def record_withdrawal(
         self,
@@ -82,14 +79,7 @@ class Ledger(LedgerReader):
         command = TransferFunds(
             EntryKind.WITHDRAWAL, account_id, amount_cents, idempotency_key, allow_suspended
         )
-        return await self._submit_transfer(command)
-
-    async def _submit_transfer(self, command: TransferFunds) -> Transfer:
-        # One scan suffices, because each later key has an owner row, which the command reads.
-        if self._earlier_transfer_keys is None:
-            self._earlier_transfer_keys = await self.list_transfer_keys()
-        is_key_used = command.idempotency_key in self._earlier_transfer_keys
-        return await self._committer.submit_command(replace(command, is_key_used=is_key_used))
+        return await self._committer.submit_command(command)
 
     async def hold_payment(
         self,

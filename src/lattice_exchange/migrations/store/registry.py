@@ -3,8 +3,10 @@
 from lattice_exchange.migrations.store.credit import convert_payments_to_credit
 from lattice_exchange.migrations.store.lineages import delete_lineage_documents
 from lattice_exchange.migrations.store.migration import Migration
+from lattice_exchange.migrations.store.transfer_spellings import index_transfer_spellings
 
 # A migration's number is its index plus one. Stores record that number, so only append.
 MIGRATIONS: tuple[Migration, ...] = (
     Migration("credit", convert_payments_to_credit, delete_lineage_documents),
+    Migration("transfer_spellings", convert_market_store=index_transfer_spellings),
 )
