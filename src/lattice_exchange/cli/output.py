@@ -131,8 +131,12 @@ def _format_value(value: object) -> str:
 
 
 def print_statement(entries: Iterable["StatementEntry"], *, as_json: bool) -> None:
-    """Print `entries` as CSV, or as a JSON array."""
-    if as_json:
-        print_result(list(entries), as_json=True)
-    else:
+    """Print `entries` as they arrive, as CSV or as a JSON array."""
+    if not as_json:
         write_statement_csv(entries, sys.stdout)
+        return
+    prefix = "["
+    for entry in entries:
+        print(prefix, msgspec.json.encode(entry).decode(), sep="\n  ", end="")
+        prefix = ","
+    print("[]" if prefix == "[" else "\n]")

@@ -1,15 +1,17 @@
 """Concurrency primitives for the event loop of an exchange node."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import wraps
-from typing import Any
+from typing import Any, TypeVar
 
 import structlog
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.base import MarketClock
+
+T = TypeVar("T")
 
 # The longest delay that a lost event causes.
 _FALLBACK_INTERVAL_SECONDS = 5.0
@@ -80,6 +82,16 @@ async def run_in_background(*coroutines: Coroutine[Any, Any, object]) -> AsyncIt
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def gather_or_cancel(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
+    """Return the results of `coroutines` in order. The first error cancels the others."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 def _log_failure(task: asyncio.Task[object]) -> None:

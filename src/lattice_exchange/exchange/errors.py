@@ -12,7 +12,7 @@ class RateLimitError(LatticeError):
 
 
 class WorkerCrashError(LatticeError):
-    """Several workers in a row exited or timed out during one job, which is the likely cause."""
+    """A job has exhausted a worker's memory, or has ended two workers. No client retries it."""
 
     def __init__(self, message: str) -> None:
-        super().__init__(ErrorCode.UNAVAILABLE, message)
+        super().__init__(ErrorCode.LIMIT_EXCEEDED, message)

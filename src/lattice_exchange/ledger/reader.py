@@ -26,6 +26,8 @@ T = TypeVar("T")
 
 MAX_PAGE_SIZE = 1000
 _END_OF_LOG = 10**16 - 1
+# Of one scan. A log's row holds all items of one transaction, which may be hundreds.
+_MAX_LOG_ROW_COUNT = 128
 
 
 class LedgerReader:
@@ -109,7 +111,8 @@ class LedgerReader:
         self, *, cursor: str | None = None, limit: int = 100
     ) -> Page[JournalEntry]:
         """Return journal entries, newest first."""
-        rows = await self._scan_backwards(keys.JOURNAL_PREFIX, _parse_cursor(cursor), limit)
+        end_sequence = _parse_page_request(cursor, limit)
+        rows = await self._scan_backwards(keys.JOURNAL_PREFIX, end_sequence, limit + 1)
         entries = [decode_record(row, JournalEntry) for row in rows]
         return _build_page([(entry.sequence, entry) for entry in entries], limit)
 
@@ -127,20 +130,24 @@ class LedgerReader:
     async def _read_log(
         self, prefix: str, row_type: type[list[tuple[int, T]]], cursor: str | None, limit: int
     ) -> Page[T]:
-        end_sequence = _parse_cursor(cursor)
+        end_sequence = _parse_page_request(cursor, limit)
+        row_count = min(limit + 1, _MAX_LOG_ROW_COUNT)
         items: list[tuple[int, T]] = []
-        for row in await self._scan_backwards(prefix, end_sequence, limit):
-            decoded = decode_record(row, row_type)
-            items.extend(item for item in reversed(decoded) if item[0] < end_sequence)
-            if len(items) > limit:
-                break
-        return _build_page(items, limit)
+        while True:
+            rows = await self._scan_backwards(prefix, end_sequence, row_count)
+            for row in rows:
+                decoded = decode_record(row, row_type)
+                items.extend(item for item in reversed(decoded) if item[0] < end_sequence)
+                if len(items) > limit:
+                    break
+            if len(items) > limit or len(rows) < row_count:
+                return _build_page(items, limit)
+            end_sequence = items[-1][0]
 
-    async def _scan_backwards(self, prefix: str, end_sequence: int, limit: int) -> list[bytes]:
-        validate_integer("limit", limit, 1, MAX_PAGE_SIZE)
+    async def _scan_backwards(self, prefix: str, end_sequence: int, row_count: int) -> list[bytes]:
         after = keys.build_sequence_key(prefix, end_sequence)
         store = await self._get_checked_store()
-        documents = await store.scan_documents(prefix, after=after, limit=limit + 1, reverse=True)
+        documents = await store.scan_documents(prefix, after=after, limit=row_count, reverse=True)
         return [document.value for document in documents]
 
     async def _read_index(self, prefix: str, unchanged: Sequence[Payment] = ()) -> list[Payment]:
@@ -160,7 +167,9 @@ class LedgerReader:
         return [documents[key].decode(Payment) for key in payment_keys]
 
 
-def _parse_cursor(cursor: str | None) -> int:
+def _parse_page_request(cursor: str | None, limit: int) -> int:
+    """Validate both arguments, and return the sequence below which the page starts."""
+    validate_integer("limit", limit, 1, MAX_PAGE_SIZE)
     if cursor is None:
         return _END_OF_LOG
     if not (cursor.isascii() and cursor.isdigit() and len(cursor) <= 16):

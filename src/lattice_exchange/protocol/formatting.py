@@ -22,10 +22,13 @@ def format_time(unix_seconds: float) -> str:
     return f"{datetime.fromtimestamp(unix_seconds, UTC):%Y-%m-%d %H:%M:%S}Z"
 
 
-def write_statement_csv(entries: Iterable["StatementEntry"], file: TextIO) -> None:
+def write_statement_csv(
+    entries: Iterable["StatementEntry"], file: TextIO, *, has_header: bool = True
+) -> None:
     """Write `entries` to a file opened with `newline=""`. No cell is a spreadsheet formula."""
     writer = csv.writer(file)
-    writer.writerow(("journal_sequence", "created_at", "kind", "amount_cents", "reference"))
+    if has_header:
+        writer.writerow(("journal_sequence", "created_at", "kind", "amount_cents", "reference"))
     for entry in entries:
         is_formula = entry.reference.lstrip(" ").startswith(_FORMULA_PREFIXES)
         reference = f"'{entry.reference}" if is_formula else entry.reference

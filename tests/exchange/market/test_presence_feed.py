@@ -1,14 +1,18 @@
 """Presence among more nodes than watch each other, stepped on a simulated clock."""
 
+import itertools
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
+from cachetools import TTLCache
 
 from lattice_exchange.exchange.gateway import (
     interval_timer,
     liveness,
     outages,
+    presence,
     presence_feed,
     rosters,
 )
@@ -247,3 +251,16 @@ async def test_lost_node_changes_the_owner_of_only_its_own_keys(nodes, views):
     assert 0 < len(expected_keys) < 2 * len(owners) / VIEW_COUNT
     for view in survivors:
         assert {key for key in owners if view.rank_nodes(key)[0] != owners[key]} == expected_keys
+
+
+def test_refusal_may_expire_while_the_announcements_are_built(monkeypatch):
+    for lifetime_tick_count in range(10, 20):
+        timer = itertools.count().__next__
+        monkeypatch.setattr(presence, "TTLCache", partial(TTLCache, timer=timer))
+        monkeypatch.setattr(presence, "_ANNOUNCEMENT_SECONDS", lifetime_tick_count)
+        view = PresenceView("node", "")
+        view.record_refusal("seller", "revoked")
+
+        refusals = [view.build_announcements().refusals for _ in range(lifetime_tick_count)]
+
+        assert (refusals[0], refusals[-1]) == ({"seller": "revoked"}, {})

@@ -7,13 +7,16 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import psutil
 import pytest
 
+from lattice_exchange.client.messages import RETRYABLE_CODES
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.workers import worker_process
 from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.exchange.workers.worker_process import WorkerSetup
@@ -149,13 +152,34 @@ def test_job_is_rerun_after_its_worker_is_killed():
     run_with_pool(kill_worker)
 
 
-def test_job_that_kills_every_worker_is_refused_and_the_pool_recovers():
-    async def crash_workers(pool):
-        with pytest.raises(WorkerCrashError) as error:
-            await pool.run_job(os._exit, 1)
+@pytest.mark.parametrize(
+    ("statement", "expected_cause", "expected_attempt_count"),
+    [
+        ("bytearray(2**60)", "exhausted a worker's memory", 1),
+        ("vmstat.write_text('oom_kill 8'); os._exit(1)", "exhausted a worker's memory", 1),
+        ("os._exit(1)", "ended 2 workers in a row", 2),
+    ],
+    ids=["allocation_failure", "oom_kill", "other_exit"],
+)
+def test_job_that_ends_its_worker_fails_with_the_cause_and_the_pool_recovers(
+    tmp_path, monkeypatch, statement, expected_cause, expected_attempt_count
+):
+    paths = {"vmstat": tmp_path / "vmstat", "attempts": tmp_path / "attempts"}
+    monkeypatch.setattr(worker_process, "_VMSTAT_PATH", paths["vmstat"])
+    program = f"import os; attempts.write_text(attempts.read_text() + '.'); {statement}"
 
-        assert error.value.code is ErrorCode.UNAVAILABLE
-        assert await pool.run_job(abs, -3) == 3
+    async def crash_workers(pool):
+        for run_job in (pool.run_job, partial(run_large_job, pool)):
+            paths["vmstat"].write_text("oom_kill 7")
+            paths["attempts"].write_text("")
+            worker_process._read_recent_oom_kill_count.cache_clear()
+
+            with pytest.raises(WorkerCrashError, match=expected_cause) as error:
+                await run_job(exec, program, paths)
+
+            assert error.value.code not in RETRYABLE_CODES
+            assert len(paths["attempts"].read_text()) == expected_attempt_count
+            assert await run_job(abs, -3) == 3
 
     run_with_pool(crash_workers)
 

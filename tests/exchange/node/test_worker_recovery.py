@@ -59,7 +59,7 @@ def test_workers_that_died_while_idle_are_not_counted_as_crashes():
     assert run_with_timeout(kill_workers_and_run_job()) == 1
 
 
-def test_valuation_job_that_keeps_crashing_workers_fails_with_that_cause(tmp_path):
+def test_valuation_job_that_crashes_workers_fails_once_with_that_cause(tmp_path):
     quotes = AsyncMock()
     quotes.directory.get_quota = Mock(return_value=Quota())
     quotes.rank_sellers.side_effect = WorkerCrashError("a worker exited")
@@ -79,5 +79,5 @@ def test_valuation_job_that_keeps_crashing_workers_fails_with_that_cause(tmp_pat
 
     job = run_with_timeout(run_job())
 
-    assert (job.status, quotes.rank_sellers.call_count) == ("failed", 4)
+    assert (job.status, quotes.rank_sellers.call_count) == ("failed", 1)
     assert "a worker exited" in job.error.message

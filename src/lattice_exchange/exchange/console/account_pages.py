@@ -2,13 +2,17 @@
 
 import asyncio
 import io
+from collections.abc import AsyncIterator
+from functools import partial
 
 from litestar import Response, get
+from litestar.response import Stream
 
-from lattice_exchange.exchange.console.context import PAGE_SIZE, PageContext, build_download
+from lattice_exchange.exchange.console.context import PAGE_SIZE, PageContext, build_download_headers
 from lattice_exchange.exchange.http.endpoints import Cursor
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import MAX_PAGE_SIZE
+from lattice_exchange.protocol.api import MAX_PAGE_SIZE, Page
+from lattice_exchange.protocol.api_payments import StatementEntry
 from lattice_exchange.protocol.formatting import write_statement_csv
 
 _SUMMARY_ROW_COUNT = 6
@@ -35,17 +39,24 @@ async def show_statement(page: PageContext, cursor: Cursor = None) -> Response[s
 
 
 @get("/statement.csv")
-async def download_statement(page: PageContext) -> Response[bytes]:
-    """Return every debit and credit."""
-    entries, cursor = [], None
-    while True:
-        part = await page.call_api(api_routes.LIST_STATEMENT, cursor=cursor, limit=MAX_PAGE_SIZE)
-        entries += part.items
-        if (cursor := part.next_cursor) is None:
-            break
+async def download_statement(page: PageContext) -> Stream:
+    """Stream every debit and credit. An error after the first page aborts the connection."""
+    read_page = partial(page.call_api, api_routes.LIST_STATEMENT, limit=MAX_PAGE_SIZE)
+
+    async def iterate_chunks(part: Page[StatementEntry]) -> AsyncIterator[str]:
+        yield _format_entries(part.items, has_header=True)
+        while part.next_cursor is not None:
+            part = await read_page(cursor=part.next_cursor)
+            yield _format_entries(part.items, has_header=False)
+
+    headers = build_download_headers("statement.csv")
+    return Stream(iterate_chunks(await read_page()), media_type="text/csv", headers=headers)
+
+
+def _format_entries(entries: list[StatementEntry], *, has_header: bool) -> str:
     file = io.StringIO(newline="")
-    await asyncio.to_thread(write_statement_csv, entries, file)
-    return build_download(file.getvalue().encode(), "statement.csv", "text/csv")
+    write_statement_csv(entries, file, has_header=has_header)
+    return file.getvalue()
 
 
 HANDLERS = [show_statement, download_statement]

@@ -237,5 +237,9 @@ def build_redirect(path: str = "") -> Redirect:
 
 def build_download(content: bytes, file_name: str, media_type: str) -> Response[bytes]:
     """Return a response that the browser saves as `file_name`, which must be a constant."""
-    headers = RESPONSE_HEADERS | {"Content-Disposition": f'attachment; filename="{file_name}"'}
-    return Response(content, media_type=media_type, headers=headers)
+    return Response(content, media_type=media_type, headers=build_download_headers(file_name))
+
+
+def build_download_headers(file_name: str) -> dict[str, str]:
+    """Return the headers of `build_download`, for a streamed response."""
+    return RESPONSE_HEADERS | {"Content-Disposition": f'attachment; filename="{file_name}"'}

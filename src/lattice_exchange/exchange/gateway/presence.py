@@ -192,8 +192,10 @@ class PresenceView:
 
     def build_announcements(self) -> Announcements:
         """Return this node's current announcements."""
+        with self._refusals.timer:  # Freezes the cache's time, so that no key expires mid-copy.
+            refusals = dict(self._refusals)
         return Announcements(
-            dict(self._refusals),
+            refusals,
             frozenset(self._relay_node_ids),
             self.is_initialized,
             self.gateway_url,

@@ -2,6 +2,7 @@
 
 from lattice_exchange import __version__
 from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor, PageSize, implement_route
+from lattice_exchange.exchange.http.readiness import require_readiness
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.market.schemas import describe_schema
 from lattice_exchange.exchange.paging import slice_page
@@ -21,7 +22,6 @@ from lattice_exchange.protocol.api import (
     SigningKeyInfo,
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 @implement_route(api_routes.GET_HEALTH)
@@ -32,12 +32,8 @@ async def get_health(call: ApiCall) -> Health:
 
 @implement_route(api_routes.GET_READINESS)
 async def get_readiness(call: ApiCall) -> Health:
-    """Answer if a majority of the store is reachable and the node knows the market, else 503."""
-    await call.services.directory.require_majority()
-    if await call.services.schemas.find_schema():
-        call.services.selector.require_readiness()
-    if call.services.market_cache.has_lost_files:
-        raise LatticeError(ErrorCode.UNAVAILABLE, "the node is rebuilding lost cache files")
+    """Answer if the node has the store, workers, disk space and the market's cache, else 503."""
+    await require_readiness(call.services)
     return Health(call.services.config.node_id, __version__)
 
 

@@ -256,7 +256,7 @@ class ProfileCache:
             )
         except LatticeError as error:
             has_crashed = isinstance(error, WorkerCrashError)
-            if error.code is ErrorCode.UNAVAILABLE and not has_crashed:
+            if error.code is ErrorCode.UNAVAILABLE:
                 raise
             # One seller's evidence must not block the market's other quotes.
             _logger.error("profile_failed", seller_id=inputs.seller_id, error=str(error))

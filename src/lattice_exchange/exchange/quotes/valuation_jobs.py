@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
+from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.quotes.quote_service import QuoteService, validate_quote_request
 from lattice_exchange.protocol.api import ErrorResponse
@@ -18,7 +18,6 @@ from lattice_exchange.store.leases import LeaseManager
 _JOB_PREFIX = "valuation/job/"
 PENDING_PREFIX = "valuation/pending/"
 _RETENTION_SECONDS = 86_400.0
-_MAX_CRASH_COUNT = 4
 _TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 
 
@@ -27,7 +26,6 @@ class _JobRecord(msgspec.Struct, frozen=True):
     request: ValuationJobRequest
     job: ValuationJob
     format_version: int = 1
-    crash_count: int = 0
 
 
 class ValuationJobService:
@@ -99,15 +97,7 @@ class ValuationJobService:
             record = await self._store.get_object(_JOB_PREFIX + name, _JobRecord)
             if record is None or record.job.status != "pending":
                 return
-            try:
-                job = await self._run_job(record)
-            except WorkerCrashError as error:
-                record = replace(record, crash_count=record.crash_count + 1)
-                if record.crash_count < _MAX_CRASH_COUNT:
-                    await self._store.put_object(_JOB_PREFIX + name, record, fence=fence)
-                    raise
-                message = f"{error.message}, in each of {record.crash_count} attempts"
-                job = replace(record.job, status="failed", error=ErrorResponse(error.code, message))
+            job = await self._run_job(record)
             finished = msgspec.msgpack.encode(replace(record, job=job))
             purge_at = self._store.read_time() + _RETENTION_SECONDS
             put = Put(_JOB_PREFIX + name, finished, purge_at)

@@ -8,6 +8,7 @@ from pickle import PickleBuffer
 
 import msgspec
 
+from lattice_exchange.exchange.background import gather_or_cancel
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
@@ -62,9 +63,7 @@ class TaskPreparer:
             trained_files = [trained_file]
         else:
             fits = list_task_fits(request.model, schema.input_width)
-            trained_files = await asyncio.gather(
-                *(self._run_fit(buyer_id, upload, x) for x in fits)
-            )
+            trained_files = await gather_or_cancel(self._run_fit(buyer_id, upload, x) for x in fits)
         group_names, has_new_networks = await self.workers.run_for_buyer(
             buyer_id,
             None,

@@ -24,10 +24,13 @@ from lattice_exchange.exchange.workers.fork_server import ForkServer
 from lattice_exchange.exchange.workers.low_priority_workers import LowPriorityWorkers
 from lattice_exchange.exchange.workers.scheduler import Job, JobKind, Scheduler
 from lattice_exchange.exchange.workers.worker_process import (
+    CALL_TIMEOUT_SECONDS,
     WorkerExitedError,
     WorkerFactory,
+    WorkerMemoryError,
     WorkerProcess,
     WorkerSetup,
+    WorkerTimeoutError,
     WorkerUnusableError,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -37,7 +40,8 @@ ResultT = TypeVar("ResultT")
 
 # With more workers than cores, the node's event loop must not wait for a core.
 _NICE_INCREMENT = 5
-_MAX_ATTEMPT_COUNT = 3
+# One exit may be an accident. A second one, of a new worker, is the job's fault.
+_MAX_EXIT_COUNT = 2
 _RESTART_DELAY_SECONDS = 1.0
 # An admitted valuation is refused after this many times `max_queue_seconds`. Without the margin,
 # many would be refused late, and their retries would wait as long again.
@@ -56,11 +60,11 @@ class _Call:
     function: Callable[..., Any]
     arguments: tuple[Any, ...]
     outcome: asyncio.Future[Any]
-    attempt_count: int = 0
+    exit_count: int = 0
 
 
 class WorkerPool:
-    """Runs picklable functions in worker processes, and reruns them if a worker exits."""
+    """Runs picklable functions in processes, and reruns a job once if its worker exits."""
 
     def __init__(self, worker_count: int, max_queue_seconds: float, metrics: NodeMetrics) -> None:
         self.worker_count = worker_count
@@ -70,6 +74,7 @@ class WorkerPool:
         self._scheduler: Scheduler[_Call] = Scheduler(worker_count)
         self._idle_workers: dict[int, asyncio.Future[Job[_Call]]] = {}
         self._pending_request_counts: Counter[tuple[str, bool]] = Counter()
+        self._started_worker_indices: set[int] = set()
         self._low_priority_workers: LowPriorityWorkers | None = None
         metrics.queued_jobs.set_function(self.count_queued_jobs)
 
@@ -89,6 +94,11 @@ class WorkerPool:
         """Run the jobs on workers from `start_worker` while the context is open."""
         indices = range(self.worker_count)
         return run_in_background(*(self._supervise_worker(x, start_worker) for x in indices))
+
+    def require_readiness(self) -> None:
+        """Raise `unavailable` unless the latest start of at least one worker has succeeded."""
+        if not self._started_worker_indices:
+            raise LatticeError(ErrorCode.UNAVAILABLE, "the node has no running worker process")
 
     def estimate_queue_seconds(self, buyer_id: str) -> float:
         """Return the delay by which clients choose between the nodes."""
@@ -166,10 +176,13 @@ class WorkerPool:
         """
         result: ResultT
         if validation_row_count >= LARGE_VALIDATION_ROW_COUNT and self._low_priority_workers:
-            lease = self._low_priority_workers.acquire_worker(
-                buyer_id, affinity_key, validation_row_count
+            acquire_worker = partial(
+                self._low_priority_workers.acquire_worker,
+                buyer_id,
+                affinity_key,
+                validation_row_count,
             )
-            result = await self._run_large_job(lease, function, arguments)
+            result = await self._run_large_job(acquire_worker, function, arguments)
         else:
             kind: JobKind = "upload" if affinity_key is None else "bulk" if is_bulk else "valuation"
             flow_id = buyer_id if kind == "valuation" else f"{kind}/{buyer_id}"
@@ -178,19 +191,24 @@ class WorkerPool:
 
     async def _run_large_job(
         self,
-        lease: AbstractAsyncContextManager[WorkerProcess],
+        acquire_worker: Callable[[], AbstractAsyncContextManager[WorkerProcess]],
         function: Callable[..., Any],
         arguments: tuple[Any, ...],
     ) -> Any:
-        queued_at = time.monotonic()
-        try:
-            async with lease as worker:
-                started_at = time.monotonic()
-                outcome = await worker.call_function(function, arguments)
-        except WorkerUnusableError:
-            raise LatticeError(ErrorCode.UNAVAILABLE, "a worker had to be replaced") from None
-        except WorkerExitedError:
-            raise WorkerCrashError(f"a worker exited while running {function.__name__}") from None
+        queued_at, exit_count = time.monotonic(), 0
+        while True:
+            started_at = None
+            try:
+                async with acquire_worker() as worker:
+                    started_at = time.monotonic()
+                    outcome = await worker.call_function(function, arguments)
+                break
+            except WorkerExitedError as error:
+                if started_at is None or isinstance(error, WorkerUnusableError):
+                    raise LatticeError(ErrorCode.UNAVAILABLE, "a worker was unusable") from None
+                exit_count += 1
+                if crash := _build_crash_error(error, function, exit_count):
+                    raise crash from None
         self._metrics.record_job(
             f"large_{function.__name__}", started_at - queued_at, time.monotonic() - started_at
         )
@@ -238,20 +256,28 @@ class WorkerPool:
             self._idle_workers.pop(worker_index).set_result(job)
 
     async def _supervise_worker(self, worker_index: int, start_worker: WorkerFactory) -> None:
+        """An interrupted job runs on the replacement, because other workers may be exiting too."""
+        interrupted_job: Job[_Call] | None = None
         while True:
             try:
                 worker = await start_worker()
-                with worker.stop_on_error():
-                    while True:
-                        await self._execute_job(worker, await self._wait_for_job(worker_index))
-            except WorkerExitedError:
-                _logger.warning("worker_restarting", worker_index=worker_index)
-                self._metrics.worker_restarts.inc()
-                self._scheduler.clear_worker_cache(worker_index)
-                self._dispatch_jobs()
             except Exception:  # For example, no file descriptor is free.
                 _logger.exception("worker_start_failed", worker_index=worker_index)
+                self._started_worker_indices.discard(worker_index)
+                if interrupted_job is not None:
+                    self._requeue_job(interrupted_job)
+                    interrupted_job = None
                 await asyncio.sleep(_RESTART_DELAY_SECONDS)
+                continue
+            self._started_worker_indices.add(worker_index)
+            try:
+                interrupted_job = await self._execute_jobs(worker, worker_index, interrupted_job)
+            finally:
+                worker.stop()
+            _logger.warning("worker_restarting", worker_index=worker_index)
+            self._metrics.worker_restarts.inc()
+            self._scheduler.clear_worker_cache(worker_index)
+            self._dispatch_jobs()
 
     async def _wait_for_job(self, worker_index: int) -> Job[_Call]:
         assignment: asyncio.Future[Job[_Call]] = asyncio.get_running_loop().create_future()
@@ -262,37 +288,67 @@ class WorkerPool:
         finally:
             self._idle_workers.pop(worker_index, None)
 
-    async def _execute_job(self, worker: WorkerProcess, job: Job[_Call]) -> None:
-        call = job.payload
-        started_at = time.monotonic()
-        try:
-            outcome = await worker.call_function(call.function, call.arguments)
-        except WorkerExitedError as error:
-            if not isinstance(error, WorkerUnusableError):
-                call.attempt_count += 1
-            self._retry_job(job)
-            raise
-        except Exception:
-            _logger.exception("worker_call_not_serializable", function=call.function.__name__)
-            outcome = LatticeError(ErrorCode.INTERNAL_ERROR, "a worker call is not serializable")
-        finally:
-            elapsed_seconds = time.monotonic() - started_at
-            self._scheduler.finish_job(job, elapsed_seconds)
-            self._metrics.record_job(
-                call.function.__name__, started_at - job.queued_at, elapsed_seconds
-            )
+    async def _execute_jobs(
+        self, worker: WorkerProcess, worker_index: int, job: Job[_Call] | None
+    ) -> Job[_Call] | None:
+        """Run `job` and further ones until `worker` exits. Return the job to run again, if any."""
+        while True:
+            job = job or await self._wait_for_job(worker_index)
+            call, started_at, outcome = job.payload, time.monotonic(), None
+            try:
+                if not call.outcome.done():  # The caller of an interrupted job may have left.
+                    outcome = await worker.call_function(call.function, call.arguments)
+            except WorkerUnusableError:
+                self._requeue_job(job)
+                return None
+            except WorkerExitedError as error:
+                call.exit_count += 1
+                if (crash := _build_crash_error(error, call.function, call.exit_count)) is None:
+                    return job
+                self._finish_job(job, crash, started_at)
+                return None
+            except Exception:
+                _logger.exception("worker_call_not_serializable", function=call.function.__name__)
+                outcome = LatticeError(
+                    ErrorCode.INTERNAL_ERROR, "a worker call is not serializable"
+                )
+            self._finish_job(job, outcome, started_at)
+            # An idle worker must not keep the cache files of its last job alive.
+            job = None
+            del call, outcome
+
+    def _finish_job(self, job: Job[_Call], outcome: Any, started_at: float) -> None:
+        call, elapsed_seconds = job.payload, time.monotonic() - started_at
+        self._scheduler.finish_job(job, elapsed_seconds)
+        self._metrics.record_job(
+            call.function.__name__, started_at - job.queued_at, elapsed_seconds
+        )
         if not call.outcome.done():
             call.outcome.set_result(outcome)
 
-    def _retry_job(self, job: Job[_Call]) -> None:
-        call = job.payload
-        if call.outcome.done():
-            return
-        if call.attempt_count < _MAX_ATTEMPT_COUNT:
+    def _requeue_job(self, job: Job[_Call]) -> None:
+        self._scheduler.finish_job(job, 0.0)
+        if not job.payload.outcome.done():
             self._scheduler.enqueue_job(job)
-        else:
-            message = f"{call.attempt_count} workers exited while running {call.function.__name__}"
-            call.outcome.set_result(WorkerCrashError(message))
+        self._dispatch_jobs()
+
+
+def _build_crash_error(
+    error: WorkerExitedError, function: Callable[..., Any], exit_count: int
+) -> WorkerCrashError | None:
+    """Return the final error of a job that has lost `exit_count` workers, or None to rerun it."""
+    if isinstance(error, WorkerMemoryError):
+        cause = "exhausted a worker's memory"
+    elif exit_count < _MAX_EXIT_COUNT:
+        return None
+    elif isinstance(error, WorkerTimeoutError):
+        cause = f"exceeded a worker's time limit of {CALL_TIMEOUT_SECONDS:g} s"
+    else:
+        cause = f"ended {exit_count} workers in a row, most likely by exhausting their memory"
+    return WorkerCrashError(
+        f"the job {function.__name__} {cause}; use fewer rows or a smaller model, "
+        "or ask the operator for a larger node"
+    )
 
 
 def _unwrap_outcome(outcome: Any) -> Any:

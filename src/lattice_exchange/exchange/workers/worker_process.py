@@ -7,22 +7,26 @@ ever unpickled.
 import asyncio
 import os
 import pickle
+import re
 import socket
 import struct
 import traceback
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, Self
 
 import psutil
+from cachetools.func import ttl_cache
 
 from lattice_exchange.exchange.workers.cache_files import verify_mappings
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-_CALL_TIMEOUT_SECONDS = 600.0
+CALL_TIMEOUT_SECONDS = 600.0
 _LENGTH_PREFIX = struct.Struct("<Q")
 _READ_BUFFER_BYTES = 2**22
+_VMSTAT_PATH = Path("/proc/vmstat")
 
 
 class WorkerExitedError(Exception):
@@ -31,6 +35,14 @@ class WorkerExitedError(Exception):
 
 class WorkerUnusableError(WorkerExitedError):
     """The worker had exited before the call, or has mapped a damaged file. No call is at fault."""
+
+
+class WorkerMemoryError(WorkerExitedError):
+    """The call raised `MemoryError`, or the worker exited while the kernel killed for memory."""
+
+
+class WorkerTimeoutError(WorkerExitedError):
+    """The call exceeded `CALL_TIMEOUT_SECONDS`."""
 
 
 def _skip_setup(*_descriptors: int) -> None:
@@ -69,16 +81,24 @@ class WorkerProcess:
         request = pickle.dumps((function, arguments), protocol=pickle.HIGHEST_PROTOCOL)
         if self._reader.at_eof():
             raise WorkerUnusableError
+        oom_kill_count = _read_recent_oom_kill_count()
         try:
-            async with asyncio.timeout(_CALL_TIMEOUT_SECONDS):
+            async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
                 self._writer.writelines([_LENGTH_PREFIX.pack(len(request)), request])
                 prefix = await self._reader.readexactly(_LENGTH_PREFIX.size)
                 response = await self._reader.readexactly(*_LENGTH_PREFIX.unpack(prefix))
+        except TimeoutError as error:
+            raise WorkerTimeoutError from error
         except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
+            _read_recent_oom_kill_count.cache_clear()
+            if _read_recent_oom_kill_count() > oom_kill_count:
+                raise WorkerMemoryError from error
             raise WorkerExitedError from error
         if not response:
             raise WorkerUnusableError
-        return pickle.loads(response)
+        if isinstance(outcome := pickle.loads(response), MemoryError):
+            raise WorkerMemoryError
+        return outcome
 
     def stop(self) -> None:
         """Kill the process. Its parent reaps it."""
@@ -98,6 +118,15 @@ class WorkerProcess:
 
 
 WorkerFactory = Callable[[], Awaitable[WorkerProcess]]
+
+
+@ttl_cache(maxsize=1, ttl=1.0)
+def _read_recent_oom_kill_count() -> int:
+    """Return the number of processes that Linux has killed for memory, or 0 on another system."""
+    with suppress(OSError):
+        if match := re.search(r"^oom_kill (\d+)", _VMSTAT_PATH.read_text(), re.MULTILINE):
+            return int(match[1])
+    return 0
 
 
 def serve_calls(connection: socket.socket) -> None:
@@ -121,11 +150,12 @@ def _execute_request(request: bytes) -> bytes:
         return pickle.dumps(function(*arguments), protocol=pickle.HIGHEST_PROTOCOL)
     except LatticeError as error:
         return pickle.dumps(LatticeError(error.code, error.message))
+    except MemoryError:
+        return pickle.dumps(MemoryError())
     except Exception as error:
         with suppress(OSError):  # The log's disk may be full.
             traceback.print_exc()
         message = f"a worker raised {type(error).__name__}; see the log of the exchange node"
-        # A full disk or exhausted memory is an outage of this node, not a property of the call.
-        is_outage = isinstance(error, OSError | MemoryError)
-        code = ErrorCode.UNAVAILABLE if is_outage else ErrorCode.INTERNAL_ERROR
+        # A full disk is an outage of this node, not a property of the call.
+        code = ErrorCode.UNAVAILABLE if isinstance(error, OSError) else ErrorCode.INTERNAL_ERROR
         return pickle.dumps(LatticeError(code, message))
