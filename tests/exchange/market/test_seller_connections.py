@@ -4,7 +4,7 @@ import asyncio
 import base64
 import time
 from contextlib import asynccontextmanager, closing, suppress
-from datetime import datetime, timedelta
+from datetime import timedelta
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -402,14 +402,13 @@ async def test_joined_directory_can_be_moved(market):
 
 
 @run_with_market()
-async def test_clinic_reconnects_after_a_gateway_with_a_fast_clock_renewed_it(market, monkeypatch):
+async def test_clinic_reconnects_after_a_renewal_by_a_fast_market_clock(market, monkeypatch):
     config, offset = await join_clinic(market), timedelta(days=50)
-    fast_datetime = SimpleNamespace(now=lambda zone: datetime.now(zone) + offset)
     async with run_dialer(config) as record:
         (channel,) = await wait_until(lambda: record.channels)
         channel.get_gateway_time = lambda: time.time() + offset.total_seconds()
         with monkeypatch.context() as patches:
-            patches.setattr(certificates, "datetime", fast_datetime)
+            patches.setattr(market.nodes[0].credentials, "clock", channel.get_gateway_time)
             await membership.renew_certificate(config.tls, channel)
     certificate_file = Path(config.tls.certificate_file)
     assert certificates.get_expiry_time(certificate_file) > time.time() + 130 * 86_400
