@@ -1,4 +1,4 @@
-"""The steps of a fault run on separate machines. docs/guarantees.md gives their order."""
+"""A fault run on this machine, and the steps of one on separate machines. See README.md."""
 
 import asyncio
 import itertools
@@ -13,9 +13,10 @@ from typing import Annotated
 import typer
 import uvloop
 
+from lattice_exchange.simulation.cluster import LocalCluster
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
-from testing.faults import deployment, quote_accuracy
+from testing.faults import deployment, local_run, quote_accuracy
 from testing.faults.availability import format_worst_runs, measure_availability
 from testing.faults.checker import check_history
 from testing.faults.history import (
@@ -33,12 +34,16 @@ from testing.faults.quote_load import create_large_task
 from testing.faults.quote_processes import QuoteProcesses, read_quote_samples
 from testing.faults.report import summarize_history
 from testing.faults.schedule import (
+    NODE_AND_SELLER_FAULTS,
+    REPLICA_FAULTS,
     SINGLE_SITE_FAULTS,
     Fault,
+    iterate_faults,
     schedule_faults,
     schedule_overlapping_faults,
 )
 from testing.faults.workload import Workload, WorkloadOptions
+from testing.markets import generate_test_market
 
 CRASH_TIMEOUT_SECONDS = 5.0
 # Saturated periods repeat while warmer caches still raise the rate by this factor.
@@ -53,6 +58,30 @@ FaultLogOption = Annotated[Path, typer.Option(envvar="FAULTS_LOG")]
 HostsOption = Annotated[str, typer.Option(help="Host names, separated by commas.")]
 
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
+
+
+@app.command("local")
+def run_locally(
+    run_directory: Path,
+    clock_offset_seconds: Annotated[
+        int, typer.Option(help="One node's clock is behind by this much, and the other's ahead.")
+    ] = 3_600,
+    seed: int = 0,
+) -> None:
+    """Check two nodes and three replicas under each kind of fault that one machine allows."""
+    market = generate_test_market(run_directory / "market", seller_count=6, buyer_count=4)
+    options = local_run.build_cluster_options(
+        market,
+        node_count=2,
+        clock_offsets_seconds=(-clock_offset_seconds, clock_offset_seconds),
+        replica_count=3,
+        worker_count=1,
+    )
+    kinds = local_run.list_local_kinds(REPLICA_FAULTS | NODE_AND_SELLER_FAULTS)
+    faults = itertools.islice(iterate_faults(kinds, seed), len(kinds))
+    with LocalCluster(market.root, run_directory / "state", options) as cluster:
+        asyncio.run(local_run.record_history(cluster, WorkloadOptions(seed), faults))
+    check_run(cluster.state_directory)
 
 
 @app.command("create-keys")

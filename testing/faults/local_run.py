@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import aclosing
 from pathlib import Path
 
@@ -13,7 +13,7 @@ from testing.faults.history import HISTORY_FILE_NAME, FaultRecord, History
 from testing.faults.injector import Injector
 from testing.faults.planted_bugs import BUGS
 from testing.faults.roles import assign_roles
-from testing.faults.schedule import Fault
+from testing.faults.schedule import HOST_ACTIONS, Fault, Step
 from testing.faults.workload import Workload, WorkloadOptions
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
@@ -23,13 +23,33 @@ HANG_TIMEOUT_SECONDS = 1_800.0
 GAP_SECONDS = 1.0
 
 
+def list_local_kinds(steps_by_kind: Mapping[str, Sequence[Step]]) -> list[str]:
+    """Return the kinds of fault that need no machine of their own."""
+    return [
+        kind
+        for kind, steps in steps_by_kind.items()
+        if not any(step.action in HOST_ACTIONS for step in steps)
+    ]
+
+
 def build_cluster_options(
-    market: MarketDirectory, node_count: int, bugs: Sequence[str] = (), **options
+    market: MarketDirectory,
+    node_count: int,
+    bugs: Sequence[str] = (),
+    clock_offsets_seconds: Sequence[int] = (),
+    **options,
 ) -> ClusterOptions:
-    """Return options for nodes that can crash on demand, a cheating seller, and `bugs`."""
+    """Return options for nodes that can crash on demand, a cheating seller, and `bugs`.
+
+    Args:
+        clock_offsets_seconds: The error of each node's wall clock, by node index. It needs three
+            replicas, because the embedded store runs on the nodes' own clock.
+    """
     commands = {
         f"exchange-{index}": ["-m", "testing.faults.crashing_node"] for index in range(node_count)
     }
+    for index, offset_seconds in enumerate(clock_offsets_seconds):
+        commands[f"exchange-{index}"] = ["-m", "testing.faults.skewed_node", str(offset_seconds)]
     for seller_id in assign_roles(market).cheating_seller_ids:
         commands[seller_id] = dishonest_seller.build_command("swapped-table")
     if bugs:

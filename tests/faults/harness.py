@@ -7,8 +7,8 @@ from lattice_exchange.simulation.cluster import LocalCluster
 from testing.cli import run_lattice_json
 from testing.faults.checker import check_history
 from testing.faults.history import HISTORY_FILE_NAME, read_history
-from testing.faults.local_run import build_cluster_options, record_history
-from testing.faults.schedule import HOST_ACTIONS, iterate_faults
+from testing.faults.local_run import build_cluster_options, list_local_kinds, record_history
+from testing.faults.schedule import iterate_faults
 from testing.faults.workload import LOGISTIC_MODEL, WorkloadOptions
 from testing.markets import generate_test_market
 
@@ -29,13 +29,13 @@ WORKLOAD = WorkloadOptions(
 )
 
 
-def create_fault_cluster(directory, *, replica_count, node_count, bugs=()):
+def create_fault_cluster(directory, *, node_count, **options):
     """Return a cluster that is not started. Its sellers' pilots run during the faults."""
     market = generate_test_market(directory / "market", seller_count=6, buyer_count=4)
-    options = build_cluster_options(
-        market, node_count, bugs, replica_count=replica_count, worker_count=1, wait_for_pilots=False
+    cluster_options = build_cluster_options(
+        market, node_count, worker_count=1, wait_for_pilots=False, **options
     )
-    return LocalCluster(market.root, directory / "state", options)
+    return LocalCluster(market.root, directory / "state", cluster_options)
 
 
 def run_faults(cluster, kinds, workload=WORKLOAD):
@@ -45,14 +45,10 @@ def run_faults(cluster, kinds, workload=WORKLOAD):
     return read_history(cluster.state_directory / HISTORY_FILE_NAME)
 
 
-def assert_promises_hold(directory, steps_by_kind, *, replica_count):
+def assert_promises_hold(directory, steps_by_kind, **options):
     """Run each kind of fault that needs no machine of its own, and check the history."""
-    kinds = [
-        kind
-        for kind, steps in steps_by_kind.items()
-        if not any(step.action in HOST_ACTIONS for step in steps)
-    ]
-    with create_fault_cluster(directory, replica_count=replica_count, node_count=2) as cluster:
+    kinds = list_local_kinds(steps_by_kind)
+    with create_fault_cluster(directory, node_count=2, **options) as cluster:
         history = run_faults(cluster, kinds)
         config_file = cluster.state.get_process("exchange-0").config_file
         verification = run_lattice_json("ledger", "verify", "--config", config_file)

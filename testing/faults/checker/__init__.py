@@ -17,6 +17,7 @@ from testing.faults.checker import (
     recovery,
     sellers,
     tables,
+    timestamps,
 )
 from testing.faults.checker.escrow_model import replay_statements
 from testing.faults.checker.linearizability import linearize_calls
@@ -54,5 +55,6 @@ def check_history(history: History) -> list[Violation]:
             sellers.check_sellers(history),
             consent.check_consent(history, quotes_by_id),
             tables.check_table_changes(history),
+            timestamps.check_timestamps(history),
         )
     )

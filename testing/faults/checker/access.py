@@ -66,14 +66,10 @@ def check_isolation(history: History) -> Iterator[Violation]:
 
 def check_refusal_codes(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
     """A valid request fails only with a documented code, and a quote does not expire early."""
-    first_start_times = find_first_start_times(history)
     for call in history.calls:
         if not _has_expected_code(call):
             yield Violation("refusal", f"{call.format_summary()} is not a documented outcome")
-        is_early = call.code == "quote_expired" and call.end < quotes[call.subject].expires_at
-        if is_early and not may_have_clock_skew(
-            history, first_start_times[call.idempotency_key], call.end
-        ):
+        if call.code == "quote_expired" and call.end < quotes[call.subject].expires_at:
             yield Violation("refusal", f"{call.format_summary()} before the quote's expires_at")
 
 
@@ -81,15 +77,6 @@ def find_first_start_times(history: History) -> dict[str, float]:
     """Return when each idempotency key was first sent. A repeat returns that attempt's refusal."""
     calls = sorted(history.calls, key=lambda call: -call.start)
     return {call.idempotency_key: call.start for call in calls if call.idempotency_key}
-
-
-def may_have_clock_skew(history: History, start: float, end: float) -> bool:
-    """Return whether some machine's clock was wrong at some time in [start, end]."""
-    return any(
-        fault.start - CLOCK_MARGIN_SECONDS < end and start < fault.end + CLOCK_MARGIN_SECONDS
-        for fault in history.faults
-        if fault.kind.startswith("clock")
-    )
 
 
 def _has_expected_code(call: Call) -> bool:

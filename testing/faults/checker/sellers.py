@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from lattice_exchange.protocol.api_payments import Payment
-from testing.faults.checker.access import CLOCK_MARGIN_SECONDS, may_have_clock_skew
+from testing.faults.checker.access import CLOCK_MARGIN_SECONDS
 from testing.faults.checker.linearizability import Linearization
 from testing.faults.checker.violations import Violation
 from testing.faults.history import History
@@ -66,6 +66,5 @@ def _check_void_reason(
     is_honest = all(line.seller_id not in history.cheating_seller_ids for line in payment.lines)
     if payment.void_reason == "audit_failed" and is_honest:
         yield Violation("seller", f"{payment.payment_id} was voided for a failed audit")
-    is_early = payment.void_reason == "hold_expired" and end - start < HOLD_SECONDS
-    if is_early and not may_have_clock_skew(history, start, end):
+    if payment.void_reason == "hold_expired" and end - start < HOLD_SECONDS:
         yield Violation("refusal", f"{payment.payment_id} has a false {payment.void_reason=}")

@@ -27,6 +27,7 @@ Promise = Literal[
     "recovery",
     "seller",
     "table",
+    "clock",
 ]
 
 
