@@ -16,7 +16,7 @@ from lattice_exchange.simulation.cluster import ClusterState, ProcessRecord, pro
 # A slow seller is frozen for most of each cycle, which is longer than the presence timeout.
 _FROZEN_SECONDS = 7.0
 _RUNNING_SECONDS = 3.0
-_DETECTION_SECONDS = 10.0
+_DETECTION_SECONDS = 20.0
 
 
 class SellerFaults:

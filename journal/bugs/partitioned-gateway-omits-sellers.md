@@ -1,6 +1,6 @@
 # A gateway that was cut off from its sellers omitted them
 
-**Found by** an independent model tester of the core. Open.
+**Found by** an independent model tester of the core.
 
 **Symptom.** A running gateway lost its links to its sellers, and kept those to the store and to other nodes. Quotes omitted
 the sellers as `unresponsive` for 3 to 5 s, although the guide said that they stay offered while they leave a silent gateway.
@@ -13,3 +13,6 @@ a short stall of a gateway would move them all; that was not tried. The quote is
 
 **Test.** `test_seller_leaves_a_partitioned_gateway_without_being_omitted` is an expected failure. It passes if the seller
 leaves within one presence timeout.
+
+**Later.** The omission remains, but quotes now state it as `presence_unconfirmed`, and the test's successor asserts that.
+See [Stating doubt](../unconfirmed-sellers.md).

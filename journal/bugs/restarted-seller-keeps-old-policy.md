@@ -1,6 +1,6 @@
 # A seller that restarted with its gateway kept its old restrictions
 
-**Found by** an independent model tester of request histories. Open.
+**Found by** an independent model tester of request histories.
 
 **Symptom.** A seller and its gateway were killed and restarted. `approve --all-buyers` then exited with 0, but quotes said
 `buyer_not_approved` for 15.0 and 16.3 s in two trials, and then `offline` for under half a second.
@@ -24,3 +24,6 @@ cloned machines; that was not tried.
 
 **Tests.** `test_approval_applies_after_a_seller_restarts_with_its_gateway` is an expected failure.
 `test_copy_cannot_override_the_original_while_its_gateway_restarts` passes, and any fix must keep it passing.
+
+**Later.** The delay remains, but quotes now state it as `policy_unconfirmed`, and the first test asserts that.
+See [Stating doubt](../unconfirmed-sellers.md).

@@ -426,3 +426,17 @@ def test_call_to_silent_nodes_ends_at_its_deadline(
         market.run(market.dispatcher.send_request(Request(route, "/"), max_seconds))
 
     assert runner.get_loop().time() == pytest.approx(expected_seconds)
+
+
+@pytest.mark.parametrize("doubt_seconds", [20, 1_000])
+def test_unconfirmed_seller_is_retried_at_the_same_node_until_the_deadline(market, doubt_seconds):
+    market.update_nodes(failure=Failure(ErrorCode.SELLER_UNAVAILABLE, "", retry_after_seconds=1))
+
+    async def request_quote():
+        loop = asyncio.get_running_loop()
+        loop.call_later(doubt_seconds, lambda: market.update_nodes(failure=None))
+        (outcome,) = await asyncio.gather(market.measure_call(), return_exceptions=True)
+        return getattr(outcome, "code", None)
+
+    assert market.run(request_quote()) == (None if doubt_seconds == 20 else "seller_unavailable")
+    assert sum(bool(node.attempt_times) for node in market.nodes) == 1

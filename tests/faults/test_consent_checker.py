@@ -29,6 +29,7 @@ def build_refused_quote_call(start, reason):
         ([build_refused_quote_call(5, "paused")], {"consent"}),
         ([build_refused_quote_call(5, "offline")], {"consent"}),
         ([build_refused_quote_call(5, "second_node")], {"consent"}),
+        ([build_refused_quote_call(5, "policy_unconfirmed")], {"consent"}),
         ([build_policy_call(2, Policy(paused=True))], set()),
         (
             [build_policy_call(2, Policy(paused=True)), build_refused_quote_call(5, "paused")],

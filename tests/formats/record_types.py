@@ -17,6 +17,7 @@ from lattice_exchange.exchange.tasks import task_jobs, task_quota
 from lattice_exchange.exchange.training import reservations
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
+from lattice_exchange.ledger.policy_rules import SellerPolicy
 from lattice_exchange.migrations.store.runner import MigrationProgress
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_operator import NodeStatus
@@ -56,6 +57,7 @@ DOCUMENT_TYPES = {
     "ledger/journal/*": ledger_types.JournalEntry,
     "ledger/listing/*": ledger_types.Listing,
     "ledger/payment/*": ledger_types.Payment,
+    "ledger/policy/*": SellerPolicy,
     "ledger/retired/*": bool,
     "ledger/statement/*": list[tuple[int, ledger_types.StatementLine]],
     "ledger/transfer-spelling/*": str,

@@ -94,6 +94,7 @@ ENCLOSED_TYPES = {
     "Listing": "the ledger's head",
     "CatalogueRow": "the ledger's head",
     "Outcome": "the ledger's head",
+    "SellerPolicy": "the ledger's head",
     "Payment": "the ledger's head",
     "StatementLine": "the ledger's head",
     "SignedDocument": "its payload",

@@ -38,6 +38,8 @@ REMOVED_FIELDS = {
     *("earlier_payment_ids", "known_payment_ids", "delivered_payment_ids"),
     *("free_alternative.payment_id", "result.job_id", "result.label_groups"),
 }
+# A job that ends its workers is no longer retried, and a hold has the market's time.
+REMOVED_FIELDS |= {"crash_count", "clock_lag_seconds"}
 
 
 def omit_removed_fields(stored, prefix=""):

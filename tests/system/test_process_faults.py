@@ -58,7 +58,8 @@ def test_unavailable_seller_gives_a_partial_quote(cluster, client, signal_number
 
     assert error.value.code == "seller_unavailable"
     assert [seller.seller_id for seller in quote.omitted] == ["s0001"]
-    assert quote.omitted[0].reason in ("offline", "unresponsive")
+    assert quote.omitted[0].reason in ("offline", "presence_unconfirmed", "unresponsive")
+    assert error.value.message.endswith(("(offline)", "(unresponsive)"))  # After the SDK's retries.
     assert (quote.lines, quote.predicted_gain) == (
         healthy_quote.lines,
         healthy_quote.predicted_gain,

@@ -48,7 +48,7 @@ def test_restriction_holds_while_the_copy_runs_and_after_the_original_stops(tmp_
         for config_file in (original_file, copied_file):
             wait_for_status(config_file, "connection_problem", "second node")
         wait_until(lambda: get_seller_status(cluster, "s0000").connection_problem, "it is reported")
-        assert client.settle_quote(quotes[0]).void_reason == "buyer_not_approved"
+        assert client.settle_quote(quotes[0]).void_reason == "policy_unconfirmed"
 
         os.kill(cluster.state.get_process("s0000").pid, signal.SIGTERM)
         wait_for_status(copied_file, "pause_reason", "older than")

@@ -258,6 +258,8 @@ class _Call:
         is_overloaded = self._dispatcher.monitor.overload.is_confirmed()
         if node and is_refused and (is_overloaded or not _has_spare_capacity(node, failure)):
             node = None
+        if failure.is_seller_unconfirmed:  # Another node has the same doubt, and a cold cache.
+            node = None
         while node is None:
             delay_seconds = failure.retry_after_seconds + next(self._backoff_delays)
             if is_refused and self._quote_slot is not None:
@@ -382,14 +384,14 @@ class _Call:
         monitor = self._dispatcher.monitor
         self._last_failure = self._round_failures[node] = failure
         self._is_ambiguous |= failure.is_ambiguous
-        if failure.code not in RETRYABLE_CODES:
+        if failure.code not in RETRYABLE_CODES and not failure.is_seller_unconfirmed:
             raise self._build_error()
         if failure.code is ErrorCode.RATE_LIMITED:
             node.retry_after_seconds = _limit_retry_after(failure)
             node.rate_limited_until = get_loop_time() + node.retry_after_seconds
             if monitor.overload.is_confirmed():  # Only a probe shows whether that has ended.
                 monitor.request_check(node)
-        else:
+        elif not failure.is_seller_unconfirmed:
             monitor.degrade_node(node, NodeHealth.FAILED, is_silent=failure.is_silent)
         if failure.code is not ErrorCode.RATE_LIMITED or self._quote_slot is None:
             retry_deadline = get_loop_time() + self._dispatcher.retry_seconds

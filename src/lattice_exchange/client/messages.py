@@ -112,6 +112,11 @@ class Failure:
     payment_id: str | None = None
     queue_seconds: float | None = None
 
+    @property
+    def is_seller_unconfirmed(self) -> bool:
+        """Whether a working node refused because it is still in doubt about a seller."""
+        return self.code is ErrorCode.SELLER_UNAVAILABLE and self.retry_after_seconds > 0
+
 
 def encode_request(
     route: Route[Any], body: RequestBody | None, query: Query, path_parameters: Mapping[str, str]

@@ -11,6 +11,13 @@ class RateLimitError(LatticeError):
         self.retry_after_seconds = retry_after_seconds
 
 
+class UnconfirmedSellerError(LatticeError):
+    """A `seller_unavailable` refusal that may end within seconds, and so is retried."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(ErrorCode.SELLER_UNAVAILABLE, message)
+
+
 class WorkerCrashError(LatticeError):
     """A job has exhausted a worker's memory, or has ended two workers. No client retries it."""
 

@@ -166,13 +166,14 @@ class ExchangeNode:
 
     def _build_presence(self) -> None:
         config, store = self.config, self.store
-        self.outages = OutageTracker()
+        self.outages = OutageTracker(self.clock)
         self.presence = PresenceView(config.node_id, config.gateway_url)
         self.roster_publisher = rosters.RosterPublisher(
             store, self.events, self.presence, self.outages
         )
         self.presence_feed = PresenceFeed(
             store,
+            self.ledger,
             self.events,
             self.presence,
             self.roster_publisher,
@@ -268,7 +269,6 @@ class ExchangeNode:
             listings=self.listings,
             challenger=self.challenger,
             consents=self.presence_feed.consents,
-            void_declined_payments=lambda key: self.payments.void_declined_payments(key),
         )
         self.seller_statuses = SellerStatusReader(
             consents=self.presence_feed.consents,

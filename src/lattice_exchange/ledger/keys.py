@@ -12,6 +12,7 @@ ACCOUNT_PREFIX = f"{TRANSACTION_PREFIX}account/"
 PAYMENT_PREFIX = f"{TRANSACTION_PREFIX}payment/"
 JOURNAL_PREFIX = f"{TRANSACTION_PREFIX}journal/"
 LISTING_PREFIX = f"{TRANSACTION_PREFIX}listing/"
+POLICY_PREFIX = f"{TRANSACTION_PREFIX}policy/"
 # One row for each seller, keyed by its latest change, so that readers fetch only the changes.
 CATALOGUE_PREFIX = f"{TRANSACTION_PREFIX}catalogue/"
 # Indexes of the payments that await audits, and of those that await delivery.

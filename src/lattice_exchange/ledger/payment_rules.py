@@ -14,6 +14,7 @@ from lattice_exchange.ledger.credit_rules import (
     require_quoted_credits,
 )
 from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
+from lattice_exchange.ledger.policy_rules import SellerPolicy, find_payment_objection
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import (
     EntryKind,
@@ -158,6 +159,7 @@ class SettlePayment(_PaymentCommand, frozen=True):
     """Pay the sellers from escrow, or void a payment that has expired or is ineligible."""
 
     audited_commitment_ids: frozenset[str]
+    pilot_seller_ids: frozenset[str] = frozenset()
 
     def apply_to_state(self, state: LedgerState) -> Payment:
         payment = self._get_payment(state)
@@ -169,6 +171,11 @@ class SettlePayment(_PaymentCommand, frozen=True):
             require_active_account(state.get_account(buyer_account_id))
         except LatticeError as refusal:
             return _void_payment(state, payment, refusal.code.value, refusal.seller_id)
+        policies = {
+            x: state.get_row(keys.POLICY_PREFIX + x, SellerPolicy) for x in payment.seller_ids
+        }
+        if objection := find_payment_objection(payment, policies, self.pilot_seller_ids):
+            return _void_payment(state, payment, *objection)
         if state.now >= payment.expires_at:
             return _void_payment(state, payment, EXPIRY_VOID_REASON, None)
         _require_unpaused(state)
@@ -268,6 +275,7 @@ def _list_party_keys(buyer_id: str, lines: Sequence[PaymentLine]) -> list[str]:
         *list_credit_keys(buyer_id),
         *[keys.ACCOUNT_PREFIX + build_seller_account_id(line.seller_id) for line in lines],
         *[keys.LISTING_PREFIX + line.seller_id for line in lines],
+        *[keys.POLICY_PREFIX + line.seller_id for line in lines],
     ]
 
 

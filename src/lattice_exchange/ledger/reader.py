@@ -1,9 +1,11 @@
 """Queries of the ledger. They are linearizable and do not take the ledger's lock."""
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Container, Sequence
 from typing import TypeVar
 
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.policy_rules import SellerPolicy, find_payment_objection
 from lattice_exchange.ledger.state import decode_head
 from lattice_exchange.ledger.types import (
     Account,
@@ -59,6 +61,19 @@ class LedgerReader:
         """Return the latest commitment of `seller_id`, listed or delisted."""
         store = await self._get_checked_store()
         return await store.get_object(keys.LISTING_PREFIX + seller_id, Listing)
+
+    async def get_policy(self, seller_id: str) -> SellerPolicy | None:
+        """Return the policy that decides the payouts of `seller_id`, or None."""
+        store = await self._get_checked_store()
+        return await store.get_object(keys.POLICY_PREFIX + seller_id, SellerPolicy)
+
+    async def find_objection(
+        self, payment: Payment, pilot_seller_ids: Container[str]
+    ) -> tuple[str, str] | None:
+        """Return `find_payment_objection` for the current policies."""
+        rows = await asyncio.gather(*map(self.get_policy, payment.seller_ids))
+        policies = dict(zip(payment.seller_ids, rows, strict=True))
+        return find_payment_objection(payment, policies, pilot_seller_ids)
 
     async def get_payment(self, payment_id: str) -> Payment | None:
         """Return a payment in its current state, or None."""

@@ -19,6 +19,7 @@ from lattice_exchange.ledger.payment_rules import (
     SettlePayment,
     VoidPayment,
 )
+from lattice_exchange.ledger.policy_rules import RecordPolicy, SellerPolicy
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.types import (
     Account,
@@ -124,17 +125,20 @@ class Ledger(LedgerReader):
         self,
         payment_id: str,
         audited_commitment_ids: Iterable[str],
+        pilot_seller_ids: Iterable[str] = (),
     ) -> Payment:
         """Credit the sellers of a held payment, whose credits stay pending until delivery.
 
-        The result is voided instead if it has expired, a commitment is no longer listed, or a
-        party is suspended.
+        The result is voided instead if it has expired, a commitment is no longer listed, a party is
+        suspended, or a seller's policy excludes the buyer or the pilots of `pilot_seller_ids`.
 
         Raises:
             LatticeError: `SETTLEMENT_PAUSED`, or `AUDIT_FAILED` if a line's commitment is not in
                 `audited_commitment_ids`. The payment stays held.
         """
-        command = SettlePayment(payment_id, frozenset(audited_commitment_ids))
+        command = SettlePayment(
+            payment_id, frozenset(audited_commitment_ids), frozenset(pilot_seller_ids)
+        )
         return await self._committer.submit_command(command)
 
     async def void_payment(
@@ -190,6 +194,10 @@ class Ledger(LedgerReader):
         """Stop sales of `commitment_id`. Has no effect if the seller has since replaced it."""
         command = DelistCommitment(seller_id, commitment_id, str(reason))
         return await self._committer.submit_command(command)
+
+    async def record_policy(self, seller_id: str, policy: SellerPolicy) -> None:
+        """Make `policy` decide every later payout, unless a newer version is stored."""
+        await self._committer.submit_command(RecordPolicy(seller_id, policy))
 
     async def get_catalogue(self) -> Catalogue:
         """Return the commitments listed at one instant of this call. Callers share one read."""

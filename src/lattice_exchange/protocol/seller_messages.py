@@ -101,6 +101,10 @@ class Policy(Part, frozen=True, forbid_unknown_fields=False):
         "training",
     )
 
+    def excludes_buyer(self, buyer_id: str) -> bool:
+        """Return whether this policy approves only other buyers than `buyer_id`."""
+        return self.approved_buyer_ids is not None and buyer_id not in self.approved_buyer_ids
+
     def intersect_with(self, other: "Policy") -> "Policy":
         """Return the policy that permits only what both this one and `other` permit."""
         buyer_ids, other_ids = self.approved_buyer_ids, other.approved_buyer_ids
@@ -245,7 +249,7 @@ class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
 
 
 class ApplyPolicy(Message, frozen=True):
-    """Store `heartbeat`, and void the held payments that it excludes. Reply: `Acknowledgement`."""
+    """Make the policy of `heartbeat` decide every later payout. Reply: `Acknowledgement`."""
 
     heartbeat: Heartbeat
 

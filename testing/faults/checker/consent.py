@@ -138,8 +138,11 @@ def _build_predicate(outcome: str, buyer_id: str, quote: Quote | None) -> Callab
 
 
 def _may_be_absent(history: History, call: Call, seller_id: str, outcome: str) -> bool:
-    """No run starts a second node, and only a fault or the operator disconnects a seller."""
-    if outcome != "offline":
+    """No run starts a second node, and only a fault or the operator disconnects a seller.
+
+    So only they can leave the report of an earlier process, which puts the policy in doubt.
+    """
+    if outcome not in ("offline", "policy_unconfirmed"):
         return outcome != "second_node"
     return any(fault.start - CLOCK_MARGIN_SECONDS < call.end for fault in history.faults) or any(
         other.party_id == seller_id and other.start < call.end

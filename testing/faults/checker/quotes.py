@@ -18,6 +18,7 @@ UNAVAILABILITY_REASONS = frozenset(
         *("offline", "unresponsive", "paused", "buyer_not_approved", "paused_by_operator"),
         *("suspended", "revoked", "not_listed", "audit_overdue", "commitment_changing"),
         *("evidence_pending", "evidence_invalid", "second_node"),
+        *("presence_unconfirmed", "policy_unconfirmed"),
     }
 )
 

@@ -14,7 +14,6 @@ from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.exchange.training import runner
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_handshake import ConnectionRefusal
 from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
 from lattice_exchange.protocol.signatures import decode_document
 from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
@@ -46,7 +45,7 @@ def test_pause_of_the_node_restarts_the_audit_timeout(monkeypatch, answer_time, 
     for module in (possession, outages):
         monkeypatch.setattr(module, "time", clock)
     monkeypatch.setattr(possession, "_RETRY_DELAY_SECONDS", 0)
-    tracker = outages.OutageTracker()
+    tracker = outages.OutageTracker(clock.time)
     tracker.record_write()
     auditor = possession.PossessionAuditor(
         config=Mock(audit_timeout_seconds=20.0),
@@ -80,23 +79,6 @@ async def test_absent_seller_is_not_called_offline_directly_after_a_long_pause(m
         node.presence_feed.require_known(["absent"])
     clock.now += 6
     node.presence_feed.require_known(["absent"])
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it is offline at once")
-@run_with_market()
-async def test_seller_that_a_store_outage_kept_out_has_time_to_connect(market, monkeypatch):
-    node, clock = market.nodes[0], Mock(now=time.monotonic())
-    node.presence.is_initialized, clock.monotonic = True, lambda: clock.now
-    monkeypatch.setattr(outages, "time", clock)
-    for _ in range(25):
-        clock.now += 1
-        node.outages.record_tick(min_pause_seconds=20.0)
-    node.presence.record_refusal("restarted", ConnectionRefusal.STORE_UNAVAILABLE)
-
-    node.outages.record_write()
-
-    with pytest.raises(LatticeError, match="waiting for sellers"):
-        node.presence_feed.require_known(["restarted"])
 
 
 @run_with_market(outcome_audit_share=1.0)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.gateway.consent import Consent
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
+from lattice_exchange.ledger.policy_rules import PolicyVersion, SellerPolicy
 from lattice_exchange.protocol import seller_messages as messages
 from tests.exchange.market.harness import BUDGET, BUYER_ID, NO_PILOTS, run_with_market, wait_until
 
@@ -81,7 +82,8 @@ def test_copy_cannot_override_the_original_while_its_gateway_restarts():
     view.set_report("previous run", "seller", original)
     view.set_local("seller", copy)
 
-    assert view.get_unavailable_reason("seller", None, BUYER_ID) == "buyer_not_approved"
+    assert view.get_unavailable_reason("seller", None, BUYER_ID) == "policy_unconfirmed"
+    assert view.has_declined_buyer("seller", BUYER_ID)
 
 
 def test_unknown_policy_approves_nobody():
@@ -186,8 +188,11 @@ async def test_seller_behind_the_stored_sequence_number_is_greeted_again(market)
     assert market.nodes[0].presence.get_policy(seller.seller_id) == EXCLUDING_POLICY
 
 
+@pytest.mark.parametrize("is_acknowledged", [True, False], ids=["request", "heartbeat"])
 @run_with_market(node_count=2)
-async def test_applied_policy_voids_a_payment_that_has_passed_its_checks(market, monkeypatch):
+async def test_applied_policy_voids_a_payment_that_has_passed_its_checks(
+    market, monkeypatch, is_acknowledged
+):
     seller, other = await market.add_listed_seller(), await market.add_listed_seller()
     node, is_released, checked_ids = market.nodes[1], asyncio.Event(), set()
     settle_payment = node.ledger.settle_payment
@@ -205,7 +210,11 @@ async def test_applied_policy_voids_a_payment_that_has_passed_its_checks(market,
 
     seller.is_sending_heartbeats = False
     heartbeat = build_heartbeat(EXCLUDING_POLICY, 1, seller.commitment_id)
-    await seller.send_request(messages.ApplyPolicy(heartbeat))
+    if is_acknowledged:
+        await seller.send_request(messages.ApplyPolicy(heartbeat))
+    else:
+        await send_policy(seller, EXCLUDING_POLICY)
+        await wait_until(lambda: not market.nodes[0].presence.unstored_consent_ids)
     is_released.set()
 
     reasons = [(await market.wait_for_payment(payment)).void_reason for payment in payments]
@@ -216,13 +225,13 @@ async def test_applied_policy_voids_a_payment_that_has_passed_its_checks(market,
 async def test_status_shows_no_spending_that_a_crash_of_the_node_would_lose(market):
     seller, node = await market.add_seller(), market.nodes[0]
     budget = replace(BUDGET, spent_epsilon=7.0)
-    store_consent, is_store_open = node.presence_feed.consents.store_consent, asyncio.Event()
+    store_heartbeat, is_store_open = node.presence_feed.consents._store_heartbeat, asyncio.Event()
 
     async def store_when_open(seller_id):
         await is_store_open.wait()
-        await store_consent(seller_id)
+        await store_heartbeat(seller_id)
 
-    node.presence_feed.consents.store_consent = store_when_open
+    node.presence_feed.consents._store_heartbeat = store_when_open
     seller.is_sending_heartbeats = False
     await seller.channel.send_notification(messages.Heartbeat(None, NO_PILOTS, budget))
     await seller.send_request(messages.Hello(), messages.Welcome)
@@ -235,3 +244,27 @@ async def test_status_shows_no_spending_that_a_crash_of_the_node_would_lose(mark
     assert status.remaining_budget["spent_epsilon"] == 7.0
     assert stored is not None
     assert stored.heartbeat.budget == budget
+
+
+@run_with_market()
+async def test_delayed_write_of_an_intermediate_policy_has_no_effect(market):
+    seller = await market.add_seller()
+    seller.is_sending_heartbeats = False
+    for sequence_number in (1, 3):
+        heartbeat = build_heartbeat(EXCLUDING_POLICY, sequence_number)
+        await seller.send_request(messages.ApplyPolicy(heartbeat))
+    version = PolicyVersion(market.nodes[0].router.sessions[seller.seller_id].key_hash, 2, 2e9)
+
+    await market.ledger.record_policy(seller.seller_id, SellerPolicy(version, (NO_PILOTS,), 2e9))
+
+    assert (await market.ledger.get_policy(seller.seller_id)).policies == (EXCLUDING_POLICY,)
+
+
+@run_with_market()
+async def test_seller_continues_above_the_policy_version_of_a_restored_ledger(market):
+    policy = SellerPolicy(PolicyVersion("key", 7, 0.0), (NO_PILOTS,), 0.0)
+    await market.ledger.record_policy("seller", policy)
+
+    get_number = market.nodes[0].presence_feed.consents.get_sequence_number
+
+    assert [await get_number("seller", key) for key in ("key", "next key")] == [7, 0]

@@ -10,7 +10,7 @@ from websockets.asyncio.client import connect
 from websockets.exceptions import ConnectionClosed, InvalidStatus
 
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.exchange.gateway import token_bucket
+from lattice_exchange.exchange.gateway import gateway, token_bucket
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest, AuditVerdict
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.privacy.accounting import ORDERS
@@ -285,7 +285,7 @@ async def test_too_many_pings_end_the_connection(market):
 
 
 @run_with_market(node_count=2)
-async def test_every_node_follows_the_policy_silence_and_departure_of_a_seller(market):
+async def test_every_node_follows_the_policy_silence_and_departure_of_a_seller(market, monkeypatch):
     seller = await market.add_seller(node_index=0)
     await market.wait_for_reason(seller, None)
 
@@ -298,6 +298,8 @@ async def test_every_node_follows_the_policy_silence_and_departure_of_a_seller(m
         await market.wait_for_reason(seller, reason)
     market.configure_nodes(presence_timeout_seconds=0.6)
     seller.is_sending_heartbeats = False
+    await market.wait_for_reason(seller, "presence_unconfirmed")
+    monkeypatch.setattr(gateway, "GRACE_SECONDS", 0.0)
     await market.wait_for_reason(seller, "unresponsive")
     seller.is_sending_heartbeats = True
     await market.wait_for_reason(seller, None)

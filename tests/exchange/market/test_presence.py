@@ -235,5 +235,5 @@ async def test_temporary_refusal_of_an_audit_withholds_the_seller_only_when_late
     await wait_until(lambda: len(seller.list_requests(messages.PossessionChallenge)) > 1)
     assert get_reason(node, seller) is None
 
-    node.challenger.clock = lambda: math.inf
+    node.challenger.clock = lambda: node.clock() + 1e6
     await market.wait_for_reason(seller, "audit_overdue")

@@ -17,6 +17,7 @@ from lattice_exchange.exchange.gateway import (
     rosters,
 )
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Heartbeat, Policy
 from lattice_exchange.store.events import EventBus
@@ -41,10 +42,12 @@ class SteppedNodes:
     def create_view(self, index):
         view = PresenceView(f"exchange-{index}", f"wss://gateway-{index}")
         bus = self.buses[view] = EventBus(self.store)
-        publisher = rosters.RosterPublisher(self.store, bus, view, outages.OutageTracker())
+        publisher = rosters.RosterPublisher(
+            self.store, bus, view, outages.OutageTracker(self.store.read_time)
+        )
         self.publishers[view] = publisher
         self.feeds[view] = presence_feed.PresenceFeed(
-            self.store, bus, view, publisher, TIMEOUT_SECONDS
+            self.store, Ledger(self.store), bus, view, publisher, TIMEOUT_SECONDS
         )
         connect_seller(view, f"s{index}")
         return view

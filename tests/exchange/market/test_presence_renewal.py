@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.gateway import gateway, presence_feed
-from lattice_exchange.exchange.gateway.session import GRACE_SECONDS
+from lattice_exchange.exchange.gateway.presence import GRACE_SECONDS
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError

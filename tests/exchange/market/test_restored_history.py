@@ -206,12 +206,14 @@ async def test_payment_for_a_lost_pilot_is_voided(market):
 async def test_stored_consents_outlive_the_damage_of_their_feed(market):
     store, seller = market.nodes[0].store, await market.add_listed_seller()
     await wait_for_heartbeat(market, seller)
-    await ConsentFeed(store, market.nodes[0].presence).store_consent(seller.seller_id)
+    await ConsentFeed(store, market.ledger, market.nodes[0].presence).store_consent(
+        seller.seller_id
+    )
     await seller.close_connection()
     await store.put_many([build_replacement("feed/consents", store.read_time())])
     view = Mock()
 
-    await ConsentFeed(store, view).read_changes()
+    await ConsentFeed(store, market.ledger, view).read_changes()
 
     assert {call.args[0] for call in view.apply_consent.call_args_list} == {seller.seller_id}
 

@@ -270,9 +270,8 @@ async def test_seller_leaves_an_isolated_gateway_without_being_omitted(market, s
         assert reasons == {None}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is reported as unresponsive")
 @run_with_market(node_count=2)
-async def test_seller_leaves_a_partitioned_gateway_without_being_omitted(market, monkeypatch):
+async def test_seller_that_leaves_a_partitioned_gateway_is_at_most_unconfirmed(market, monkeypatch):
     # A slow write to the store would start a grace period, which keeps the seller offered.
     monkeypatch.setattr(outages, "_OUTAGE_THRESHOLD_SECONDS", 10_000.0)
     async with run_dialer(await join_clinic(market)) as record:
@@ -282,7 +281,11 @@ async def test_seller_leaves_a_partitioned_gateway_without_being_omitted(market,
 
         def has_reconnected():
             reasons.update(x.presence.get_unavailable_reason(SELLER_ID, None) for x in market.nodes)
-            return SELLER_ID in healthy.router.sessions
+            return all(
+                getattr(x.presence.sellers.get(SELLER_ID), "node_id", None)
+                == healthy.config.node_id
+                for x in market.nodes
+            )
 
         # Neither endpoint receives data or a TCP reset, and both have their default timeouts.
         (connection,) = partitioned.gateway._connections.values()
@@ -292,7 +295,7 @@ async def test_seller_leaves_a_partitioned_gateway_without_being_omitted(market,
         await wait_until(has_reconnected)
         connection.transport.abort()
 
-    assert reasons == {None}
+    assert reasons <= {None, "presence_unconfirmed"}
 
 
 @run_with_market(node_count=2)
@@ -336,8 +339,8 @@ async def test_restriction_holds_while_a_copy_of_the_node_is_connected(market, n
     await copy.connect_to_gateway(node_index)
 
     original.policy = messages.Policy(approved_buyer_ids=("another-buyer",), approved_purposes=())
-    await market.wait_for_reason(original, "buyer_not_approved")
-    assert (await market.pay_quote([original])).void_reason == "buyer_not_approved"
+    await market.wait_for_reason(original, "policy_unconfirmed")
+    assert (await market.pay_quote([original])).void_reason == "policy_unconfirmed"
 
     market.configure_nodes(presence_timeout_seconds=1.0)
     await market.wait_for_reason(original, "second_node")
@@ -351,7 +354,6 @@ async def test_restriction_holds_while_a_copy_of_the_node_is_connected(market, n
     await market.wait_for_reason(copy, None)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the old report is a second node")
 @run_with_market(presence_timeout_seconds=60.0)
 async def test_approval_applies_after_a_seller_restarts_with_its_gateway(market, monkeypatch):
     config, presence = await join_clinic(market), market.nodes[0].presence
@@ -373,6 +375,13 @@ async def test_approval_applies_after_a_seller_restarts_with_its_gateway(market,
     async with run_dialer(config) as record:
         await apply_policy(record, NO_PILOTS)
 
+        reasons = [presence.get_unavailable_reason(SELLER_ID, None, "buyer")]
+        presence.discard_report("killed gateway", SELLER_ID)
+        while reasons[-1] is not None:
+            await asyncio.sleep(0.001)
+            reasons.append(presence.get_unavailable_reason(SELLER_ID, None, "buyer"))
+
+        assert set(reasons) - {"presence_unconfirmed"} == {"policy_unconfirmed", None}
         assert presence.get_policy(SELLER_ID) == NO_PILOTS
 
 

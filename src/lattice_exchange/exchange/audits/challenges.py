@@ -192,9 +192,7 @@ class Challenger:
 
     def _is_deadline_extended(self, pending: PendingAudit) -> bool:
         """An outage of this node before `pending.due_at` restarts the seller's timeout."""
-        recovery_seconds = self.outages.measure_recovery(
-            pending.drawn_at, pending.due_at, self.clock()
-        )
+        recovery_seconds = self.outages.measure_recovery(pending.drawn_at, pending.due_at)
         return recovery_seconds < pending.due_at - pending.drawn_at
 
     async def _find_held_payment_ids(self, commitment_id: str) -> set[str]:

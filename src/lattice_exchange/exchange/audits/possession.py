@@ -168,7 +168,7 @@ class PossessionAuditor:
         if failure is not None:
             return "failed"
         if audit.is_fresh:  # An older seed may predate the holds.
-            # The policy that preceded the answer must reach the node that settles them.
+            # The policy that preceded the answer must reach the ledger before their payouts.
             await self.consents.store_consent(session.seller_id)
             progress.covered_sequence = hold_sequence
         return "passed"

@@ -1,7 +1,6 @@
 """The exchange's answers to the requests of an authenticated seller."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -41,7 +40,6 @@ class SellerRequestHandler:
     listings: ListingService
     challenger: Challenger
     consents: ConsentFeed
-    void_declined_payments: Callable[[str], Awaitable[None]]
 
     def __post_init__(self) -> None:
         self._schema_hash: str | None = None
@@ -62,7 +60,6 @@ class SellerRequestHandler:
                 return await self._build_statement(seller_id, request.limit)
             case messages.ApplyPolicy():
                 await self.consents.store_consent(seller_id)
-                await self.void_declined_payments(seller_id)
             case messages.ManifestOffer():
                 schema_hash = await self._wait_for_schema_hash()
                 await self.enrollments.accept_offer(session, request, schema_hash)

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from lattice_exchange.ledger.policy_rules import PolicyVersion
 from lattice_exchange.protocol.seller_messages import Heartbeat
 
 
@@ -9,7 +10,7 @@ class Consent(msgspec.Struct, frozen=True):
     """One heartbeat, and what orders it among the seller's others.
 
     Attributes:
-        key_hash: Identifies the key that sent it. A revoked key's numbers do not bind the next key.
+        key_hash: See `PolicyVersion`.
         received_at: The Unix time of its arrival, and later than that of each known earlier one.
     """
 
@@ -18,12 +19,14 @@ class Consent(msgspec.Struct, frozen=True):
     received_at: float
     format_version: int = 1
 
+    @property
+    def version(self) -> PolicyVersion:
+        """The position of `heartbeat` among the seller's reports."""
+        return PolicyVersion(self.key_hash, self.heartbeat.sequence_number, self.received_at)
+
     def is_newer_than(self, other: "Consent") -> bool:
-        """Compare the seller's own sequence numbers, or `received_at` where they do not decide."""
-        number, other_number = self.heartbeat.sequence_number, other.heartbeat.sequence_number
-        if self.key_hash == other.key_hash and number and other_number not in (0, number):
-            return number > other_number
-        return self.received_at > other.received_at
+        """Compare the two versions."""
+        return self.version.is_newer_than(other.version)
 
     def is_repetition_of(self, other: "Consent") -> bool:
         """Return whether the two differ at most in `received_at`."""

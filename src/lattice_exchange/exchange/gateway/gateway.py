@@ -33,10 +33,10 @@ from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
 from lattice_exchange.exchange.gateway.listener import TlsAcceptor
 from lattice_exchange.exchange.gateway.liveness import NODE_TIMEOUT_FACTOR
 from lattice_exchange.exchange.gateway.outages import OutageTracker
-from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.presence import GRACE_SECONDS, PresenceView
 from lattice_exchange.exchange.gateway.presence_feed import MAX_LAG_SECONDS
 from lattice_exchange.exchange.gateway.router import SellerRouter, log_handler_error
-from lattice_exchange.exchange.gateway.session import GRACE_SECONDS, SellerSession, send_request
+from lattice_exchange.exchange.gateway.session import SellerSession, send_request
 from lattice_exchange.exchange.gateway.store_relay import POLL_INTERVAL_SECONDS, StoreRelayServer
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -119,6 +119,7 @@ class Gateway:
         self._frame_limits: dict[str, FrameLimits] = {}
         self._roster_published_at = 0.0
         self._isolated_seconds = 0.0
+        self._accepting_seconds = math.inf
         self._monitor_timer = IntervalTimer(self.config.presence_timeout_seconds / 2)
         self._acceptor = TlsAcceptor(create_server_context(self.tls_files, ssl.CERT_OPTIONAL))
 
@@ -189,7 +190,9 @@ class Gateway:
                 session.silent_seconds > config.presence_timeout_seconds
                 and not session.grace_seconds
             ):
-                session.update_presence(is_responsive=False)
+                session.update_presence(
+                    is_responsive=False, may_be_failing_over=session.silent_seconds < GRACE_SECONDS
+                )
             has_second_node = self._track_second_node(session, interval_seconds)
             session.send_notice(GatewayNotice(is_isolated, has_second_node))
 
@@ -226,6 +229,10 @@ class Gateway:
         self._isolated_seconds += interval_seconds
         if self.outages.written_at != self._roster_published_at:
             self._roster_published_at, self._isolated_seconds = self.outages.written_at, 0.0
+        self._accepting_seconds += interval_seconds
+        if self._isolated_seconds > _REFUSAL_ISOLATION_SECONDS and self.outages.is_ongoing():
+            self._accepting_seconds = 0.0
+        self.presence.has_recent_outage = self._accepting_seconds < GRACE_SECONDS
 
     def _track_second_node(self, session: SellerSession, interval_seconds: float) -> bool:
         """Apply the policy of another process with the same key; return whether it is confirmed."""
@@ -246,6 +253,7 @@ class Gateway:
                 or (is_outdated and not own.is_adopted)
             ):
                 # Its next greeting shows it any decision that the other process has stored.
+                session.is_redial_expected = True
                 self._connections[session].transport.abort()
             elif own.second_node_policy is not None:
                 session.update_presence(second_node_policy=None)

@@ -7,6 +7,8 @@ a seller's silence in such a period to the seller.
 import math
 import time
 
+from lattice_exchange.store.base import MarketClock
+
 # A node writes at least once a second.
 _OUTAGE_THRESHOLD_SECONDS = 2.0
 
@@ -18,7 +20,8 @@ class OutageTracker:
         written_at: Monotonic time of the latest acknowledged write.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, clock: MarketClock) -> None:
+        self._clock = clock
         self.written_at = -math.inf
         self._latest_outage = (-math.inf, -math.inf)
         self._pause_deadline, self._resumed_at = math.inf, -math.inf
@@ -36,13 +39,10 @@ class OutageTracker:
         self._latest_outage = self._get_latest_outage()
         self.written_at = time.monotonic()
 
-    def measure_recovery(self, start_time: float, end_time: float, market_time: float) -> float:
-        """Return the seconds since an outage that overlaps this period, or infinity.
-
-        All three arguments are readings of the market clock, and `market_time` is the present one.
-        """
+    def measure_recovery(self, start_time: float, end_time: float) -> float:
+        """Return the seconds since an outage that overlaps these market times, or infinity."""
         started_at, ended_at = self._get_latest_outage()
-        offset_seconds = market_time - (now := time.monotonic())
+        offset_seconds = self._clock() - (now := time.monotonic())
         if start_time < ended_at + offset_seconds and started_at + offset_seconds < end_time:
             return now - ended_at
         return math.inf

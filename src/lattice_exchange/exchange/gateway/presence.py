@@ -2,7 +2,7 @@
 
 Presence decides who is offered in a quote and where a request is routed. It may lag by the bound of
 `PresenceFeed`, which keeps it current. What a seller permits never comes from a connection's report
-alone, but from the seller's newest `Consent`, which a settlement reads from the store.
+alone, but from the seller's newest `Consent`, and from the policy of any second process.
 """
 
 import hashlib
@@ -13,8 +13,13 @@ import msgspec
 from cachetools import TTLCache
 
 from lattice_exchange.exchange.gateway.consent import Consent
+from lattice_exchange.ledger.policy_rules import find_sale_objection
+from lattice_exchange.protocol.omission_reasons import PRESENCE_UNCONFIRMED
 from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, SECOND_NODE_MESSAGE
 from lattice_exchange.protocol.seller_messages import DENY_ALL, Heartbeat, Policy
+
+# How long a seller has to connect again and be greeted, after a failover or a gateway's outage.
+GRACE_SECONDS = 15.0
 
 # How long a node announces a refused seller, or a node to which a request was relayed.
 _ANNOUNCEMENT_SECONDS = 30.0
@@ -28,6 +33,8 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
         gateway_url: The gateway that holds the connection.
         connected_at: Unix time, used only to prefer the newer of two connections.
         is_responsive: Whether heartbeats arrive within the presence timeout.
+        may_be_failing_over: Whether its silence is still short enough for a running seller that
+            has lost only this gateway.
         is_audit_overdue: Whether the seller owes the answer to an earlier audit's seed.
         piloted_commitment_id: The commitment whose solo pilots have all ended.
         instance_id: Identifies the seller's process.
@@ -49,6 +56,7 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
     connected_at: float
     heartbeat: Heartbeat
     is_responsive: bool = True
+    may_be_failing_over: bool = False
     is_audit_overdue: bool = False
     piloted_commitment_id: str | None = None
     instance_id: str = ""
@@ -91,6 +99,8 @@ class Announcements(msgspec.Struct, frozen=True):
         relay_node_ids: The nodes for which it has recently stored a request.
         outdated_reports: The seller ID and change number of other nodes' reports that predate a
             connection which this node has recently closed. A new node has not seen that one.
+        redialing_seller_ids: The sellers that have just left the node, and probably still run.
+        has_recent_outage: Whether the node has just refused all sellers for lack of the store.
     """
 
     refusals: dict[str, str] = {}
@@ -99,6 +109,8 @@ class Announcements(msgspec.Struct, frozen=True):
     gateway_url: str = ""
     cache_version: str | None = None
     outdated_reports: frozenset[tuple[str, int]] = frozenset()
+    redialing_seller_ids: frozenset[str] = frozenset()
+    has_recent_outage: bool = False
 
 
 class PresenceView:
@@ -112,6 +124,7 @@ class PresenceView:
         is_initialized: Whether the running sellers have had time to connect since the exchange
             started. Until then, a seller's absence says nothing about it.
         cache_version: Identifies the code of the profiles that this node offers, once it has all.
+        has_recent_outage: See `Announcements`.
     """
 
     def __init__(self, node_id: str, gateway_url: str) -> None:
@@ -123,6 +136,9 @@ class PresenceView:
         self.peer_announcements: dict[str, Announcements] = {}
         self.is_initialized = False
         self.cache_version: str | None = None
+        self.has_recent_outage = False
+        self._policies: dict[str, tuple[Policy, ...]] = {}
+        self._redialing_ids: TTLCache[str, None] = TTLCache(math.inf, GRACE_SECONDS)
         self._reports: dict[str, dict[str, Presence]] = {}  # By seller ID and process ID.
         self._changed_ids: set[str] = set()
         self._local_changes: dict[str, Presence | None] = {}
@@ -138,17 +154,16 @@ class PresenceView:
         """Return why the listed `commitment_id` cannot be offered to `buyer_id` now, or None."""
         presence = self.sellers.get(seller_id)
         if presence is None:
-            return "offline"
+            return PRESENCE_UNCONFIRMED if self._may_be_redialing(seller_id) else "offline"
         if not presence.is_responsive:
-            return "unresponsive"
+            return PRESENCE_UNCONFIRMED if presence.may_be_failing_over else "unresponsive"
         if presence.has_second_node:
             return "second_node"
         if presence.is_audit_overdue:
             return "audit_overdue"
-        if presence.heartbeat.policy.paused:
-            return "paused"
-        if buyer_id is not None and self.has_declined_buyer(seller_id, buyer_id):
-            return "buyer_not_approved"
+        policy = presence.heartbeat.policy
+        if policy.paused or (buyer_id is not None and policy.excludes_buyer(buyer_id)):
+            return find_sale_objection(self._policies[seller_id], buyer_id, is_new_quote=True)
         return None if presence.heartbeat.commitment_id == commitment_id else "commitment_changing"
 
     def pop_changed_ids(self) -> set[str]:
@@ -178,8 +193,12 @@ class PresenceView:
 
     def has_declined_buyer(self, seller_id: str, buyer_id: str) -> bool:
         """Return whether the result of `get_policy` excludes `buyer_id`."""
-        approved_ids = self.get_policy(seller_id).approved_buyer_ids
-        return approved_ids is not None and buyer_id not in approved_ids
+        return self.get_policy(seller_id).excludes_buyer(buyer_id)
+
+    def list_policies(self, seller_id: str) -> tuple[Policy, ...]:
+        """Return the distinct policies whose intersection is the result of `get_policy`."""
+        consent = self.consents.get(seller_id)
+        return self._policies.get(seller_id, (consent.heartbeat.policy,) if consent else ())
 
     def apply_consent(self, seller_id: str, consent: Consent) -> None:
         """Record `consent`, unless a newer one is known."""
@@ -201,6 +220,8 @@ class PresenceView:
             self.gateway_url,
             self.cache_version,
             frozenset(self._outdated_reports),
+            frozenset(self._redialing_ids),
+            self.has_recent_outage,
         )
 
     def set_announcements(self, process_id: str, announcements: Announcements) -> None:
@@ -225,6 +246,11 @@ class PresenceView:
     def record_refusal(self, seller_id: str, refusal: str) -> None:
         """Let every node know why this one has refused a connection of `seller_id`."""
         self._refusals[seller_id] = refusal
+
+    def expect_redial(self, seller_id: str) -> None:
+        """Keep all nodes from calling `seller_id` offline until it has had time to connect."""
+        if not self.list_connections(seller_id):
+            self._redialing_ids[seller_id] = None
 
     def describe_connection_problem(self, seller_id: str) -> str | None:
         """Return why `seller_id` is refused, or that it has a second node; otherwise None."""
@@ -255,6 +281,7 @@ class PresenceView:
         reports = self._reports.setdefault(seller_id, {})
         if presence is not None:
             reports[process_id] = presence
+            self._redialing_ids.pop(seller_id, None)
             self._advance_consent(seller_id, presence.consent)
         elif (closed := reports.pop(process_id, None)) is not None:
             self._discard_outdated_reports(closed, is_local=process_id == _LOCAL_PROCESS_ID)
@@ -264,6 +291,14 @@ class PresenceView:
         """Forget the report of a process that has stopped."""
         if self._reports.get(seller_id, {}).pop(process_id, None) is not None:
             self._merge_reports(seller_id)
+
+    def _may_be_redialing(self, seller_id: str) -> bool:
+        peers = self.peer_announcements.values()
+        return (
+            self.has_recent_outage
+            or seller_id in self._redialing_ids
+            or any(x.has_recent_outage or seller_id in x.redialing_seller_ids for x in peers)
+        )
 
     def _advance_consent(self, seller_id: str, consent: Consent) -> bool:
         known = self.consents.get(seller_id)
@@ -305,6 +340,7 @@ class PresenceView:
         if not reports:
             del self._reports[seller_id]
             self.sellers.pop(seller_id, None)
+            self._policies.pop(seller_id, None)
             return
         newest = max(
             self._list_current_reports(seller_id),
@@ -322,6 +358,7 @@ class PresenceView:
         ]
         if other_policies:  # Two processes number their heartbeats independently.
             policies += [newest.heartbeat.policy, *other_policies]
+        self._policies[seller_id] = tuple(dict.fromkeys(policies))
         heartbeat = msgspec.structs.replace(
             heartbeat, policy=reduce(Policy.intersect_with, policies)
         )

@@ -26,6 +26,7 @@ from lattice_exchange.exchange.gateway.rosters import (
     RosterPublisher,
     build_seller_key,
 )
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Store
@@ -62,6 +63,7 @@ class PresenceFeed:
     def __init__(
         self,
         store: Store,
+        ledger: Ledger,
         events: EventBus,
         view: PresenceView,
         publisher: RosterPublisher,
@@ -69,7 +71,7 @@ class PresenceFeed:
     ) -> None:
         self._store = store
         self.view = view
-        self.consents = ConsentFeed(store, view)
+        self.consents = ConsentFeed(store, ledger, view)
         self._publisher = publisher
         self._liveness = LivenessMonitor(store, publisher.process_id, timeout_seconds)
         self._peers: dict[str, _Peer] = {}

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
+from lattice_exchange.exchange.gateway.presence import GRACE_SECONDS, Presence, PresenceView
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.message_types import Message
@@ -25,9 +25,6 @@ from lattice_exchange.protocol.seller_messages import (
     RefusalCode,
 )
 from lattice_exchange.store.base import MarketClock
-
-# How long a seller has to connect again and be greeted, after a failover or this node's outage.
-GRACE_SECONDS = 15.0
 
 # A paused seller has not rejected the request: it accepts the same one after it resumes.
 _RETRYABLE_REFUSALS = TRANSIENT_REFUSALS | {RefusalCode.PAUSED}
@@ -74,6 +71,7 @@ class SellerSession:
             disconnected, because the fault may be this node's.
         is_grace_renewable: Whether an outage may restart `grace_seconds`. Only the first outage
             after a heartbeat does.
+        is_redial_expected: Whether the gateway has closed the connection to get a new greeting.
         session_number: That of the seller's `Hello`, or None before it.
         overlap_seconds: Time for which another process of the seller has also been connected.
         policy_change_count: The heartbeats that had another policy than the previous one.
@@ -104,7 +102,7 @@ class SellerSession:
         self.is_grace_renewable = False
         self.session_number: int | None = None
         self.is_audit_overdue = self.has_pending_audit = False
-        self.is_disconnected = self.is_closed = False
+        self.is_disconnected = self.is_closed = self.is_redial_expected = False
         self.policy_change_count, self.has_missing_pilots = 0, False
         self._encoded_heartbeat = b""
         self.listing_lock = asyncio.Lock()
@@ -152,7 +150,7 @@ class SellerSession:
         self._encoded_heartbeat = encode_frame("notification", 0, heartbeat)
         previous = self.presence
         if previous is not None and not previous.is_adopted and previous.heartbeat == heartbeat:
-            self.update_presence(is_responsive=True)
+            self.update_presence(is_responsive=True, may_be_failing_over=False)
             return
         if previous is not None and previous.heartbeat.policy != heartbeat.policy:
             self.policy_change_count += 1
@@ -170,6 +168,7 @@ class SellerSession:
         )
         self.update_presence(
             is_responsive=True,
+            may_be_failing_over=False,
             is_adopted=False,
             heartbeat=heartbeat,
             key_hash=self.key_hash,
@@ -216,6 +215,8 @@ class SellerSession:
         if not self.is_closed:
             self.is_closed = True
             self._presence_view.set_local(self.seller_id, None)
+            if self.is_redial_expected or (self.presence and self.presence.may_be_failing_over):
+                self._presence_view.expect_redial(self.seller_id)
 
     def _read_connection_time(self) -> float:
         """Return the market time, or the least one that follows each earlier connection."""

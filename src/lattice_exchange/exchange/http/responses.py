@@ -10,7 +10,7 @@ from litestar import Request, Response
 from litestar.exceptions import HTTPException
 from litestar.types import Send
 
-from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
 from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -78,7 +78,8 @@ def build_error_headers(error: LatticeError) -> dict[str, str]:
     """Return the headers that the HTTP status of `error` requires."""
     status = get_http_status(error.code)
     headers = {}
-    if status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE):
+    is_transient = status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
+    if is_transient or isinstance(error, UnconfirmedSellerError):
         delay_seconds = error.retry_after_seconds if isinstance(error, RateLimitError) else 1
         headers["Retry-After"] = str(max(1, math.ceil(delay_seconds)))
     if status is HTTPStatus.UNAUTHORIZED:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.background import gather_or_cancel
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
@@ -64,7 +65,10 @@ class QuoteService:
         with self.metrics.time_quote_stage("selection"):
             selection, credit = await asyncio.gather(
                 self.selector.select_sellers(
-                    buyer_id, request.seller_ids, request.excluded_seller_ids
+                    buyer_id,
+                    request.seller_ids,
+                    request.excluded_seller_ids,
+                    require_all=request.require_all,
                 ),
                 self.ledger.get_credit(buyer_id),
             )
@@ -121,7 +125,7 @@ class QuoteService:
         tariff: Tariff,
     ) -> Valuation:
         if not selection.available_ids or (request.require_all and selection.omitted):
-            raise selection.build_refusal()
+            raise selection.build_refusal(require_all=request.require_all)
         with self.metrics.time_quote_stage("valuation"):
             return await self.workers.run_for_buyer(
                 cached.task.buyer_id,
@@ -163,12 +167,8 @@ class QuoteService:
                 )
 
         starts = range(0, len(selection.available_ids), _SELLERS_PER_RANKING_JOB)
-        jobs = [asyncio.create_task(run_job(start)) for start in starts]
-        try:
-            return [result for results in await asyncio.gather(*jobs) for result in results]
-        finally:
-            for job in jobs:
-                job.cancel()
+        batches = await gather_or_cancel(map(run_job, starts))
+        return [result for results in batches for result in results]
 
     def _get_tariff(self) -> Tariff:
         settings = self.directory.settings

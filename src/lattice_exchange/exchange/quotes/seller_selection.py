@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import filterfalse
 
+from lattice_exchange.exchange.errors import UnconfirmedSellerError
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot
@@ -14,6 +15,7 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.api_quotes import OmittedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.omission_reasons import UNCONFIRMED_REASONS
 
 _EVIDENCE_PENDING = "evidence_pending"
 _EVIDENCE_TIMEOUT_SECONDS = 5.0
@@ -39,11 +41,17 @@ class SellerSelection:
         """Return the pilots that a valuation of `seller_id` on `snapshot` uses."""
         return self.snapshot.profiles[seller_id].inputs.solo_pilot_ids
 
-    def build_refusal(self) -> LatticeError:
-        """Return the `seller_unavailable` error that names the omitted sellers."""
+    def build_refusal(self, *, require_all: bool) -> LatticeError:
+        """Return the `seller_unavailable` error that names the omitted sellers.
+
+        It is retried if the unconfirmed sellers alone could make the request succeed.
+        """
         reported = self.omitted[:_MAX_REPORTED_SELLER_COUNT]
         causes = ", ".join(f"{seller.seller_id} ({seller.reason})" for seller in reported)
         message = f"{len(self.omitted)} sellers are unavailable: {causes}"
+        are_unconfirmed = [seller.reason in UNCONFIRMED_REASONS for seller in self.omitted]
+        if any(are_unconfirmed) and (all(are_unconfirmed) or not require_all):
+            return UnconfirmedSellerError(message)
         return LatticeError(
             ErrorCode.SELLER_UNAVAILABLE,
             message if reported else "no listed seller matches the request",
@@ -70,7 +78,12 @@ class SellerSelector:
         self._indexed_versions: tuple[int, int, int] | None = None
 
     async def select_sellers(
-        self, buyer_id: str, seller_ids: Sequence[str] | None, excluded_ids: Set[str] = frozenset()
+        self,
+        buyer_id: str,
+        seller_ids: Sequence[str] | None,
+        excluded_ids: Set[str] = frozenset(),
+        *,
+        require_all: bool = False,
     ) -> SellerSelection:
         """Split `seller_ids`, or all listed sellers if None, into available and omitted ones.
 
@@ -90,7 +103,7 @@ class SellerSelector:
                     snapshot = await self._market_cache.refresh_snapshot()
             selection = await self._split_sellers(buyer_id, seller_ids, excluded_ids, snapshot)
         if not selection.available_ids:
-            raise selection.build_refusal()
+            raise selection.build_refusal(require_all=require_all)
         return selection
 
     def omit_stalled_sellers(

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.quotes.quote_service import QuoteService, validate_quote_request
 from lattice_exchange.protocol.api import ErrorResponse
@@ -119,7 +119,7 @@ class ValuationJobService:
                 ranking = await self._quotes.rank_sellers(record.buyer_id, request.ranking)
                 job = replace(job, ranking=ranking)
         except LatticeError as error:
-            if error.code in _TRANSIENT_CODES:
+            if error.code in _TRANSIENT_CODES or isinstance(error, UnconfirmedSellerError):
                 raise
             return replace(job, status="failed", error=ErrorResponse(error.code, error.message))
         return job

@@ -174,17 +174,6 @@ class PaymentService:
             await self.deliveries.cancel_job(payment_id)
         return payment
 
-    async def void_declined_payments(self, seller_id: str) -> None:
-        """Void the held payments that the policy of `seller_id` excludes.
-
-        A settlement may have read the previous policy, so only the ledger can order the two.
-        """
-        for payment in await self.ledger.list_held_payments():
-            if all(line.seller_id != seller_id for line in payment.lines):
-                continue
-            if cause := await self._check_policies(payment, [seller_id]):
-                await self.void_payment(payment.payment_id, *cause)
-
     async def close(self) -> None:
         """Stop driving payments, which another node resumes."""
         await self._settlements.close()
@@ -198,14 +187,11 @@ class PaymentService:
                 raise
 
     async def _void_if_declined(self, payment: Payment) -> None:
-        """Void a payment that is waiting for an audit, if a seller's known policy excludes it."""
-        view = self.presence_feed.view
-        seller_ids = [line.seller_id for line in payment.lines]
-        if not all(seller_id in view.consents for seller_id in seller_ids):
-            return  # After an upgrade, a seller may only not have connected yet.
-        is_declined = await self._check_policies(payment, seller_ids) is not None
-        if is_declined and (cause := await self._check_parties(payment)):
-            await self.void_payment(payment.payment_id, *cause)
+        """Return the escrow of a payment that waits for an audit and can no longer settle."""
+        quote = await self._purchases.find_quote(payment.payment_id)
+        pilot_seller_ids = _list_pilot_seller_ids(quote) if quote else []
+        if objection := await self.ledger.find_objection(payment, pilot_seller_ids):
+            await self.void_payment(payment.payment_id, *objection)
 
     async def _run_settlement(self, payment: Payment) -> Payment:
         try:
@@ -245,11 +231,14 @@ class PaymentService:
             self.retain_quote(purchase.signed_quote),
             self.tasks.retain_task(quote.buyer_id, quote.task_id),
             self._purchases.confirm_purchase(payment_id),
+            self.presence_feed.consents.flush_changes(payment.seller_ids),
         )
 
-        # The ledger checks the commitments again, and voids the payment if one was replaced.
+        # The ledger voids the payment if a commitment was replaced, or a policy excludes it.
         commitment_ids = [line.commitment_id for line in payment.lines]
-        payment = await ledger.settle_payment(payment_id, commitment_ids)
+        payment = await ledger.settle_payment(
+            payment_id, commitment_ids, _list_pilot_seller_ids(quote)
+        )
         if payment.status is PaymentStatus.SETTLED:
             self.deliveries.start_delivery(payment)
         else:
@@ -286,35 +275,17 @@ class PaymentService:
         # The audit spends the sellers' privacy, so it runs only for a payment that can settle.
         if cause := await self._check_parties(payment):
             return cause
+        if objection := await self.ledger.find_objection(payment, _list_pilot_seller_ids(quote)):
+            return _VoidCause(*objection)
         failure = await auditor.audit_lines(payment, quote, lines)
         return None if failure is None else _VoidCause(*failure)
 
     async def _check_parties(self, payment: Payment) -> _VoidCause | None:
-        """Return a cause if a party is inactive, or a clinic has withdrawn its approval."""
-        seller_ids = [line.seller_id for line in payment.lines]
-        await asyncio.gather(
-            self.directory.refresh_state(),
-            self.presence_feed.catch_up(),
-            self.presence_feed.consents.refresh_consents(seller_ids),
-        )
-        for seller_id in (None, *seller_ids):
+        """Return a cause if a party is inactive."""
+        await self.directory.refresh_state()
+        for seller_id in (None, *payment.seller_ids):
             if self.directory.require_party(seller_id or payment.buyer_id).status != "active":
                 return _VoidCause(ErrorCode.ACCOUNT_SUSPENDED, seller_id)
-        return await self._check_policies(payment, seller_ids)
-
-    async def _check_policies(self, payment: Payment, seller_ids: list[str]) -> _VoidCause | None:
-        """Return a cause if one of `seller_ids` excludes the buyer, or the pilots that it sells."""
-        for seller_id in seller_ids:
-            if self.presence_feed.view.has_declined_buyer(seller_id, payment.buyer_id):
-                return _VoidCause("buyer_not_approved", seller_id)
-        get_policy = self.presence_feed.view.get_policy
-        if withheld_ids := {
-            x for x in seller_ids if "pilot" not in get_policy(x).approved_purposes
-        }:
-            quote = (await self._purchases.get_purchase(payment.payment_id)).decode_quote()
-            for line in (item for item in quote.lines if item.seller_id in withheld_ids):
-                if line.pilot_ids:
-                    return _VoidCause("purpose_not_approved", line.seller_id)
         return None
 
     async def _audit_possession(self, payment: Payment) -> _VoidCause | None:
@@ -337,3 +308,7 @@ class PaymentService:
             for audit in audits:
                 audit.cancel()
             await asyncio.gather(*audits, return_exceptions=True)
+
+
+def _list_pilot_seller_ids(quote: Quote) -> list[str]:
+    return [line.seller_id for line in quote.lines if line.pilot_ids]
