@@ -26,6 +26,7 @@ CLUSTER_PATHS = (
     "faults/",
     "formats/test_changed_seller.py",
     "formats/test_cluster.py",
+    "migrations/test_open_purchases.py",
     "store/",
     "system/",
 )

@@ -1,5 +1,6 @@
 """What a buyer is offered, pays and receives over several purchases, on a running cluster."""
 
+import hashlib
 import json
 from concurrent.futures import ThreadPoolExecutor
 
@@ -161,3 +162,30 @@ def test_a_growing_mix_costs_in_total_what_its_last_model_costs(cluster, client,
     assert json.loads(run_buyer_command(cluster, buyer_id, "credits", "--json").stdout) == [
         {"seller_id": key, "credit_cents": cents} for key, cents in credits.items()
     ]
+
+
+def test_provenance_names_the_model_and_its_audits_and_verifies_offline(
+    cluster, client, buyer_id, task, tmp_path
+):
+    payment = client.settle_quote(client.request_quote(task, SELLER_IDS[:2]))
+    client.download_model(payment, model_path := tmp_path / "model.npz")
+
+    provenance = client.get_provenance(payment)
+
+    assert provenance.model_sha256 == hashlib.sha256(model_path.read_bytes()).hexdigest()
+    assert provenance.encoder == client.get_schema().encoder
+    for seller, line in zip(provenance.sellers, payment.lines, strict=True):
+        with cluster.create_seller_client(line.seller_id) as clinic:
+            (report,) = [x for x in clinic.iterate_audits() if x.audit_id == seller.audit_id]
+        assert (report.outcome, seller.commitment_id) == ("passed", line.commitment_id)
+
+    def verify_text(text):
+        (path := tmp_path / "provenance.json").write_text(text)
+        options = ("--public-key", client.get_public_key().hex(), "--model", model_path)
+        return run_lattice("buyer", "verify", path, *options, check=False)
+
+    saved = run_buyer_command(cluster, buyer_id, "provenance", payment.payment_id, "--json").stdout
+    assert provenance.sellers[1].audit_id in verify_text(saved).stdout
+    assert "invalid_signature" in verify_text(saved.replace(SELLER_IDS[0], HARMFUL_ID, 1)).stderr
+    model_path.write_bytes(model_path.read_bytes() + b"0")
+    assert "invalid_signature" in verify_text(saved).stderr

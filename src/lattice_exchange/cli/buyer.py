@@ -23,7 +23,14 @@ from lattice_exchange.cli.file_options import (
 )
 from lattice_exchange.cli.option_checks import is_option_given
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
-from lattice_exchange.client import Client, Quote, verify_quote, verify_receipt
+from lattice_exchange.client import (
+    Client,
+    Provenance,
+    Quote,
+    verify_provenance,
+    verify_quote,
+    verify_receipt,
+)
 from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.protocol.api_payments import Credit
 from lattice_exchange.protocol.api_quotes import Ranking
@@ -49,10 +56,11 @@ _HISTORY_FIELDS = {
 
 
 class SavedResult(msgspec.Struct):
-    """The signed part of the `--json` output of `quote` or `pay`."""
+    """The signed part of the `--json` output of `quote`, `pay` or `provenance`."""
 
     signed: SignedDocument | None = None
     receipt: SignedDocument | None = None
+    signed_provenance: SignedDocument | None = None
 
 
 @app.command("schema")
@@ -228,6 +236,14 @@ def download_model(
     print_result(delivery, as_json=as_json)
 
 
+@app.command("provenance")
+def show_provenance(context: typer.Context, payment_id: str, as_json: JsonOption = False) -> None:
+    """Show a model's date, hash, encoder, sellers and audits. `verify` checks the --json output."""
+    with show_progress("Training the model"):
+        provenance = connect_client(context, Client).get_provenance(payment_id)
+    _print_provenance(provenance, as_json=as_json)
+
+
 @app.command("account")
 def show_account(context: typer.Context, as_json: JsonOption = False) -> None:
     """Show the balance."""
@@ -274,13 +290,18 @@ def print_public_key(context: typer.Context, as_json: JsonOption = False) -> Non
 
 @app.command("verify")
 def verify_file(
-    file: Annotated[Path, typer.Argument(help="The --json output of `quote` or `pay`.")],
+    file: Annotated[
+        Path, typer.Argument(help="The --json output of `quote`, `pay` or `provenance`.")
+    ],
     public_key: Annotated[
         bytes, typer.Option(parser=bytes.fromhex, metavar="HEX", help="From `public-key`.")
     ],
+    model_path: Annotated[
+        Path | None, typer.Option("--model", help="The file that a provenance must describe.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Verify a saved quote or receipt offline, and print what was signed.
+    """Verify a saved quote, receipt or provenance offline, and print what was signed.
 
     A receipt does not cover later events, such as a refund. Unsigned fields are named on stderr.
     """
@@ -290,7 +311,16 @@ def verify_file(
         saved = msgspec.convert(fields, SavedResult)
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file}: {error}") from None
-    if saved.signed is not None:
+    if saved.signed_provenance is not None:
+        provenance = verify_provenance(saved.signed_provenance, public_key, model_path)
+        _require_signed_fields(fields, provenance)
+        _print_unsigned_names(_find_unsigned_names(provenance, fields))
+        _print_provenance(provenance, as_json=as_json)
+    elif model_path is not None:
+        raise LatticeError(
+            ErrorCode.INVALID_FILE, f"--model needs a provenance, which {file} lacks"
+        )
+    elif saved.signed is not None:
         _require_signed_fields(fields, quote := verify_quote(saved.signed, public_key))
         _print_unsigned_names(_find_unsigned_names(quote, fields))
         _print_valuation(quote, as_json=as_json)
@@ -341,6 +371,21 @@ def _merge_fields(signed: object, saved: object) -> object:
     if isinstance(signed, list | tuple) and isinstance(saved, list) and len(signed) == len(saved):
         return list(map(_merge_fields, signed, saved))
     return saved
+
+
+def _print_provenance(provenance: Provenance, *, as_json: bool) -> None:
+    fields = (
+        "payment_id",
+        "buyer_id",
+        "delivered_at",
+        "model_sha256",
+        "model_source",
+        "encoder",
+        "encoder_version",
+    )
+    print_result(provenance, as_json=as_json, text_fields=fields)
+    if provenance.sellers and not as_json:
+        print_result(provenance.sellers, as_json=False)
 
 
 def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:

@@ -14,6 +14,7 @@ from lattice_exchange.client.errors import (
 )
 from lattice_exchange.client.estimators import build_model_spec, load_estimator
 from lattice_exchange.client.operator import OperatorClient
+from lattice_exchange.client.provenance import Provenance, verify_provenance
 from lattice_exchange.client.quote import Quote, verify_quote, verify_receipt
 from lattice_exchange.client.seller import SellerClient
 from lattice_exchange.protocol.api import CatalogueEntry, Health, Identity, SchemaInfo
@@ -58,6 +59,7 @@ __all__ = [
     "Party",
     "Payment",
     "PaymentError",
+    "Provenance",
     "Quota",
     "Quote",
     "Ranking",
@@ -74,6 +76,7 @@ __all__ = [
     "ValuationJob",
     "build_model_spec",
     "load_estimator",
+    "verify_provenance",
     "verify_quote",
     "verify_receipt",
     "write_statement_csv",

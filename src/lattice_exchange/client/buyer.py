@@ -18,6 +18,7 @@ from lattice_exchange.client.errors import (
     classify_errors,
 )
 from lattice_exchange.client.estimators import build_model_spec, load_estimator
+from lattice_exchange.client.provenance import Provenance, verify_provenance
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
 from lattice_exchange.client.transport import limit_call_time
 from lattice_exchange.datasets.label_groups import format_label_groups
@@ -346,6 +347,12 @@ class Client(AccountHolderClient):
         payment_id = self.wait_for_delivery(payment).payment_id
         content = self._transport.call_route(api_routes.GET_MODEL, payment_id=payment_id)
         return load_estimator(content, feature_names=feature_names)
+
+    def get_provenance(self, payment: Payment | str) -> Provenance:
+        """Wait for delivery, and return the signed statement of where the model came from."""
+        payment_id = self.wait_for_delivery(payment).payment_id
+        signed = self._transport.call_route(api_routes.GET_PROVENANCE, payment_id=payment_id)
+        return verify_provenance(signed, self.get_public_key())
 
     def _verify_quote(self, signed: SignedDocument) -> Quote:
         return verify_quote(signed, self.get_public_key())

@@ -94,6 +94,41 @@ class Delivery(msgspec.Struct, frozen=True, kw_only=True):
     free_gain: float | None = None
 
 
+class AuditedSeller(msgspec.Struct, frozen=True):
+    """A seller of a delivered model, which proved that it held the committed table.
+
+    Attributes:
+        audit_id: The possession audit that it passed after the hold.
+    """
+
+    seller_id: str
+    commitment_id: str
+    audit_id: str
+
+
+class Provenance(msgspec.Struct, frozen=True, kw_only=True):
+    """The payload of a signed statement of where a delivered model came from.
+
+    Attributes:
+        model_sha256: The digest of the model's `.npz` file.
+        sellers: Empty if `model_source` is `free_alternative`.
+        journal_hash: That of the ledger's entry that settled the payment, as in its receipt.
+    """
+
+    format_version: int = 1
+    payment_id: str
+    quote_id: str
+    buyer_id: str
+    task_id: str
+    delivered_at: float
+    model_sha256: str
+    model_source: ModelSource
+    encoder: str
+    encoder_version: str
+    sellers: list[AuditedSeller]
+    journal_hash: str
+
+
 class Account(msgspec.Struct, frozen=True):
     """A balance.
 

@@ -80,6 +80,7 @@ CREATE_PAYMENT = Route(
 )
 LIST_PAYMENTS = Route("GET", "/v1/payments", BUYER, Page[api_payments.Payment])
 LIST_CREDITS = Route("GET", "/v1/credits", BUYER, Page[api_payments.Credit])
+GET_PROVENANCE = Route("GET", "/v1/payments/{payment_id}/provenance", BUYER, SignedDocument)
 GET_PAYMENT = Route("GET", "/v1/payments/{payment_id}", BUYER + OPERATOR, api_payments.Payment)
 GET_DELIVERY = Route("GET", "/v1/payments/{payment_id}/delivery", BUYER, api_payments.Delivery)
 GET_MODEL = Route("GET", "/v1/payments/{payment_id}/model", BUYER, bytes)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.exchange.audits import outcome_pilots, possession
 from lattice_exchange.exchange.gateway import outages
-from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
+from lattice_exchange.exchange.gateway.relay_messages import AuditRequest, AuditVerdict
 from lattice_exchange.exchange.training import runner
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
 from lattice_exchange.protocol.errors import LatticeError
@@ -56,11 +56,13 @@ def test_pause_of_the_node_restarts_the_audit_timeout(monkeypatch, answer_time, 
     async def request_verdict(_):
         clock.now += 1 if clock.now else 28
         tracker.record_write()
-        return "passed" if clock.now >= answer_time else "unresponsive"
+        return AuditVerdict("passed" if clock.now >= answer_time else "unresponsive")
 
     auditor._request_verdict = request_verdict
 
-    assert asyncio.run(auditor.audit_for_payment(AuditRequest("seller", "id", 1))) == expected
+    assert (
+        asyncio.run(auditor.audit_for_payment(AuditRequest("seller", "id", 1))).outcome == expected
+    )
 
 
 @run_with_market()

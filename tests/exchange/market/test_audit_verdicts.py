@@ -462,7 +462,7 @@ async def test_audit_under_another_sellers_commitment_id_does_not_decide_its_pay
     auditor = market.nodes[0].possession_auditor
     requests = [AuditRequest(x.seller_id, honest.commitment_id, 1) for x in (other, honest)]
 
-    outcomes = await asyncio.gather(*map(auditor.audit_for_payment, requests))
+    outcomes = [x.outcome for x in await asyncio.gather(*map(auditor.audit_for_payment, requests))]
 
     assert outcomes == ["replaced", "passed"]
 

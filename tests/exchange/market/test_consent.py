@@ -131,7 +131,7 @@ async def test_excluded_buyer_cannot_settle_while_the_seller_is_offline(market):
     answer_allowed = slow.block_requests(messages.PossessionChallenge)
     payment = await market.hold_payment([excluding, slow])
     request = AuditRequest(excluding.seller_id, excluding.commitment_id, payment.hold_sequence)
-    assert await market.nodes[0].possession_auditor.audit_for_payment(request) == "passed"
+    assert (await market.nodes[0].possession_auditor.audit_for_payment(request)).outcome == "passed"
 
     await send_policy(excluding, EXCLUDING_POLICY)
     await excluding.close_connection()

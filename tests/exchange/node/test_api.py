@@ -345,10 +345,10 @@ def test_operator_action_on_one_node_changes_the_next_quote_on_another(
 
 def test_tariff_scales_the_price_and_is_logged(client, operator, task):
     cents_per_point = operator.get_settings().cents_per_point
-    price_cents = client.request_quote(task, seller_ids=SELLER_IDS).price_cents
+    price_cents = client.request_quote(task, seller_ids=SELLER_IDS).list_price_cents
     operator.update_settings(SettingsUpdate(cents_per_point=3 * cents_per_point))
     action = next(operator.iterate_actions())
-    new_price_cents = client.request_quote(task, seller_ids=SELLER_IDS).price_cents
+    new_price_cents = client.request_quote(task, seller_ids=SELLER_IDS).list_price_cents
     operator.update_settings(SettingsUpdate(cents_per_point=cents_per_point))
 
     assert new_price_cents == pytest.approx(3 * price_cents, rel=0.05)

@@ -44,6 +44,7 @@ class _Progress:
     commitment_id: str
     requested_sequence: int = 0
     covered_sequence: int = 0
+    covering_audit_id: str = ""
     is_waiting_for_seller: bool = False
 
 
@@ -61,7 +62,7 @@ class PossessionAuditor:
         self._progress: dict[tuple[str, str], _Progress] = {}
         self._audits: KeyedTasks[AuditOutcome] = KeyedTasks("possession audit")
 
-    async def audit_for_payment(self, request: AuditRequest) -> AuditOutcome:
+    async def audit_for_payment(self, request: AuditRequest) -> AuditVerdict:
         """Return `passed`, `failed`, `replaced`, or `unresponsive` after the audit timeout.
 
         The seller may be connected to any node, and may fail over meanwhile. An outage of this node
@@ -74,11 +75,11 @@ class PossessionAuditor:
             recovered_at = self.challenger.outages.get_outage_end(_MIN_RECONNECTION_OUTAGE_SECONDS)
             deadline = max(deadline, recovered_at + self.config.audit_timeout_seconds)
             is_last_attempt = time.monotonic() >= deadline
-            outcome = await self._request_verdict(request)
-            if outcome == "verifying":
+            verdict = await self._request_verdict(request)
+            if verdict.outcome == "verifying":
                 deadline = time.monotonic() + self.config.audit_timeout_seconds
-            elif outcome != "unresponsive" or is_last_attempt:
-                return outcome
+            elif verdict.outcome != "unresponsive" or is_last_attempt:
+                return verdict
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
     async def audit_locally(self, request: AuditRequest) -> AuditVerdict:
@@ -94,7 +95,7 @@ class PossessionAuditor:
                 )
             if audit.result() != "passed":
                 return AuditVerdict(audit.result())
-        return AuditVerdict("passed")
+        return AuditVerdict("passed", progress.covering_audit_id)
 
     async def schedule_audits(self) -> None:
         """Repeat overdue audits and start random ones. Call every `SCHEDULE_INTERVAL_SECONDS`."""
@@ -112,16 +113,15 @@ class PossessionAuditor:
         """Cancel running audits. Their stored seeds remain to be answered."""
         await self._audits.close()
 
-    async def _request_verdict(self, request: AuditRequest) -> AuditOutcome:
+    async def _request_verdict(self, request: AuditRequest) -> AuditVerdict:
         remote = self.router.find_remote_presence(request.seller_id)
         if remote is None:
-            return (await self.audit_locally(request)).outcome
+            return await self.audit_locally(request)
         try:
             timeout_seconds = 2.5 * _VERDICT_WAIT_SECONDS
-            reply = await self.router.request_peer(remote, request, AuditVerdict, timeout_seconds)
+            return await self.router.request_peer(remote, request, AuditVerdict, timeout_seconds)
         except SellerUnresponsiveError:
-            return "unresponsive"
-        return reply.outcome
+            return AuditVerdict("unresponsive")
 
     def _get_progress(self, seller_id: str, commitment_id: str) -> _Progress:
         """A heartbeat can name any `commitment_id`, so the key includes the seller that sent it."""
@@ -171,4 +171,5 @@ class PossessionAuditor:
             # The policy that preceded the answer must reach the ledger before their payouts.
             await self.consents.store_consent(session.seller_id)
             progress.covered_sequence = hold_sequence
+            progress.covering_audit_id = audit.pending.challenge.audit_id
         return "passed"

@@ -42,6 +42,7 @@ class AuditVerdict(Message, frozen=True):
     """`unresponsive` (waiting for the seller) and `verifying` (for this node) are not final."""
 
     outcome: AuditOutcome
+    passed_audit_id: str = ""
 
 
 class CacheRequest(Message, frozen=True):

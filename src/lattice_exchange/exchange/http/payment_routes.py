@@ -29,7 +29,7 @@ from lattice_exchange.protocol.api_payments import (
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_void
-from lattice_exchange.protocol.signatures import DocumentSigner, verify_document
+from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
 
 
 @implement_route(api_routes.CREATE_PAYMENT)
@@ -91,7 +91,23 @@ async def get_model(call: ApiCall, payment_id: str) -> bytes:
     return await call.services.delivery_reader.export_model(payment)
 
 
-ENDPOINTS = [create_payment, get_payment, list_payments, list_credits, get_delivery, get_model]
+@implement_route(api_routes.GET_PROVENANCE)
+async def get_provenance(call: ApiCall, payment_id: str) -> SignedDocument:
+    """Return a signed `Provenance` of the delivered model, which anyone can verify offline."""
+    payment = await _get_visible_payment(call, payment_id)
+    provenance = await call.services.delivery_reader.get_provenance(payment)
+    return call.services.signer.sign_document(provenance)
+
+
+ENDPOINTS = [
+    create_payment,
+    get_payment,
+    list_payments,
+    list_credits,
+    get_delivery,
+    get_model,
+    get_provenance,
+]
 
 
 async def record_forbidden_payment(

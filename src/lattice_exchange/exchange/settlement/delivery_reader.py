@@ -1,12 +1,18 @@
-"""What a buyer reads about a purchase: the progress of its delivery, and the model file."""
+"""What a buyer reads about a purchase: its delivery, the model and its provenance."""
 
+import hashlib
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.ledger.types import Payment, PaymentStatus
-from lattice_exchange.protocol.api_payments import Delivery, DeliveryStatus
+from lattice_exchange.protocol.api_payments import (
+    AuditedSeller,
+    Delivery,
+    DeliveryStatus,
+    Provenance,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 
@@ -46,6 +52,37 @@ class DeliveryReader:
         """Return the delivered model in the format of `models.export`."""
         schema = await self.schemas.wait_for_schema()
         return await self._purchases.get_model_file(_require_delivery(payment).payment_id, schema)
+
+    async def get_provenance(self, payment: Payment) -> Provenance:
+        """Describe the delivered model, or raise `not_found`."""
+        model_file = await self.export_model(payment)
+        purchase = await self._purchases.get_purchase(payment.payment_id)
+        if purchase.result is None or not payment.is_released:
+            message = f"the model of {payment.payment_id} is not delivered yet"
+            raise LatticeError(ErrorCode.NOT_FOUND, message)
+        if not purchase.audit_ids:
+            message = (
+                f"{payment.payment_id} predates release 0.4.0, which first recorded provenance"
+            )
+            raise LatticeError(ErrorCode.NOT_FOUND, message)
+        quote, source = purchase.decode_quote(), purchase.result.model_source
+        sellers = [
+            AuditedSeller(x.seller_id, x.commitment_id, purchase.audit_ids[x.seller_id])
+            for x in quote.lines
+        ]
+        return Provenance(
+            payment_id=payment.payment_id,
+            quote_id=payment.quote_id,
+            buyer_id=payment.buyer_id,
+            task_id=quote.task_id,
+            delivered_at=payment.updated_at,
+            model_sha256=hashlib.sha256(model_file).hexdigest(),
+            model_source=source,
+            encoder=self.schemas.get_schema().encoder,
+            encoder_version=self.schemas.get_schema().encoder_version,
+            sellers=[] if source == "free_alternative" else sellers,
+            journal_hash=payment.receipt.journal_hash,
+        )
 
 
 def _get_delivery_status(payment: Payment, purchase: Purchase) -> DeliveryStatus:

@@ -210,7 +210,8 @@ class PaymentService:
 
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self.ledger, payment.payment_id
-        audit = asyncio.create_task(self._audit_possession(payment))
+        audit_ids: dict[str, str] = {}
+        audit = asyncio.create_task(self._audit_possession(payment, audit_ids))
         try:
             purchase = await self.deliveries.reserve_job(payment_id)
             audit_cause = await audit
@@ -230,7 +231,7 @@ class PaymentService:
         await asyncio.gather(
             self.retain_quote(purchase.signed_quote),
             self.tasks.retain_task(quote.buyer_id, quote.task_id),
-            self._purchases.confirm_purchase(payment_id),
+            self._purchases.confirm_purchase(payment_id, audit_ids),
             self.presence_feed.consents.flush_changes(payment.seller_ids),
         )
 
@@ -288,12 +289,15 @@ class PaymentService:
                 return _VoidCause(ErrorCode.ACCOUNT_SUSPENDED, seller_id)
         return None
 
-    async def _audit_possession(self, payment: Payment) -> _VoidCause | None:
-        """Audit all sellers at once, and return the first that does not pass."""
+    async def _audit_possession(
+        self, payment: Payment, audit_ids: dict[str, str]
+    ) -> _VoidCause | None:
+        """Audit all sellers at once, fill `audit_ids`, and return the first that does not pass."""
 
         async def audit_line(line: PaymentLine) -> _VoidCause | None:
             request = AuditRequest(line.seller_id, line.commitment_id, payment.hold_sequence)
-            outcome = await self.possession_auditor.audit_for_payment(request)
+            verdict = await self.possession_auditor.audit_for_payment(request)
+            outcome, audit_ids[line.seller_id] = verdict.outcome, verdict.passed_audit_id
             return (
                 None if outcome == "passed" else _VoidCause(_VOID_REASONS[outcome], line.seller_id)
             )

@@ -63,6 +63,7 @@ class Purchase(msgspec.Struct, frozen=True):
     Attributes:
         needs_outcome_audit: Drawn once, so that a retry is not a second draw.
         is_confirmed: Whether the audits have passed and `job` has been decided.
+        audit_ids: By seller ID, the possession audit that a confirmed purchase has passed.
         job: The training job, if the purchase gets one.
         build_failure_count: Model builds that failed for a reason other than an outage.
         is_failed: Whether delivery was abandoned. It excludes a `result`.
@@ -80,6 +81,7 @@ class Purchase(msgspec.Struct, frozen=True):
     is_failed: bool = False
     model_sha256: str | None = None
     evidence: tuple[SoldEvidence, ...] = ()
+    audit_ids: dict[str, str] = {}
     format_version: int = 1
 
     @property
@@ -151,11 +153,14 @@ class PurchaseStore:
 
         await self._store.update_object(_build_key(payment_id), Purchase, set_evidence)
 
-    async def confirm_purchase(self, payment_id: str) -> Purchase:
+    async def confirm_purchase(self, payment_id: str, audit_ids: dict[str, str]) -> Purchase:
         """Record that the audits have passed, which makes the purchase permanent."""
 
         def mark_confirmed(stored: Purchase | None) -> Purchase:
-            return msgspec.structs.replace(_require_purchase(payment_id, stored), is_confirmed=True)
+            purchase = _require_purchase(payment_id, stored)
+            return msgspec.structs.replace(
+                purchase, is_confirmed=True, audit_ids=purchase.audit_ids or audit_ids
+            )
 
         return await self._store.update_object(_build_key(payment_id), Purchase, mark_confirmed)
 

@@ -1,0 +1,40 @@
+"""The signed statement of where a delivered model came from."""
+
+import hashlib
+from pathlib import Path
+
+import msgspec
+
+from lattice_exchange.protocol import api_payments
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.signatures import SignedDocument, verify_document
+
+
+class Provenance(api_payments.Provenance, frozen=True, kw_only=True):
+    """A statement whose signature was verified. `signed_provenance` holds the signed bytes."""
+
+    signed_provenance: SignedDocument
+
+
+def verify_provenance(
+    signed: SignedDocument, public_key: bytes, model_path: str | Path | None = None
+) -> Provenance:
+    """Verify and decode an untrusted statement of provenance, offline.
+
+    Raises:
+        LatticeError: `invalid_signature` if `public_key` did not sign it, or if it is about another
+            file than `model_path`.
+    """
+    payload = verify_document(signed, api_payments.Provenance, public_key)
+    if model_path is not None:
+        try:
+            digest = hashlib.sha256(Path(model_path).read_bytes()).hexdigest()
+        except OSError as error:
+            raise LatticeError(ErrorCode.INVALID_FILE, f"{model_path}: {error.strerror}") from None
+        if digest != payload.model_sha256:
+            raise LatticeError(
+                ErrorCode.INVALID_SIGNATURE,
+                f"{model_path} has the SHA-256 digest {digest}, but the .npz model of payment "
+                f"{payload.payment_id} has {payload.model_sha256}",
+            )
+    return Provenance(**msgspec.structs.asdict(payload), signed_provenance=signed)
