@@ -266,7 +266,10 @@ def test_pages_say_which_sellers_and_estimate_a_gain_describes(task, quote, page
     assert page.get_by_role("columnheader", name="Offered gain").count() == 1
 
 
-def test_refusal_shows_prices_and_a_transfer_links_only_to_parties(cluster, operator, quote, page):
+def test_refusal_shows_prices_and_a_transfer_links_only_to_parties(
+    cluster, client, operator, task, page
+):
+    quote = client.request_quote(task, ["s0002"])
     amount_cents = operator.get_account("b0000").available_cents - 1
     operator.record_withdrawal("b0000", amount_cents, idempotency_key="withdrawal")
     page.goto(f"/console/quotes/{quote.quote_id}")

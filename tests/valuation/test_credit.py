@@ -53,6 +53,16 @@ def price_lines(list_cents, credits, list_prices, reserve_share=0.0):
         pytest.param(
             {"a": 50, "b": 50}, {"a": 51, "b": 49}, {"a": 0}, [0, 1], id="complementary sellers"
         ),
+        pytest.param(
+            {"a": 50, "b": 50}, {"a": 40}, {}, [10, 50], id="seller that is not sold alone"
+        ),
+        pytest.param(
+            {"a": 44, "b": 43, "c": 43},
+            {"a": 100, "b": 30},
+            {"a": 100, "ab": 120},
+            [0, 2, 8],
+            id="third seller costs its marginal gain",
+        ),
     ],
 )
 def test_amounts_after_credit(list_cents, credits, list_prices, expected_amounts):

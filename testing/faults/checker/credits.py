@@ -103,6 +103,6 @@ def _compute_discount(quote: Quote) -> float:
         cents = sum(min(line.credit_cents, compute_limit([line])) for line in surplus)
         cents = min(cents, compute_limit(surplus))
         cents += sum(line.credit_cents for line in credited if line not in surplus)
-        return min(cents, get_list_price(credited))
+        return min(cents, compute_limit(credited)) if surplus else cents
     except KeyError:
         return -math.inf

@@ -36,8 +36,8 @@ def compute_price(
     if surplus_ids:
         usable_cents = sum(min(credits[key], compute_limit(key)) for key in surplus_ids)
         discount_cents += min(usable_cents, compute_limit(*surplus_ids))
-    if 0 < len(credits) < len(list_cents):
-        discount_cents = min(discount_cents, get_list_price(tuple(credits)))
+    if 0 < len(surplus_ids) < len(credits) < len(list_cents):
+        discount_cents = min(discount_cents, compute_limit(*credits))
     return max(sum(list_cents.values()) - discount_cents, 0)
 
 
