@@ -40,7 +40,9 @@ def read_records(path: Path) -> Records:
         return Records(arrays["features"].astype(np.float32), arrays["labels"].astype(np.int64))
 
 
-def build_price_tables(directory: MarketDirectory) -> tuple[list[PriceTable], list[PriceTable]]:
+def build_price_tables(
+    directory: MarketDirectory, tasks_per_attack: int | None = 2
+) -> tuple[list[PriceTable], list[PriceTable]]:
     """Quote every subset of the sellers, for honest tasks and then for crafted ones."""
     reference, seller_ids = read_records(directory.reference_path), directory.list_seller_ids()
     market = InProcessMarket(reference).add_sellers(
@@ -69,7 +71,8 @@ def build_price_tables(directory: MarketDirectory) -> tuple[list[PriceTable], li
     data = BuyerData(train, validation, reference, logistic, np.random.default_rng(0))
     for craft_rows in PRICE_ATTACKS.values():
         crafted += [
-            TaskData(*train, *rows, logistic) for rows in itertools.islice(craft_rows(data), 2)
+            TaskData(*train, *rows, logistic)
+            for rows in itertools.islice(craft_rows(data), tasks_per_attack)
         ]
     return list(map(build_table, honest)), list(map(build_table, crafted))
 
