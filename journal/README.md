@@ -46,6 +46,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Recognizing records and patients across exports](record-identity.md)
 - [Review of the new releases, surfaces and defaults](release-review.md)
 - [Repeated and later purchases](repeat-purchases.md)
+- [Credit instead of lineages](credit.md)
 - [Resuming within 5 s of losing the primary](replica-failover.md)
 - [Safe rejoin, and recovery with two replicas](replica-rejoin.md)
 - [Honoring or refusing every input](input-checks.md)

@@ -1,5 +1,7 @@
 # Repeated and later purchases
 
+[Credit](credit.md) has replaced this design.
+
 ## Problem
 
 A second quote for a purchased mix was charged in full for the same bytes, and a later model could be

@@ -19,6 +19,7 @@ from testing.clusters import (
     create_test_cluster,
     reissue_commitment,
 )
+from testing.waiting import wait_until
 
 SELLER_IDS = ["s0000", "s0001", "s0002"]
 HARMFUL_ID = "s0003"
@@ -189,3 +190,29 @@ def test_provenance_names_the_model_and_its_audits_and_verifies_offline(
     assert "invalid_signature" in verify_text(saved.replace(SELLER_IDS[0], HARMFUL_ID, 1)).stderr
     model_path.write_bytes(model_path.read_bytes() + b"0")
     assert "invalid_signature" in verify_text(saved).stderr
+
+
+def test_clinic_declines_quotes_below_its_minimum_price(cluster, buyer_id, task):
+    seller_id, api_url = SELLER_IDS[0], cluster.state.api_urls[0]
+
+    def set_min_price(cents, expected_line_count):
+        config_file = cluster.state.get_process(seller_id).config_file
+        run_lattice("seller", "set-min-price", cents, "--config", config_file)
+        wait_until(
+            lambda: len(client.request_quote(task, [seller_id]).lines) == expected_line_count,
+            "the node has the minimum",
+        )
+
+    with cluster.create_client(buyer_id, api_urls=api_url) as client:
+        expected = client.request_quote(task, [seller_id])
+        set_min_price(expected.price_cents + 1, 0)
+        quote, ranking = (
+            client.request_quote(task, [seller_id]),
+            client.rank_sellers(task, [seller_id]),
+        )
+        set_min_price(expected.price_cents, 1)
+        assert client.request_quote(task, [seller_id]).lines == expected.lines
+        set_min_price(0, 1)
+
+    assert (quote.no_sale_reason, quote.status) == ("below_min_price", "complete")
+    assert (quote.predicted_gain, ranking.sellers[0].price_cents) == (expected.predicted_gain, 0)

@@ -364,6 +364,21 @@ def approve_uses(
         changes["approved_buyer_ids"] = sorted(set(buyer_ids)) if buyer_ids else None
     if purposes:
         changes["approved_purposes"] = sorted(set(purposes) - {"none"})
+    _apply_policy(config, as_json, timeout_seconds, **changes)
+
+
+@app.command("set-min-price")
+def set_min_price(
+    cents: Annotated[int, typer.Argument(min=0, help="0 removes the minimum.")],
+    timeout_seconds: TimeoutOption = 30.0,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Decline new quotes in which this clinic's share of the list price is below CENTS."""
+    _apply_policy(config, as_json, timeout_seconds, min_price_cents=cents)
+
+
+def _apply_policy(config: Path, as_json: bool, timeout_seconds: float, **changes: object) -> None:
     with _open_clinic(config) as clinic:
         clinic.update_policy(**changes)
         if not clinic.wait_for_policy(timeout_seconds):

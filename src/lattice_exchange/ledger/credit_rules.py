@@ -19,6 +19,7 @@ from lattice_exchange.ledger.types import (
     PaymentStatus,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formatting import format_cents
 
 _SECONDS_PER_DAY = 86_400
 
@@ -45,8 +46,8 @@ def find_credit_conflict(
         if (cents := credit.cents_by_seller.get(seller_id, 0)) != quoted_cents:
             return LatticeError(
                 ErrorCode.QUOTE_OUTDATED,
-                f"the credit with seller {seller_id} has changed from {quoted_cents} cents to "
-                f"{cents} cents; no funds moved, request a new quote",
+                f"the credit with seller {seller_id} has changed from {format_cents(quoted_cents)} "
+                f"to {format_cents(cents)}; no funds moved, request a new quote",
                 seller_id,
             )
     for payment_id, seller_ids in activity.open_payments.items():

@@ -29,7 +29,7 @@ QUOTE_FORMAT_VERSION = 3
 MAX_MIX_SIZE = 64
 MAX_CANDIDATE_COUNT = 10_000
 
-NoSaleReason = Literal["no_gain", "over_budget"]
+NoSaleReason = Literal["no_gain", "over_budget", "below_min_price"]
 SellerIds = Annotated[list[Identifier], msgspec.Meta(min_length=1, max_length=MAX_CANDIDATE_COUNT)]
 _CLASS_LIMIT = msgspec.Meta(max_length=MAX_CLASS_COUNT)
 LabelGroups = Annotated[dict[Name, Annotated[list[Name | int], _CLASS_LIMIT]], _CLASS_LIMIT]

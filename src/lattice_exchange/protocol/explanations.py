@@ -33,6 +33,8 @@ def describe_no_sale(quote: Quote) -> str:
     if quote.cheapest_price_cents is not None:
         price = format_cents(quote.cheapest_price_cents)
         return f"The budget is below the cheapest offer, which costs {price}."
+    if quote.no_sale_reason == "below_min_price":
+        return "The sellers that add gain decline to sell for as little as this task would pay."
     if quote.no_sale_reason == "no_gain":
         subject = "No available seller" if quote.status == "partial" else "No seller"
         return f"{subject} adds gain beyond the free alternative's {quote.free_gain:+.1f} points."

@@ -100,6 +100,7 @@ class Policy(Part, frozen=True, forbid_unknown_fields=False):
         "pilot",
         "training",
     )
+    min_price_cents: Annotated[int, Meta(ge=0, le=10**15)] = 0
 
     def excludes_buyer(self, buyer_id: str) -> bool:
         """Return whether this policy approves only other buyers than `buyer_id`."""
@@ -114,6 +115,7 @@ class Policy(Part, frozen=True, forbid_unknown_fields=False):
             self.paused or other.paused,
             other_ids if buyer_ids is None else buyer_ids,
             tuple(item for item in self.approved_purposes if item in other.approved_purposes),
+            max(self.min_price_cents, other.min_price_cents),
         )
 
 

@@ -56,6 +56,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     pause_reason: str | None
     approved_buyer_ids: tuple[str, ...] | None
     approved_purposes: tuple[str, ...]
+    min_price_cents: int
     ceiling_epsilon: float
     classes: list[ClassStatus]
 
@@ -116,6 +117,7 @@ class Clinic:
                 pause_reason=settings.pause_reason,
                 approved_buyer_ids=settings.policy.approved_buyer_ids,
                 approved_purposes=settings.policy.approved_purposes,
+                min_price_cents=settings.policy.min_price_cents,
                 ceiling_epsilon=settings.ceiling_epsilon,
                 classes=classes,
             )

@@ -132,6 +132,7 @@ class PresenceView:
         self.gateway_url = gateway_url
         self.sellers: dict[str, Presence] = {}
         self.consents: dict[str, Consent] = {}
+        self.min_prices: dict[str, int] = {}
         self.unstored_consent_ids: set[str] = set()
         self.peer_announcements: dict[str, Announcements] = {}
         self.is_initialized = False
@@ -363,3 +364,6 @@ class PresenceView:
             heartbeat, policy=reduce(Policy.intersect_with, policies)
         )
         self.sellers[seller_id] = msgspec.structs.replace(newest, heartbeat=heartbeat)
+        self.min_prices.pop(seller_id, None)
+        if heartbeat.policy.min_price_cents:
+            self.min_prices[seller_id] = heartbeat.policy.min_price_cents

@@ -141,6 +141,7 @@ class QuoteService:
                 ),
                 tariff,
                 credits,
+                self.selector.get_min_prices(),
                 validation_row_count=cached.task.validation_row_count,
             )
 
@@ -162,6 +163,7 @@ class QuoteService:
                     selection.available_ids[start : start + _SELLERS_PER_RANKING_JOB],
                     tariff,
                     credits,
+                    self.selector.get_min_prices(),
                     validation_row_count=cached.task.validation_row_count,
                     is_bulk=True,
                 )

@@ -24,10 +24,7 @@ _MAX_REPORTED_SELLER_COUNT = 10
 
 @dataclass(frozen=True)
 class SellerSelection:
-    """The sellers to value, whose commitments in `snapshot` were current during the selection.
-
-    Attributes:
-    """
+    """The sellers to value, whose commitments in `snapshot` were current during the selection."""
 
     snapshot: MarketSnapshot
     available_ids: tuple[str, ...]
@@ -128,6 +125,10 @@ class SellerSelector:
             available_ids=tuple(filterfalse(reasons.__contains__, selection.available_ids)),
             omitted=[*selection.omitted, *(OmittedSeller(*item) for item in reasons.items())],
         )
+
+    def get_min_prices(self) -> dict[str, int]:
+        """Return the positive minimum prices in cents, by seller ID."""
+        return dict(self._presence.min_prices)
 
     def require_readiness(self) -> None:
         """Raise `unavailable` unless this node can select among all listed sellers."""

@@ -127,7 +127,7 @@ class ReceiptImporter:
             return None
         await buyer_store.put_object(quote_key, purchase.signed_quote)
         await self._purchases.create_purchase(receipt.payment_id, purchase, quote)
-        await self._purchases.confirm_purchase(receipt.payment_id)
+        await self._purchases.confirm_purchase(receipt.payment_id, audit_ids={})
         return quote.task_id
 
 

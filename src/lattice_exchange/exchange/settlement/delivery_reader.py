@@ -62,7 +62,8 @@ class DeliveryReader:
             raise LatticeError(ErrorCode.NOT_FOUND, message)
         if not purchase.audit_ids:
             message = (
-                f"{payment.payment_id} predates release 0.4.0, which first recorded provenance"
+                f"the audits of {payment.payment_id} are not recorded: it settled before release "
+                "0.4.0, or was recovered from its receipt"
             )
             raise LatticeError(ErrorCode.NOT_FOUND, message)
         quote, source = purchase.decode_quote(), purchase.result.model_source

@@ -1,0 +1,73 @@
+"""Removes the lines that are below their sellers' minimum prices.
+
+No valuation sees a minimum. A seller's own minimum therefore decides only whether its line is
+removed, and never raises its amount or displaces a competitor.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import replace
+
+from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller
+from lattice_exchange.valuation.types import Valuation, ValuationRequest
+
+_REASON: NoSaleReason = "below_min_price"
+_MAX_REPEATED_SEARCH_COUNT = 8
+
+
+def apply_min_prices(
+    valuation: Valuation,
+    request: ValuationRequest,
+    min_prices: Mapping[str, int],
+    value_request: Callable[[ValuationRequest], Valuation],
+) -> Valuation:
+    """Return `valuation`, or that of its other lines if some list amounts are below `min_prices`.
+
+    If nothing remains, the request is repeated without the sellers that declined.
+    """
+    result, declined_ids, search_count = valuation, set[str](), 0
+    while new_ids := {
+        x.seller_id for x in result.lines if x.list_cents < min_prices.get(x.seller_id, 0)
+    }:
+        declined_ids |= new_ids
+        kept_ids = {line.seller_id for line in result.lines} - declined_ids
+        result = value_request(_restrict_request(request, kept_ids))
+        if not result.lines and search_count < _MAX_REPEATED_SEARCH_COUNT:
+            search_count += 1
+            result = value_request(_restrict_request(request, {*request.seller_ids} - declined_ids))
+    if not declined_ids:
+        return valuation
+    if not request.is_search:  # The prediction covers every named seller, sold or not.
+        result = replace(
+            result,
+            predicted_gain=valuation.predicted_gain,
+            gain_interval=valuation.gain_interval,
+            pilot_ids=valuation.pilot_ids,
+            class_gains=valuation.class_gains,
+            group_gains=valuation.group_gains,
+            learning_curve=valuation.learning_curve,
+        )
+    return _merge_omissions(valuation, result, request, declined_ids)
+
+
+def _restrict_request(request: ValuationRequest, seller_ids: set[str]) -> ValuationRequest:
+    """Only a search can have no sellers."""
+    if not seller_ids:
+        return ValuationRequest((), max_seller_count=1)
+    return replace(request, seller_ids=tuple(sorted(seller_ids)), is_whole_market=False)
+
+
+def _merge_omissions(
+    first: Valuation, result: Valuation, request: ValuationRequest, declined_ids: set[str]
+) -> Valuation:
+    reasons = {x.seller_id: x.reason for x in (*first.omitted, *result.omitted)}
+    reasons |= dict.fromkeys(declined_ids, _REASON)
+    unsold_ids = sorted({*request.seller_ids} - {line.seller_id for line in result.lines})
+    omitted = [OmittedSeller(key, reasons.get(key, "not_selected")) for key in unsold_ids]
+    return replace(
+        result,
+        omitted=tuple(x for x in omitted if x.reason == _REASON or not request.is_whole_market),
+        omitted_counts=dict(Counter(seller.reason for seller in omitted)),
+        no_sale_reason=None if result.lines else _REASON,
+        cheapest_price_cents=None,
+    )

@@ -1,0 +1,54 @@
+"""A seller's minimum price removes its line, and never raises its amount."""
+
+from functools import partial
+
+import pytest
+
+from lattice_exchange.protocol.api_quotes import OmittedSeller
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.pricing.min_prices import apply_min_prices
+from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from testing.in_process_market import GaussianClasses, InProcessMarket
+
+SELLER_CLASSES = {"a": range(9), "b": [*range(3), *range(6, 12)], "c": range(3, 12)}
+NAMED = ValuationRequest(tuple(SELLER_CLASSES))
+SEARCH = ValuationRequest(tuple(SELLER_CLASSES), max_seller_count=1, is_whole_market=True)
+
+
+@pytest.fixture(scope="module")
+def value_request():
+    draw_records = GaussianClasses().draw_records
+    sellers = {key: draw_records(5_000, ord(key), list(x)) for key, x in SELLER_CLASSES.items()}
+    market = InProcessMarket(draw_records(48, 1)).add_sellers(**sellers)
+    valuator = market.create_valuator(
+        TaskData(*draw_records(36, 2), *draw_records(2_000, 3), ModelSpec())
+    )
+    value = partial(valuator.value_request, market.snapshot, tariff=Tariff())
+    return lambda request, **min_prices: apply_min_prices(
+        value(request), request, min_prices, value
+    )
+
+
+@pytest.mark.parametrize("valuation_request", [NAMED, SEARCH], ids=["named", "search"])
+def test_minimum_changes_nothing_or_removes_its_own_line(value_request, valuation_request):
+    expected = value_request(valuation_request)
+    line = expected.lines[0]
+
+    met, declined = (
+        value_request(valuation_request, **{line.seller_id: line.list_cents + x}) for x in (0, 1)
+    )
+
+    assert met == expected
+    assert OmittedSeller(line.seller_id, "below_min_price") in declined.omitted
+    sold_ids = tuple(line.seller_id for line in declined.lines)
+    assert declined.lines == value_request(ValuationRequest(sold_ids)).lines != ()
+    assert len(sold_ids) + sum(declined.omitted_counts.values()) == len(SELLER_CLASSES)
+
+
+@pytest.mark.parametrize("valuation_request", [NAMED, SEARCH], ids=["named", "search"])
+def test_quote_that_all_sellers_decline_says_so(value_request, valuation_request):
+    valuation = value_request(valuation_request, **dict.fromkeys(SELLER_CLASSES, 10**9))
+
+    assert (valuation.lines, valuation.price_cents) == ((), 0)
+    assert valuation.no_sale_reason == "below_min_price"
+    assert valuation.omitted_counts == {"below_min_price": len(SELLER_CLASSES)}
