@@ -6,8 +6,11 @@ from msgspec.structs import replace
 
 from lattice_exchange.exchange.settlement.purchases import Purchase
 from lattice_exchange.ledger import keys, payment_rules
+from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.migrations.store.runner import migrate_stores
+from lattice_exchange.protocol.api_payments import PaymentRequest
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import PossessionChallenge
 from lattice_exchange.store.base import RowChanges
 from tests.exchange.market import purchase_harness
@@ -109,6 +112,9 @@ async def test_held_payment_settles_unless_credit_outdates_it(market, monkeypatc
     for payment in held:
         purchased = [describe_purchased_seller(market, earlier)] * (payment is held[-1])
         await downgrade_purchase(market, payment, "0.3.0", purchased)
+    node, key = market.nodes[0], keys.build_idempotency_key(f"buyer:{BUYER_ID}", "refused")
+    refusal = msgspec.msgpack.encode(Outcome(earlier.quote_id, refusal=("already_purchased", "")))
+    await node.store.run_transaction(RawChanges(RowChanges({key: refusal})))
 
     await downgrade_and_migrate_ledger(market)
 
@@ -117,3 +123,6 @@ async def test_held_payment_settles_unless_credit_outdates_it(market, monkeypatc
     payments = [await market.wait_for_payment(payment) for payment in held]
     outcomes = [payment.void_reason or payment.status for payment in payments]
     assert outcomes == ["quote_outdated", "settled", "quote_outdated", "quote_outdated"]
+    request = PaymentRequest(node.signer.sign_document(quotes[0]), "refused")
+    with pytest.raises(LatticeError, match="quote_outdated"):
+        await node.payments.create_payment(BUYER_ID, request)

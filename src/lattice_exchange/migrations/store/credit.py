@@ -8,12 +8,15 @@ import msgspec
 from msgspec.structs import replace
 
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.state import decode_head
 from lattice_exchange.ledger.types import BuyerActivity, BuyerCredit, LedgerHead, Payment
 from lattice_exchange.migrations.store.open_purchases import convert_open_purchases, find_quote
+from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import RowChanges, Store
 
 _LINEAGE_PREFIX = "ledger/lineage/"
+_LINEAGE_REFUSAL_CODES = ("already_purchased", "purchase_refunded")
 _BATCH_ROW_COUNT = 200
 
 
@@ -77,4 +80,9 @@ async def _iterate_converted_rows(
         yield keys.ACTIVITY_PREFIX + buyer_id, activities[buyer_id]
     async for document in store.iterate_documents(_LINEAGE_PREFIX):
         yield document.key, None
+    async for document in store.iterate_documents(keys.IDEMPOTENCY_PREFIX):
+        outcome = document.decode(Outcome)
+        if outcome.refusal is not None and outcome.refusal[0] in _LINEAGE_REFUSAL_CODES:
+            refusal = ErrorCode.QUOTE_OUTDATED, outcome.refusal[1]
+            yield document.key, replace(outcome, refusal=refusal)
     yield keys.HEAD_KEY, replace(head, format_version=2)
