@@ -41,22 +41,11 @@ _LEAN_MARKET_COUNTS = {"resnet18": 4, "dinov2": 4, "resnet50": 3}
 _PLANKTON_LEAN_MARKETS = ("plankton-resnet50-lean1", "plankton-resnet50-lean2")
 # The embeddings from which randomized layouts are cut, with strong and with mild cameras.
 _STRONG_EMBEDDINGS = (
-    *("blood-resnet18", "blood-dinov2", "cifar10-dinov2", "fashion-resnet18", "gtsrb-resnet18"),
-    *("mednist-resnet18", "plankton-dinov2"),
-    *(
-        "faces-resnet18",
-        "ham10000-resnet18",
-        "ham10000-dinov2",
-        "malaria-resnet18",
-        "scenes-dinov2",
-    ),
+    *("blood-resnet18", "fashion-resnet18", "gtsrb-resnet18", "mednist-resnet18"),
+    *("cifar10-dinov2", "plankton-dinov2", "ham10000-dinov2", "scenes-dinov2"),
+    *("faces-resnet18", "ham10000-resnet18", "malaria-resnet18"),
 )
-_MILD_EMBEDDINGS = (
-    "cifar100-dinov2",
-    "gtsrb-dinov2",
-    "plankton-resnet18",
-    "tiny_imagenet-resnet18",
-)
+_MILD_EMBEDDINGS = ("cifar100-resnet18", "plankton-resnet18", "tiny_imagenet-resnet18")
 # `boundary` samples by rejection, which may not terminate with dozens of classes.
 _MANY_CLASS_SOURCES = {*LATENTS, "cifar100", "gtsrb", "plankton", "tiny_imagenet"} - {"boundary"}
 
@@ -141,11 +130,12 @@ def _list_fixed_markets() -> list[str]:
 
 
 def _list_randomized_markets() -> list[str]:
-    names = _format_names(_STRONG_EMBEDDINGS, "cameras", 6, sealed_count=3)
-    names += _format_names(FAMILY_NAMES, "cameras", 2, sealed_count=2)
+    names = _format_names(_STRONG_EMBEDDINGS, "cameras", 5, sealed_count=3)
+    names += _format_names(FAMILY_NAMES, "cameras", 1, sealed_count=2)
     names += _format_names((*_MILD_EMBEDDINGS, "plankton-dinov2", "gtsrb-resnet18"), "noisy", 2)
-    names += _format_names(LATENTS, "wide", 3, sealed_count=1)
-    names += _format_names(FAMILY_NAMES, "tall", 2, sealed_count=1)
+    names += _format_names(LATENTS, "wide", 2, sealed_count=1)
+    names += _format_names(FAMILY_NAMES, "tall", 1, sealed_count=1)
+    names.append("manifolds-wide_tall0")
     for layout_index, layout in enumerate(SMALL_LAYOUTS):
         for prefix_index, prefix in enumerate(
             (*FAMILY_NAMES, *_STRONG_EMBEDDINGS, *_MILD_EMBEDDINGS)
@@ -154,8 +144,8 @@ def _list_randomized_markets() -> list[str]:
             if layout == "many_classes" and source not in _MANY_CLASS_SOURCES:
                 continue
             if not is_real(prefix) and not is_sealed(source):
-                names += _format_names([prefix], layout, 2)
-            elif rotation % 2 == 0:
+                names.append(f"{prefix}-{layout}0")
+            elif rotation % 4 == 0:
                 names.append(f"{prefix}-{layout}{rotation % 3}")
     return names
 

@@ -38,9 +38,10 @@ class GitSource:
     def read_images(self, paths: Sequence[Path]) -> list[LabelledImage]:
         """Read the images of the single clone of `paths`."""
         (path,) = paths
+        tree, extension = f"{self.commit}:{self.directory}", self.path_pattern.rpartition(".")[2]
         return [
             LabelledImage(content, match["class_name"], match.groupdict().get("subject", name))
-            for name, content in _read_git_files(path, f"{self.commit}:{self.directory}")
+            for name, content in _read_git_files(path, tree, f"*.{extension}")
             if (match := re.fullmatch(self.path_pattern, name))
         ]
 
@@ -60,7 +61,7 @@ class Ham10000Source:
         labels = {row["image_id"]: (row["dx"], row["lesion_id"]) for row in metadata}
         return [
             LabelledImage(
-                files[f"DermaMNIST_{row['split']}_{row['index']}.jpg"], *labels[row["image_id"]]
+                files[f"DermaMNIST_{row['split']}_{row['index']:0>5}.jpg"], *labels[row["image_id"]]
             )
             for row in splits
         ]
@@ -97,9 +98,9 @@ class ImageSet:
         return list({image.content: image for image in self.source.read_images(paths)}.values())
 
 
-def _read_git_files(clone_path: Path, tree: str, *names: str) -> Iterator[tuple[str, bytes]]:
-    """Yield the path and content of `names` in `tree`, by default of all its files."""
-    command = ["git", "-C", str(clone_path), "archive", tree, *names]
+def _read_git_files(clone_path: Path, tree: str, *pathspecs: str) -> Iterator[tuple[str, bytes]]:
+    """Yield the path and content of the files in `tree` that match `pathspecs`, if given."""
+    command = ["git", "-C", str(clone_path), "archive", tree, *pathspecs]
     content = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
     with tarfile.open(fileobj=io.BytesIO(content)) as archive:
         for member in archive:
