@@ -43,7 +43,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Serving quotes from any node](quote-serving.md)
 - [Keeping quotes and tasks away from the ledger](quote-traffic.md)
 - [Quotes that wait for no election](quotes-without-primary.md)
-- [Recognizing records and patients across exports](record-identity.md)
+- [Recognizing records and patients across exports](record-identity.md), and its replacement by [declared identity](declared-identity.md)
 - [Review of the new releases, surfaces and defaults](release-review.md)
 - [Repeated and later purchases](repeat-purchases.md)
 - [Credit instead of lineages](credit.md)

@@ -30,7 +30,7 @@ def write_records(path: Path, row_count: int, width: int) -> None:
 
 
 def enroll_file(engine: Engine) -> None:
-    engine.ingest_records(engine.state.directory.parent / "records.npz")
+    engine.ingest_records(engine.state.directory.parent / "records.npz", uses_feature_hashes=True)
     engine.commit_batches()
     result = engine.commit_records("s0", 1, duplicate_allowance=1.25)
     segment = Segment(1, "", result.class_ids, result.unit_counts, result.scope, "verified")
@@ -59,7 +59,8 @@ def run_pilot(engine: Engine, hidden_units: int) -> None:
         "p", "c", "pilot", hidden_units, ROUND_COUNT, STEPS_PER_ROUND, rate, 1.0, 4.0
     )
     row_count = engine.store.count_rows()
-    session = TrainingSession(request, (1,), tuple(range(CLASS_COUNT)), row_count, rho=0.0)
+    batch_ids = engine.state.get_segment(1).scope.source_batch_ids
+    session = TrainingSession(request, batch_ids, tuple(range(CLASS_COUNT)), row_count, rho=0.0)
     architecture = Architecture(engine.schema.dimension, hidden_units, CLASS_COUNT)
     parameters = initialize_parameters(architecture, np.random.default_rng(0)).tobytes()
     for index in range(ROUND_COUNT):

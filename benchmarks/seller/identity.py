@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from lattice_exchange.seller.records.record_index import find_first_indices
+from lattice_exchange.seller.records.keys import find_first_indices
 from lattice_exchange.seller.records.tokens import (
     TokenHasher,
     add_outlier_limits,
@@ -24,13 +24,9 @@ ROUNDINGS = {
 def measure_tokens(features: np.ndarray, scaling: np.ndarray) -> list[str]:
     """Return the misses of each rounding, the matched other rows and their largest distance."""
     hasher = TokenHasher(bytes(32), add_outlier_limits(scaling))
-    tokens = hasher.compute_tokens(features, covers_bfloat16=True)
+    tokens = hasher.compute_tokens(features)
     cells = [
-        str(
-            (hasher.compute_tokens(round_features(features), covers_bfloat16=True) != tokens)
-            .all(axis=1)
-            .sum()
-        )
+        str((hasher.compute_tokens(round_features(features)) != tokens).all(axis=1).sum())
         for round_features in ROUNDINGS.values()
     ]
     first_indices = np.min([find_first_indices(column, column) for column in tokens.T], axis=0)

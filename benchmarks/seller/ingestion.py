@@ -27,13 +27,17 @@ def sample_records(row_count: int, width: int) -> tuple[np.ndarray, np.ndarray]:
     return features, generator.integers(CLASS_COUNT, size=row_count)
 
 
-def write_records(path: Path, row_count: int, width: int) -> None:
-    """Write a file in the format of `path`, with two rows for each patient."""
+def write_records(path: Path, row_count: int, width: int, written_count: int) -> None:
+    """Write the first rows of a table in the format of `path`, with two for each patient."""
     import pyarrow.csv
     import pyarrow.parquet
 
-    features, labels = sample_records(row_count, width)
-    categories = {"labels": labels, "patients": np.arange(row_count) // 2}
+    features, labels = (array[:written_count] for array in sample_records(row_count, width))
+    categories = {
+        "labels": labels,
+        "patients": np.array([f"P-{index // 2:07}" for index in range(written_count)]),
+        "record_id": np.array([f"ISIC_{index:07}" for index in range(written_count)]),
+    }
     if path.suffix == ".npz":
         np.savez(path, features=features, **categories)
         return
@@ -71,16 +75,21 @@ def main() -> None:
     parser.add_argument("--formats", nargs="+", default=["npz", "parquet", "csv"])
     parser.add_argument("--width", type=int, default=64)
     arguments = parser.parse_args()
-    print("| Format | Rows | check | add | erase --patient |\n" + "| --- " * 5 + "|")
+    print(
+        "| Format | Rows | add 95% | add the cumulative export | erase --patient |\n"
+        + "| --- " * 5
+        + "|"
+    )
     for file_format in arguments.formats:
         for row_count in arguments.row_counts:
             with tempfile.TemporaryDirectory() as directory:
-                path = Path(directory, f"records.{file_format}")
+                first, whole = (Path(directory, f"{x}.{file_format}") for x in ("first", "whole"))
                 # A child inherits its parent's peak memory, so this process must stay small.
                 with multiprocessing.get_context("spawn").Pool(1) as pool:
-                    pool.apply(write_records, (path, row_count, arguments.width))
+                    for path, count in ((first, row_count * 19 // 20), (whole, row_count)):
+                        pool.apply(write_records, (path, row_count, arguments.width, count))
                 options = ("--config", create_node(Path(directory), arguments.width))
-                commands = (("check", path), ("add", path), ("erase", "--patient", 7))
+                commands = (("add", first), ("add", whole), ("erase", "--patient", 7))
                 results = [measure_command(*command, *options) for command in commands]
             print(f"| {file_format} | {row_count:,} | {' | '.join(results)} |", flush=True)
 

@@ -66,7 +66,7 @@ def replay_timeline(
             run_command("erase", "--patient", f"p{timeline.erasures[week]}")
         if week in timeline.corrections:
             write_export(export_file, timeline, week, timeline.corrections[week])
-            run_command("add", export_file, "--correct-labels")
+            run_command("correct-records", export_file)
         new_indices = np.arange(spec.count_rows(week - 1), spec.count_rows(week))
         run_command("add", write_export(export_file, timeline, week, new_indices))
 

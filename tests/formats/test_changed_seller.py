@@ -37,13 +37,8 @@ def test_counts_and_budgets_are_preserved(paths, expectations):
     assert_fields_preserved(expectations.changed_spent_budget, budget, "budget", tolerance=1e-9)
 
 
-def test_stored_and_erased_records_are_not_added_again(paths, release):
+def test_stored_and_erased_records_are_not_added_again(paths):
     for path, erased_count in zip(paths.exports, (2, 1, 0), strict=True):
-        if release == "0.2.0":  # It did not store the spellings of the IDs, so `add` does.
-            report = run_seller_command(paths, "add", path)
-            counts = [report[f"{name}_count"] for name in ("record", "linked", "erased")]
-            assert counts == [0, 0, erased_count]
-
         result = run_lattice(
             "seller", "add", path, "--config", paths.changed_seller_config, "--json", check=False
         )

@@ -17,6 +17,8 @@ from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.migrations.backup_file import BackupFile
+from lattice_exchange.migrations.seller import conversion, format_1_documents
+from lattice_exchange.migrations.seller.directory import migrate_data_directory
 from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.formats import decode_record
@@ -24,7 +26,6 @@ from lattice_exchange.protocol.seller_messages import Checkpoint, Heartbeat
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.seller.state import documents
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.migration import CommitmentV1
 from lattice_exchange.seller.state.segment_files import SegmentFiles
 from lattice_exchange.store.blobs import get_blob
 from lattice_exchange.store.sqlite import SqliteStore
@@ -120,7 +121,8 @@ def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
         rows += database.execute("SELECT 'SentMessage', value FROM sent_messages").fetchall()
     record_types = vars(documents) | {
         "Checkpoint": Checkpoint,
-        "Commitment": CommitmentV1,
+        "Commitment": format_1_documents.Commitment,
+        "StoreVersion": conversion.StoreVersion,
         "Heartbeat": Heartbeat,
     }
 
@@ -138,6 +140,7 @@ def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
 def test_enrollment_proof_verifies_and_gives_the_stored_sketch(paths):
     stored, contents = read_sqlite_store(paths)
     enrollment = stored[f"enrollment/{SELLER_ID}"].decode(Enrollment)
+    migrate_data_directory(paths.seller_data)
     with contextlib.closing(SellerState(paths.seller_data)) as state:
         answer = SegmentFiles(state, enrollment.sequence_number).answer.read_bytes()
     manifest = decode_manifest(contents[f"blob/evidence/manifest/{enrollment.commitment_id}"])

@@ -1,7 +1,12 @@
-from contextlib import closing
+import tarfile
+from contextlib import ExitStack, closing
+from pathlib import Path
 
 import pytest
 
+from lattice_exchange.migrations.seller.directory import migrate_data_directory
+from lattice_exchange.seller.state.database import SellerState
+from tests.seller.crash_images import restore_image
 from tests.seller.harness import NodeProcess, ScriptedGateway, create_state
 
 
@@ -31,3 +36,20 @@ def commitment_id(node, gateway):
 def state(tmp_path):
     with closing(create_state(tmp_path / "data")) as state:
         yield state
+
+
+@pytest.fixture
+def open_directory(tmp_path):
+    """A function that migrates and opens one of the data directories of formats 2 and 3."""
+    image = {}
+    for path in Path(__file__).parent.glob("format_*_directories.tar.xz"):
+        with tarfile.open(path) as archive:
+            image |= {x.name: archive.extractfile(x).read() for x in archive if x.isfile()}
+    restore_image(tmp_path, image)
+    with ExitStack() as stack:
+
+        def open_state(name):
+            migrate_data_directory(tmp_path / name / "data")
+            return stack.enter_context(closing(SellerState(tmp_path / name / "data")))
+
+        yield open_state

@@ -1,6 +1,7 @@
 """A scripted gateway and a real node process, connected over mutual TLS on loopback."""
 
 import asyncio
+import csv
 import os
 import shutil
 import signal
@@ -33,11 +34,18 @@ from lattice_exchange.protocol.tls import create_server_context
 from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
+from lattice_exchange.seller.records.corrections import correct_records
 from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
+from lattice_exchange.seller.records.id_assignment import assign_ids
 from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.projection import ExactProjection
+from lattice_exchange.seller.records.record_index import NO_BUDGET
+from lattice_exchange.seller.records.record_store import RecordStore, load_schema
+from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Batch, SketchScope
+from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 from testing.waiting import wait_until
 
 WIDTH = 16
@@ -63,38 +71,108 @@ FEATURES, LABELS = sample_records(3_000, seed=1)
 ROWS = ExactProjection(SCHEMA.transform).quantize_features(FEATURES)
 
 
+def list_record_ids(row_count, seed):
+    """Return the IDs of `sample_records`. Those of `FEATURES` are their indices."""
+    return (seed - 1) * 10**6 + np.arange(row_count)
+
+
 def write_records(path, row_count, seed):
     """Write an NPZ file and return its path."""
     features, labels = sample_records(row_count, seed)
-    np.savez(path, features=features, labels=labels)
+    np.savez(path, features=features, labels=labels, record_id=list_record_ids(row_count, seed))
     return path
 
 
 def write_selection(state, indices, **arrays):
-    """Write the records at `indices` beside the data directory, with further or other `arrays`."""
+    """Write the records at `indices`, with further or other `arrays`. None omits an array."""
     path = state.directory.parent / "selection.npz"
-    np.savez(path, **{"features": FEATURES[indices], "labels": LABELS[indices]} | arrays)
+    defaults = {"features": FEATURES[indices], "labels": LABELS[indices], "record_id": indices}
+    np.savez(path, **{name: x for name, x in (defaults | arrays).items() if x is not None})
     return SourceFile(path)
 
 
 def add_selection(state, indices, options=None, **arrays):
     """Add the file of `write_selection`, and return the report."""
-    source = write_selection(state, indices, **arrays)
-    return ingest_file(state, source, IngestionOptions(**options or {}))
+    options = {"has_no_patients": "patients" not in arrays} | (options or {})
+    return ingest_file(
+        state, write_selection(state, indices, **arrays), IngestionOptions(**options)
+    )
 
 
 def add_new_records(state, row_count, seed, options=None, **arrays):
     """Add the records of `sample_records`, and return the report."""
     features, labels = sample_records(row_count, seed)
-    return add_selection(state, [], options, **{"features": features, "labels": labels} | arrays)
+    defaults = {
+        "features": features,
+        "labels": labels,
+        "record_id": list_record_ids(row_count, seed),
+    }
+    return add_selection(state, [], options, **defaults | arrays)
 
 
-def erase_selection(state, indices=None, *, is_dry_run=False, **fields):
-    """Erase the records at `indices`, and what the `fields` of an `ErasureRequest` name."""
-    sources = [] if indices is None else [write_selection(state, indices)]
-    return erase_records(
-        state, ErasureRequest(**{"sources": sources} | fields), is_dry_run=is_dry_run
+def write_sheet(state, **columns):
+    """Write a CSV file of `columns`, and return its path."""
+    path = state.directory.parent / f"{'-'.join(columns)}.csv"
+    with path.open("w", newline="") as file:
+        csv.writer(file).writerows([columns, *zip(*columns.values(), strict=True)])
+    return path
+
+
+def declare_distinct(state, **columns):
+    """Return the options of `add_selection` that declare the IDs in `columns` distinct."""
+    return {"similarity": SimilarityOptions(write_sheet(state, **columns))}
+
+
+def correct_by_sheet(state, similarity=None, **columns):
+    """Run `correct_records` on a sheet of `columns`."""
+    source = SourceFile(write_sheet(state, **columns))
+    return correct_records(state, source, similarity or SimilarityOptions())
+
+
+def assign_selection(state, indices, similarity=None, **arrays):
+    """Run `assign_ids` on the file of `write_selection`."""
+    return assign_ids(
+        state, write_selection(state, indices, **arrays), similarity or SimilarityOptions()
     )
+
+
+def list_batch_ids(state):
+    """Return the IDs of the stored batches, oldest first."""
+    return [batch.batch_id for batch in state.get_all(Batch)]
+
+
+def find_batch_ids(state, batch_numbers):
+    """Return the IDs of the stored batches that `batch_numbers` count from 1."""
+    return tuple(list_batch_ids(state)[number - 1] for number in batch_numbers)
+
+
+def erase_selection(state, indices=None, *, is_dry_run=False, batch_numbers=(), **fields):
+    """Erase the records at `indices`, and what the `fields` of an `ErasureRequest` name."""
+    defaults = {
+        "sources": [] if indices is None else [write_selection(state, indices)],
+        "batch_ids": find_batch_ids(state, batch_numbers),
+    }
+    return erase_records(state, ErasureRequest(**defaults | fields), is_dry_run=is_dry_run)
+
+
+def list_budget_numbers(state):
+    """Return the number, from 1, of the batch that pays for each row. A withheld row has 0."""
+    budget_ids = RecordStore(state, SCHEMA).map_metadata()["budget_batch_id"]
+    return list(map([NO_BUDGET, *list_batch_ids(state)].index, budget_ids))
+
+
+def list_stored_indices(state, row_count=20):
+    """Return which of the first `FEATURES` have their table row in any file of the node."""
+    stored_bytes = read_stored_bytes(state.directory)
+    # A fixture's transform was fitted on another processor, which may choose other axes.
+    rows = ExactProjection(load_schema(state).transform).quantize_features(FEATURES[:row_count])
+    return [index for index, row in enumerate(rows) if row.tobytes() in stored_bytes]
+
+
+def release_counts(state, rho=0.06):
+    """Pay for the class counts of all batches, as an enrollment does first."""
+    batch_ids = tuple(list_batch_ids(state))
+    SketchAccountant(state).charge_counts(SketchScope(rho, batch_ids, batch_ids))
 
 
 def read_stored_bytes(directory):
@@ -115,7 +193,7 @@ def create_state(directory, schema=SCHEMA):
     state = SellerState(directory)
     state.schema_file.write_bytes(msgspec.msgpack.encode(schema))
     with state.edit_settings() as settings:
-        settings.schema_hash = schema.hash
+        settings.schema_hash, settings.fingerprint_key = schema.hash, bytes(32)
     return state
 
 
@@ -371,6 +449,7 @@ class NodeProcess:
             data_directory=str(self.data_directory),
             tls=gateway.authority.issue_files(directory / "tls", "seller", "s0"),
             initial_data_file=str(self.data_file),
+            uses_feature_hashes=True,
         )
         self.process = None
         self.working_directory, self.python_options = REPOSITORY_ROOT, ()

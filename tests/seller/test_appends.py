@@ -14,6 +14,7 @@ from lattice_exchange.seller.records.enrollment_plan import plan_enrollment
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
+from lattice_exchange.seller.records.sketch_selection import find_sketch_rows
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.documents import TrainingSession
@@ -26,6 +27,7 @@ from tests.seller.harness import (
     build_open_request,
     build_round_request,
     erase_selection,
+    list_batch_ids,
     sample_records,
 )
 
@@ -98,23 +100,31 @@ def test_batch_that_is_added_after_a_commit_is_not_enrolled_by_it(clinic, gatewa
 
 def test_repeated_counts_stop_before_the_sketch_share_is_exceeded(state):
     add_new_records(state, 100, seed=1)
-    SketchAccountant(state).commit_batches([1])
+    SketchAccountant(state).commit_batches(list_batch_ids(state))
 
     count = 0
-    while (scope := SketchAccountant(state).select_scope([1], 0.25)).source_batch_ids:
+    while (
+        scope := SketchAccountant(state).select_scope(list_batch_ids(state), 0.25)
+    ).source_batch_ids:
         SketchAccountant(state).charge_counts(scope)
         SketchAccountant(state).charge_answer(scope)
         count += 1
 
     assert count == 5
-    assert 0 < Accountant(state).get_budget().compute_remaining_rho(1, "sketch") < 0.01
+    assert (
+        0
+        < Accountant(state).get_budget().compute_remaining_rho(list_batch_ids(state)[0], "sketch")
+        < 0.01
+    )
 
 
 def test_returning_patient_trains_with_the_weight_that_its_first_batch_pays_for(state):
     add_selection(state, [0], labels=[0], patients=["A"])
     add_selection(state, [1, 2], labels=[0, 1], patients=["A", "B"])
     request = build_open_request("c", sampling_rate=1.0)
-    session = TrainingSession(request, (1, 2), (0, 1), 2, rho=0.0, cost_shares=(0.25, 1.0))
+    session = TrainingSession(
+        request, tuple(list_batch_ids(state)), (0, 1), 2, rho=0.0, cost_shares=(0.25, 1.0)
+    )
     trainer = Trainer(session, SCHEMA, RecordStore(state, SCHEMA), os.urandom)
 
     for _ in range(30):
@@ -146,15 +156,17 @@ def test_no_returning_patient_passes_the_ceiling(clinic, gateway):
         patients = random.integers(7_000 * number, size=10_000)
         rows = projection.quantize_features(sample_records(10_000, seed=number)[0])
         patient_by_row |= zip(list_records(rows), patients.tolist(), strict=True)
-        first_batch_ids = dict.fromkeys(patients.tolist(), number) | first_batch_ids
         labels = (np.arange(10_000) < 45).astype(int)  # Class 1 needs about three batches.
-        add_new_records(clinic.state, 10_000, number, labels=labels, patients=patients)
+        report = add_new_records(clinic.state, 10_000, number, labels=labels, patients=patients)
+        first_batch_ids = dict.fromkeys(patients.tolist(), report.batch_id) | first_batch_ids
         erase_selection(clinic.state, patient_ids=[str(number)])
         clinic.request_commit()
         table_id = gateway.enroll_node(number)
 
         rho = gateway.sketch.header.rho
-        counted_rows = set(list_records(store.map_rows())) - set(sketched_rows)
+        counted_rows = set(list_records(store.map_rows()[find_sketch_rows(store)])) - set(
+            sketched_rows
+        )
         for patient, count in Counter(map(patient_by_row.get, counted_rows)).items():
             losses[patient] += 0.04 * rho * count**2
         table = list_records(SegmentStore(store, number).read_version(0)[2][:])
@@ -168,7 +180,7 @@ def test_no_returning_patient_passes_the_ceiling(clinic, gateway):
     budget = Accountant(clinic.state).get_budget()
     charges = {
         key: accounting.get_rho(budget.get_spending(key, "sketch").divergences, 4)
-        for key in range(1, 5)
+        for key in list_batch_ids(clinic.state)
     }
     assert max(sketched_rows.values()) == 1
     assert all(loss <= charges[first_batch_ids[patient]] for patient, loss in losses.items())
@@ -178,7 +190,7 @@ def test_no_returning_patient_passes_the_ceiling(clinic, gateway):
     patients = [patient_by_row[row] for row in list_records(store.map_rows())]
     assert metadata["budget_batch_id"].tolist() == [first_batch_ids[key] for key in patients]
     assert len(set(zip(patients, metadata["patient"], strict=True))) == len(set(patients))
-    assert (metadata["budget_batch_id"][-5_000:] == 1).sum() > 100
+    assert (metadata["budget_batch_id"][-5_000:] == min(charges)).sum() > 100
     for entry in clinic.list_budgets():
         assert entry.pilot_rho + entry.training_rho < 0.01
     assert all(entry.spent_epsilon <= 10 for entry in clinic.list_budgets())
@@ -189,7 +201,7 @@ def test_batch_that_is_left_out_pays_for_the_size_that_decided_it(clinic, gatewa
     add_selection(clinic.state, np.arange(2_000, 3_000))
     clinic.request_commit()
     gateway.enroll_node(1)
-    erase_selection(clinic.state, batch_ids=[2], withdraws_evidence=True)
+    erase_selection(clinic.state, batch_numbers=[2], withdraws_evidence=True)
     add_new_records(clinic.state, 7_000, seed=2)
     clinic.update_policy(paused=True)
     initial_rho = clinic.list_budgets()[0].sketch_rho
@@ -203,9 +215,9 @@ def test_batch_that_is_left_out_pays_for_the_size_that_decided_it(clinic, gatewa
 
 def test_noisy_size_omits_the_records_whose_budget_was_withdrawn(state):
     add_new_records(state, 3_000, seed=1, patients=np.arange(3_000))
-    SketchAccountant(state).commit_batches([1])
+    SketchAccountant(state).commit_batches(list_batch_ids(state))
     add_new_records(state, 4_000, seed=2, patients=np.arange(4_000))
-    erase_selection(state, batch_ids=[1], withdraws_evidence=True)
+    erase_selection(state, batch_numbers=[1], withdraws_evidence=True)
 
     plan = plan_enrollment(RecordStore(state, SCHEMA), includes_uncommitted=True)
 
@@ -221,12 +233,12 @@ def test_unit_count_includes_the_patients_of_an_erased_batch_who_returned(
     clinic.request_commit()
     gateway.enroll_node(1)
     if is_erased_first:
-        erase_selection(clinic.state, batch_ids=[1])
+        erase_selection(clinic.state, batch_numbers=[1])
     add_new_records(clinic.state, 9_000, seed=3, patients=np.arange(9_000))
     clinic.request_commit()
     table_id = gateway.enroll_node(2)
 
-    erase_selection(clinic.state, batch_ids=[1])
+    erase_selection(clinic.state, batch_numbers=[1])
 
     unit_count = gateway.send_request(build_open_request(table_id)).row_count
     assert unit_count == pytest.approx(10_000, abs=900)
@@ -240,7 +252,7 @@ def test_unit_count_includes_returned_patients_after_a_joint_commit(node, gatewa
             add_new_records(clinic.state, row_count, seed=row_count, patients=np.arange(row_count))
         clinic.request_commit()
         table_id = gateway.enroll_node()
-        erase_selection(clinic.state, batch_ids=[1])
+        erase_selection(clinic.state, batch_numbers=[1])
 
     unit_count = gateway.send_request(build_open_request(table_id)).row_count
     assert unit_count == pytest.approx(3_000, abs=900)

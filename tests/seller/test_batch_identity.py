@@ -1,4 +1,4 @@
-"""A batch that a restore has lost keeps its spending, whichever batch takes its ID."""
+"""A batch that a restore has lost keeps its spending, and no other batch takes its ID."""
 
 import shutil
 from contextlib import closing
@@ -9,10 +9,17 @@ import pytest
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Checkpoint, Spending
+from lattice_exchange.seller.records.batch_removal import discard_batch
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
-from tests.seller.harness import add_new_records, add_selection, erase_selection
+from tests.seller.harness import (
+    FEATURES,
+    add_new_records,
+    add_selection,
+    erase_selection,
+    list_batch_ids,
+)
 
 
 def get_pilot_rho(state, batch_id):
@@ -56,19 +63,21 @@ def test_offline_commit_without_a_restore_inherits_nothing(node, gateway, commit
         assert not add_new_records(clinic.state, 10, seed=3).inherits_spending
 
 
-def test_backup_of_the_other_history_recovers_the_spending_under_a_reused_id(state, tmp_path):
+def test_backup_of_the_other_history_recovers_the_spending_of_an_offline_commit(state, tmp_path):
     shutil.copytree(state.directory, tmp_path / "restored")
-    add_selection(state, [0])
     accountant = Accountant(state)
-    accountant.charge_batches({1: compute_gaussian_curve(0.1)}, "pilot")
+    accountant.charge_batches(
+        {add_selection(state, [0]).batch_id: compute_gaussian_curve(0.1)}, "pilot"
+    )
     with closing(SellerState(tmp_path / "restored")) as restored:
-        add_selection(restored, [1])
-        SketchAccountant(restored).commit_batches([1])
+        batch_id = add_selection(restored, [1]).batch_id
+        SketchAccountant(restored).commit_batches([batch_id])
         Accountant(restored).merge_remote_checkpoint(accountant.report_checkpoint())
-        Accountant(restored).charge_batches({1: compute_gaussian_curve(0.5)}, "pilot")
+        Accountant(restored).charge_batches({batch_id: compute_gaussian_curve(0.5)}, "pilot")
 
         accountant.merge_remote_checkpoint(Accountant(restored).report_checkpoint())
 
+    assert batch_id not in list_batch_ids(state)
     assert get_pilot_rho(state, add_selection(state, [1]).batch_id) == pytest.approx(0.6)
 
 
@@ -90,7 +99,7 @@ def test_records_keep_one_budget_while_two_backups_take_turns(state, tmp_path):
         assert get_pilot_rho(older_state, older_id) == pytest.approx(0.45)
 
 
-def test_batch_that_only_inherited_spending_can_be_erased_and_added_again(state):
+def test_batch_that_only_inherited_spending_can_be_discarded_and_added_again(state):
     lost_spending = Spending(1, "pilot", compute_gaussian_curve(0.5), 1)
     Accountant(state).merge_checkpoint(Checkpoint(7, 1, (lost_spending,)))
 
@@ -98,72 +107,63 @@ def test_batch_that_only_inherited_spending_can_be_erased_and_added_again(state)
         report = add_selection(state, np.arange(100), {"is_never_released": is_never_released})
 
         assert (report.record_count, get_pilot_rho(state, report.batch_id)) == (100, expected_rho)
-        erase_selection(state, batch_ids=[report.batch_id])
+        discard_batch(state, report.batch_id)
 
 
 def test_uncommitted_batch_of_a_backup_hides_no_spending_of_a_lost_one(state, tmp_path):
-    """The older backup's batch 1 is both a lost ID and a successor."""
     add_selection(state, [0])
     shutil.copytree(state.directory, tmp_path / "older")
     add_selection(state, [1])
     newer = Accountant(state)
-    newer.charge_batches(dict.fromkeys([1, 2], compute_gaussian_curve(0.1)), "pilot")
+    newer.charge_batches(dict.fromkeys(list_batch_ids(state), compute_gaussian_curve(0.1)), "pilot")
     with closing(SellerState(tmp_path / "older")) as older_state:
         older = Accountant(older_state)
         older.merge_remote_checkpoint(newer.report_checkpoint())
         older_id = add_selection(older_state, [1]).batch_id
-        older.charge_batches(dict.fromkeys([1, older_id], compute_gaussian_curve(0.2)), "pilot")
+        older.charge_batches(
+            dict.fromkeys(list_batch_ids(older_state), compute_gaussian_curve(0.2)), "pilot"
+        )
         newer.merge_remote_checkpoint(older.report_checkpoint())
-        newer.charge_batches(dict.fromkeys([1, 2], compute_gaussian_curve(0.15)), "pilot")
+        newer.charge_batches(
+            dict.fromkeys(list_batch_ids(state), compute_gaussian_curve(0.15)), "pilot"
+        )
 
         older.merge_remote_checkpoint(newer.report_checkpoint())
 
         assert get_pilot_rho(older_state, older_id) == pytest.approx(0.45)
 
 
-def lose_second_commit(state):
-    """Merge the checkpoint of a lost history that has committed batch 2."""
-    spending = Spending(2, "pilot", compute_gaussian_curve(0.5), 1)
-    Accountant(state).merge_checkpoint(Checkpoint(7, 1, (spending,)))
+def merge_lost_commit(state, batch_id):
+    """Merge the checkpoint of a lost history that has committed `batch_id`."""
+    spending = Spending(batch_id, "pilot", compute_gaussian_curve(0.5), 1)
+    Accountant(state).merge_remote_checkpoint(Checkpoint(7, 1, (spending,)))
 
 
-@pytest.mark.parametrize(("was_committed", "expected_erased_count"), [(True, 100), (False, 0)])
-def test_erasure_of_a_batch_whose_commit_was_lost_needs_its_history(
-    state, was_committed, expected_erased_count
-):
-    add_selection(state, np.arange(100))
-    SketchAccountant(state).commit_batches([1])
-    add_selection(state, np.arange(200))
-    lose_second_commit(state)
+def test_batch_whose_commit_was_lost_cannot_be_discarded(state):
+    batch_id = add_selection(state, np.arange(100)).batch_id
+    merge_lost_commit(state, batch_id)
 
-    with pytest.raises(LatticeError, match=r"nothing was erased: batch 2 .* Pass --committed"):
-        erase_selection(state, batch_ids=[2])
-    assert erase_selection(state, batch_ids=[2], was_committed=was_committed).erased_count == 100
-
-    # Another batch's undo forgets each erased batch that counts as uncommitted.
-    erase_selection(state, batch_ids=[add_selection(state, [300]).batch_id])
-    report = add_selection(state, np.arange(300))
-    assert report.erased_count == expected_erased_count
-    assert report.record_count == 200 - expected_erased_count
+    with pytest.raises(LatticeError, match="was committed"):
+        discard_batch(state, batch_id)
+    assert not add_selection(state, np.arange(200)).inherits_spending
 
 
-def test_erasure_of_a_lost_batch_spares_the_earlier_records_of_its_file(state):
-    add_selection(state, np.arange(100))
-    SketchAccountant(state).commit_batches([1])
-    lose_second_commit(state)
-    batch_id = add_selection(state, np.arange(150)).batch_id
+def test_batch_that_is_discarded_before_the_first_connection_keeps_its_spending(state):
+    batch_id = add_selection(state, np.arange(100)).batch_id
+    discard_batch(state, batch_id)
+    new_id = add_selection(state, np.arange(100)).batch_id
 
-    erasure = erase_selection(state, batch_ids=[batch_id], was_committed=True)
+    merge_lost_commit(state, batch_id)
 
-    assert (erasure.erased_count, erasure.remaining_count) == (50, 100)
-    assert add_selection(state, np.arange(200)).erased_count == 50
+    assert get_pilot_rho(state, new_id) == 0.5
 
 
-@pytest.mark.parametrize(("batch_id", "was_committed"), [(1, False), (2, True)])
-def test_erasure_refuses_a_history_that_the_spending_contradicts(state, batch_id, was_committed):
-    add_selection(state, [0])
-    SketchAccountant(state).commit_batches([1])
-    add_selection(state, [1])
+def test_batch_that_is_erased_before_the_first_connection_stays_out(state):
+    batch_id = add_selection(state, np.arange(100)).batch_id
+    erase_selection(state, batch_ids=[batch_id])
 
-    with pytest.raises(LatticeError, match="committed does not apply"):
-        erase_selection(state, batch_ids=[batch_id], was_committed=was_committed)
+    report = add_selection(state, np.arange(150), features=FEATURES[:150].round(1))
+    merge_lost_commit(state, batch_id)
+
+    assert (report.erased_count, report.record_count) == (100, 50)
+    assert get_pilot_rho(state, report.batch_id) == 0.5

@@ -9,7 +9,16 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.config import load_config, write_config
 from lattice_exchange.seller.state.accountant import Accountant
 from testing.cli import run_lattice, run_lattice_json
-from tests.seller.harness import add_new_records, write_records
+from tests.seller.harness import (
+    FEATURES,
+    LABELS,
+    add_new_records,
+    add_selection,
+    read_stored_bytes,
+    write_records,
+    write_selection,
+    write_sheet,
+)
 
 CONFIG_TEXT = """
 seller_id = "s0"
@@ -59,13 +68,17 @@ def run_failing_command(config_file, *arguments):
 
 def test_commit_for_a_stopped_node_succeeds_only_if_asked_to_queue(config_file, tmp_path):
     records_file = write_records(tmp_path / "records.npz", 500, seed=1)
-    checked = run_lattice_json("seller", "check", records_file, "--config", config_file)
-    added = run_lattice_json("seller", "add", records_file, "--config", config_file)
+    checked = run_lattice_json(
+        "seller", "check", records_file, "--without-patients", "--config", config_file
+    )
+    added = run_lattice_json(
+        "seller", "add", records_file, "--without-patients", "--config", config_file
+    )
 
     error = run_failing_command(config_file, "commit")
     status = run_lattice_json("seller", "commit", "--no-wait", "--config", config_file)
 
-    assert checked | {"batch_id": 1} == added != checked
+    assert added | {"batch_id": None} == checked != added
     assert error["code"] == "unavailable"
     assert (status["record_count"], status["buffered_count"]) == (500, 500)
     assert (status["is_running"], status["is_enrolling"]) == (False, True)
@@ -97,7 +110,7 @@ def test_every_file_of_an_erasure_is_erased(state, config_file, tmp_path):
 
     dry_run = run_lattice_json("seller", *arguments, "--dry-run")
 
-    assert dry_run == run_lattice_json("seller", *arguments)
+    assert dry_run | {"is_erasure_pending": True} == run_lattice_json("seller", *arguments)
     assert (dry_run["erased_count"], state.get_settings().erasure_count) == (20, 1)
 
 
@@ -125,3 +138,33 @@ def test_invalid_command_changes_nothing(state, config_file, arguments, expected
 
     assert run_failing_command(config_file, *arguments.split())["code"] == expected_code
     assert state.get_settings() == settings
+
+
+@pytest.mark.parametrize(
+    ("command", "counted_field"),
+    [
+        ("link-ids", "moved_count"),
+        ("correct-records", "relabelled_count"),
+        ("replace-features", "replaced_count"),
+        ("discard-batch", "discarded_count"),
+        ("assign-ids", "record_id_count"),
+    ],
+)
+def test_dry_run_reports_the_change_without_making_it(state, config_file, command, counted_field):
+    add_selection(state, [0, 1], patients=["A", "B"])
+    batch_id = add_selection(state, [2], {"uses_feature_hashes": True}, record_id=None).batch_id
+    argument = {
+        "link-ids": lambda: write_sheet(state, patient_id=["A"], same_as=["B"]),
+        "correct-records": lambda: write_sheet(state, record_id=[0], label=[1 - LABELS[0]]),
+        "replace-features": lambda: write_selection(state, [0], features=FEATURES[[9]]).path,
+        "discard-batch": lambda: batch_id,
+        "assign-ids": lambda: write_selection(state, [2]).path,
+    }[command]()
+    arguments = ("seller", command, argument, "--config", config_file)
+    stored = state.get_settings(), read_stored_bytes(state.directory / "records")
+
+    dry_run = run_lattice_json(*arguments, "--dry-run")
+
+    assert (state.get_settings(), read_stored_bytes(state.directory / "records")) == stored
+    assert (run_lattice_json(*arguments), dry_run[counted_field]) == (dry_run, 1)
+    assert state.get_settings().decision_count == 1

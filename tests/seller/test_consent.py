@@ -12,7 +12,7 @@ from testing.cli import run_lattice_json
 from testing.waiting import wait_until
 from tests.seller.harness import (
     LABELS,
-    add_selection,
+    assign_selection,
     build_open_request,
     build_round_request,
     erase_selection,
@@ -155,7 +155,7 @@ def test_linking_patients_lowers_the_reported_unit_count(node, gateway, commitme
     indices = np.arange(len(LABELS))
 
     with node.open_clinic() as clinic:
-        add_selection(clinic.state, indices, patient_id=indices // 2)
+        assign_selection(clinic.state, indices, patient_id=indices // 2)
 
     opened = gateway.send_request(build_open_request(commitment_id, AUDIT_ID))
     assert opened.row_count == pytest.approx(len(LABELS) / 2, abs=500)  # 7 deviations of the noise.

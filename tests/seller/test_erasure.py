@@ -35,7 +35,9 @@ from tests.seller.harness import (
     add_selection,
     build_open_request,
     build_round_request,
+    correct_by_sheet,
     erase_selection,
+    list_batch_ids,
     read_stored_bytes,
 )
 
@@ -124,12 +126,33 @@ def test_offline_erasures_are_published_in_order(node, gateway, commitment_id):
         for index in range(3):
             erase_selection(clinic.state, [index])
         assert clinic.get_status().has_pending_request
+        assert clinic.get_status().is_erasure_pending
     listed_id = gateway.commitment_id
 
     node.start()
 
     wait_until(lambda: gateway.commitment_id != listed_id, "the node publishes")
     assert (len(gateway.versions), gateway.audit_possession()) == (4, True)
+    with node.open_clinic() as clinic:
+        wait_until(lambda: not clinic.get_status().is_erasure_pending, "it is acknowledged")
+
+
+def test_erasure_without_a_listing_is_pending_until_the_exchange_stores_it(node, gateway):
+    gateway.stores_checkpoints = False
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, patient_ids=["A"])
+
+        def count_checkpoints():
+            return sum(x.message_type == "Checkpoint" for x in clinic.state.list_sent_messages())
+
+        wait_until(lambda: count_checkpoints() > 1, "the exchange has refused a checkpoint")
+        assert clinic.get_status().is_erasure_pending
+        gateway.stores_checkpoints = True
+
+        assert clinic.wait_for_erasure(300)
+    assert gateway.checkpoint.decision_count == 1
 
 
 @pytest.mark.parametrize("stage", ["committing", "offered", "answered"])
@@ -325,6 +348,7 @@ def test_update_that_an_older_exchange_rejects_is_sent_again(node, gateway, comm
         erase_selection(clinic.state, [7])
         problem = wait_until(lambda: clinic.get_status().enrollment_problem, "it is rejected")
         assert "older release" in problem
+        assert clinic.get_status().is_erasure_pending
         assert gateway.audit_possession() == RefusalCode.SUPERSEDED
 
         gateway.rejects_updates = False
@@ -385,7 +409,7 @@ def test_erased_batch_costs_no_other_batch_its_evidence(node, gateway):
         table_id = gateway.enroll_node(2)
         _, credited_count = gateway.list_credited_counts()
 
-        report = erase_selection(clinic.state, batch_ids=[1])
+        report = erase_selection(clinic.state, batch_numbers=[1])
 
         assert (report.erased_count, report.ended_segments, report.warnings) == (2_000, (), ())
         assert clinic.wait_for_listing(300).listed_count == 9_000
@@ -411,25 +435,23 @@ def test_withdrawn_batch_reports_the_other_records_that_it_delists(node, gateway
         clinic.request_commit()
         gateway.enroll_node(1)
 
-        request = {"batch_ids": [1], "withdraws_evidence": True}
+        request = {"batch_numbers": [1], "withdraws_evidence": True}
         dry_run = erase_selection(clinic.state, is_dry_run=True, **request)
         report = erase_selection(clinic.state, **request)
 
         assert clinic.plan_commit().listed_count == report.relistable_count == 2_900
     assert (report, report.delisted_count) == (dry_run, 3_000)
-    assert "covers batch 1" in report.warnings[0]
+    assert "covers batch" in report.warnings[0]
     assert report.warnings[-1].startswith("100 records of later batches")
 
 
-@pytest.mark.parametrize("erased_id", ["7", "absent"])
-def test_file_that_could_erase_or_correct_a_record_always_updates(state, erased_id):
+@pytest.mark.parametrize("label", [0, 1])
+def test_correction_updates_the_segments_whether_or_not_it_changes_a_label(state, label):
     add_selection(state, np.arange(100))
-    erase_selection(state, patient_ids=[erased_id])
 
-    add_selection(state, np.arange(100), patients=np.arange(100))
-    add_selection(state, np.arange(100), {"corrects_labels": True}, patients=np.arange(100))
+    correct_by_sheet(state, record_id=[7], label=[label])
 
-    assert state.get_settings().erasure_count == 3
+    assert state.get_settings().erasure_count == 1
 
 
 @pytest.mark.parametrize("is_file_missing", [False, True])
@@ -452,17 +474,18 @@ def test_damaged_segment_ends_and_the_record_is_erased_anyway(
 
 def test_corrected_label_is_trained_on_and_costs_nothing(node, gateway, commitment_id):
     spending, listed_id = gateway.checkpoint.spending, gateway.commitment_id
-    correction = {"corrects_labels": True}
     with node.open_clinic() as clinic:
-        with pytest.raises(LatticeError, match="--correct-labels or --keep-labels"):
+        with pytest.raises(LatticeError, match="correct-records"):
             add_selection(clinic.state, [7], labels=1 - LABELS[[7]])
 
-        report = add_selection(clinic.state, [7], correction, labels=1 - LABELS[[7]])
+        report = correct_by_sheet(clinic.state, record_id=[7], label=1 - LABELS[[7]])
 
-        assert (report.corrected_count, report.batch_id) == (1, None)
+        assert report.relabelled_count == 1
         assert clinic.wait_for_listing(300).commitment_id not in (None, listed_id)
         store = RecordStore(clinic.state, SCHEMA)
-        assert np.flatnonzero(store.select_labels([1]) != LABELS).tolist() == [7]
+        assert np.flatnonzero(
+            store.select_labels(list_batch_ids(clinic.state)) != LABELS
+        ).tolist() == [7]
         np.testing.assert_array_equal(store.map_rows(), ROWS)
     assert (gateway.audit_possession(), gateway.checkpoint.spending) == (True, spending)
 
@@ -484,7 +507,7 @@ def test_erased_batch_leaves_the_listing_and_the_reported_budget(
         clinic.request_commit()
         gateway.send_request(build_open_request(gateway.enroll_node(segment_count)))
 
-        report = erase_selection(clinic.state, batch_ids=[1], withdraws_evidence=withdraws)
+        report = erase_selection(clinic.state, batch_numbers=[1], withdraws_evidence=withdraws)
 
         assert report.ended_segments == ((1,) if withdraws else ())
         assert clinic.wait_for_listing(300).listed_count == 7_000 * (segment_count > withdraws)

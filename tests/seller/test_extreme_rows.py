@@ -8,9 +8,9 @@ from lattice_exchange.datasets.transform import PublicTransform
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.extreme_rows import (
     FeatureSummary,
-    compute_typical_magnitude,
     describe_extreme_rows,
     find_extreme_batches,
+    record_batch_scale,
 )
 from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.simulation.families import FAMILIES
@@ -22,6 +22,7 @@ from tests.seller.harness import (
     SCHEMA,
     add_selection,
     erase_selection,
+    list_batch_ids,
     write_selection,
 )
 
@@ -173,9 +174,9 @@ def test_first_batch_on_a_larger_scale_refuses_ordinary_files_until_it_is_erased
 ):
     add_selection(state, ALL_ROWS[:row_count], features=factor * FEATURES[:row_count])
 
-    with pytest.raises(LatticeError, match=r"batch 1 .* has a far larger scale"):
+    with pytest.raises(LatticeError, match=r"batch .* has a far larger scale"):
         add_selection(state, ALL_ROWS[row_count:])
-    erase_selection(state, batch_ids=[1])
+    erase_selection(state, batch_numbers=[1])
 
     for indices in np.split(ALL_ROWS[row_count:], 2):
         assert add_selection(state, indices).record_count == len(indices)
@@ -185,10 +186,10 @@ def test_refusal_names_every_batch_on_a_larger_scale(state):
     for indices in np.split(ALL_ROWS[:600], 2):
         add_selection(state, indices, features=255 * FEATURES[indices])
 
-    with pytest.raises(LatticeError, match="`erase --batch 1 --batch 2`"):
+    with pytest.raises(LatticeError, match=f"batch {list_batch_ids(state)[0]} "):
         add_selection(state, ALL_ROWS[600:])
-    erase_selection(state, batch_ids=[1])
-    with pytest.raises(LatticeError, match="`erase --batch 2`"):
+    erase_selection(state, batch_numbers=[1])
+    with pytest.raises(LatticeError, match=f"batch {list_batch_ids(state)[0]} "):
         add_selection(state, ALL_ROWS[600:])
 
 
@@ -198,7 +199,7 @@ def test_committed_batch_on_a_larger_scale_refuses_ordinary_files(state):
     batch.is_committed = True
     state.put_document(batch, batch.batch_id)
 
-    with pytest.raises(LatticeError, match="`erase --batch 1`"):
+    with pytest.raises(LatticeError, match="`replace-features`"):
         add_selection(state, ALL_ROWS[300:])
 
 
@@ -206,7 +207,7 @@ def test_cumulative_export_is_measured_by_its_new_rows(state):
     features = scale_rows(slice(1_500), 255)
     add_selection(state, ALL_ROWS[:1_500], features=features[:1_500])
 
-    with pytest.raises(LatticeError, match="`erase --batch 1`"):
+    with pytest.raises(LatticeError, match="`replace-features`"):
         add_selection(state, ALL_ROWS[:2_500], features=features[:2_500])
 
 
@@ -226,14 +227,14 @@ def test_short_files_share_one_allowance_of_extreme_rows(state):
 
 def is_first_file_extreme(first, later, labels):
     """The reference set is like the `later` file."""
-    transform, magnitudes = build_schema(later, labels).transform, []
+    transform, batches = build_schema(later, labels).transform, []
     for features in (first, later):
         summary = FeatureSummary()
         summary.add_block(features, labels)
         sizes = summary.measure_distances([(features, labels)], transform, np.empty(0))
-        magnitudes.append(compute_typical_magnitude(sizes.magnitudes))
-    batch = Batch(1, "first", 0, len(first), len(first), None, magnitude=magnitudes[0])
-    return bool(find_extreme_batches([batch], magnitudes[1], transform, 2 * len(first)))
+        batches.append(Batch(1, "file", 0, len(features), len(features), None))
+        record_batch_scale(batches[-1], sizes, np.ones(len(features), bool))
+    return bool(find_extreme_batches(batches[:1], batches[1].magnitude, transform, 2 * len(first)))
 
 
 def test_standardized_first_batch_is_extreme_beside_small_features():

@@ -8,7 +8,6 @@ import pytest
 from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.models.network import get_residual_weights
 from lattice_exchange.protocol.training_messages import MAX_MAGNITUDE, MAX_RESIDUAL_SCALE
-from lattice_exchange.seller.records.ingestion import SourceFile, ingest_file
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.documents import TrainingSession
@@ -26,8 +25,7 @@ def store(tmp_path_factory):
     directory = tmp_path_factory.mktemp("seller")
     with closing(harness.create_state(directory / "data", SCHEMA)) as state:
         for seed, row_count in enumerate([200] + [1] * 8, start=1):
-            path = harness.write_records(directory / "table.npz", row_count, seed)
-            ingest_file(state, SourceFile(path))
+            harness.add_new_records(state, row_count, seed)
         yield RecordStore(state, SCHEMA)
 
 
@@ -43,7 +41,7 @@ def run_step(store, cost_shares, parameters, learning_rates, residual_scale=1.0)
     )
     session = TrainingSession(
         settings,
-        tuple(cost_shares),
+        harness.find_batch_ids(store.state, cost_shares),
         class_ids=tuple(range(SCHEMA.class_count)),
         unit_count=1,
         rho=0.0,

@@ -1,212 +1,251 @@
-"""A record or a patient has one budget and can be erased, however a later export shows it."""
+"""`add` identifies records and patients by their IDs, and similarity can only refuse a file."""
+
+import csv
 
 import numpy as np
 import pandas as pd
 import pytest
 
-from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.seller.records.ingestion import check_file, ingest_file
-from lattice_exchange.seller.records.projection import ExactProjection
-from lattice_exchange.seller.records.record_index import NO_BUDGET
-from lattice_exchange.seller.records.record_store import RecordStore, load_schema
+from lattice_exchange.seller.records.id_links import link_ids
+from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
+from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import SourceFile
-from lattice_exchange.seller.records.tokens import TokenHasher, fit_token_scaling
-from lattice_exchange.seller.state.documents import SketchScope
-from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
+from lattice_exchange.seller.records.tokens import TokenHasher, fit_token_scaling, round_to_bfloat16
 from tests.seller.harness import (
     FEATURES,
     LABELS,
-    SCHEMA,
     add_selection,
+    declare_distinct,
     erase_selection,
+    list_budget_numbers,
+    list_stored_indices,
     read_stored_bytes,
+    release_counts,
     write_selection,
+    write_sheet,
 )
 
-
-def write_csv(path, indices, float_format=None, **columns):
-    frame = pd.DataFrame(FEATURES[indices]).add_prefix("f").assign(label=LABELS[indices], **columns)
-    frame.to_csv(path, index=False, float_format=float_format)
-    return SourceFile(path)
+INDICES = np.arange(1_000)
+PLAIN_FILE = {"uses_feature_hashes": True, "has_no_patients": False}
 
 
-def list_budget_ids(state):
-    return RecordStore(state, SCHEMA).map_metadata()["budget_batch_id"].tolist()
+def quantize_features(features, axis):
+    steps = np.abs(features).max(axis=axis, keepdims=True) / 127
+    return np.rint(features / steps) * steps
 
 
-def list_stored_indices(state, row_count=20):
-    stored_bytes = read_stored_bytes(state.directory)
-    # A fixture's transform was fitted on another processor, which may choose other axes.
-    rows = ExactProjection(load_schema(state).transform).quantize_features(FEATURES[:row_count])
-    return [index for index, row in enumerate(rows) if row.tobytes() in stored_bytes]
+EXPORTS = {
+    "four_decimals": FEATURES.round(4),
+    "bfloat16": round_to_bfloat16(FEATURES),
+    "int8_by_column": quantize_features(FEATURES, 0),
+    "int8": quantize_features(FEATURES, None),
+    "one_decimal": FEATURES.round(1),
+}
 
 
-def release_counts(state, *batch_ids):
-    SketchAccountant(state).charge_counts(SketchScope(0.06, batch_ids, batch_ids))
+def test_images_that_are_embedded_again_get_no_second_budget(state):
+    other_channel_order = FEATURES[INDICES, ::-1]
+    with pytest.raises(LatticeError, match=r"the file has no record ID.*--record-column"):
+        add_selection(state, INDICES, record_id=None)
+    add_selection(state, INDICES)
+    release_counts(state)
+
+    with pytest.raises(LatticeError, match="the file has no record ID"):
+        add_selection(state, INDICES, features=other_channel_order, record_id=None)
+    with pytest.raises(LatticeError, match=r"1000 rows.*replace-features"):
+        add_selection(state, INDICES, features=other_channel_order)
+
+    assert list_budget_numbers(state) == [1] * 1_000
 
 
-@pytest.mark.parametrize("float_format", ["%.6f", "%.4f", "%.4g"])
-def test_rounded_export_gets_no_budget_and_erases_the_stored_records(state, tmp_path, float_format):
-    add_selection(state, np.arange(2_000))
+@pytest.mark.parametrize(
+    ("options", "arrays", "expected_message"),
+    [
+        ({}, {"record_id": ["0", "NA"]}, "data row 2 has no record ID"),
+        ({"has_no_patients": False}, {"patients": None}, "has no patient column"),
+        ({"max_records_per_patient": 4}, {"patients": None}, "needs a patient column"),
+        ({"has_no_patients": True}, {}, "the file has patients"),
+        ({"is_never_released": True}, {}, "only after a restore"),
+        ({}, {"record_id": ["x", "x"]}, "rows 1 and 2 have the same record ID"),
+        ({}, {"labels": 1 - LABELS[:2]}, "data row 1, .* another label.*correct-records"),
+        ({}, {"patients": ["C", "B"]}, "another patient.*link-ids.*correct-records"),
+        ({}, {"patients": ["erased", "B"]}, "another patient"),
+        ({"has_no_patients": True}, {"patients": None}, "another patient"),
+        ({}, {"record_id": [1, 0]}, "data row 2, .* other features.*renumbered"),
+        ({}, {"record_id": [5, 1]}, r"data row 1 resembles data row 1 of selection\.npz"),
+        ({}, {"features": FEATURES[[0, 0]]}, r"data row 2 resembles data row 1\)"),
+        ({}, {"record_id": ["0", "000"]}, "1 record IDs differ"),
+        ({}, {"record_id": ["0", "0.0"]}, "1 record IDs differ"),
+        ({}, {"patients": ["A", "a"]}, "1 patient IDs differ"),
+        ({}, {"patients": ["A", "Erased"]}, "resembles an erased patient"),
+    ],
+)
+def test_doubtful_file_is_refused_and_changes_nothing(state, options, arrays, expected_message):
+    add_selection(state, [0], patients=["A"])
+    erase_selection(state, patient_ids=["erased"])
+    stored_bytes = read_stored_bytes(state.directory / "records")
 
-    report = ingest_file(state, write_csv(tmp_path / "a.csv", np.arange(2_100), float_format))
-    erasure = erase_selection(state, sources=[write_csv(tmp_path / "b.csv", [3, 4], float_format)])
+    with pytest.raises(LatticeError, match=expected_message):
+        add_selection(state, [0, 1], options, **{"patients": ["A", "B"]} | arrays)
 
-    assert (report.known_count, report.record_count) == (2_000, 100)
-    assert (erasure.erased_count, erasure.unmatched_count) == (2, 0)
-    assert list_stored_indices(state, 6) == [0, 1, 2, 5]
-    with pytest.raises(LatticeError, match="2 were erased"):
-        add_selection(state, [3, 4], features=FEATURES[[3, 4]].astype(np.float16))
-
-
-def fix_fingerprint_key(state):
-    with state.edit_settings() as settings:
-        settings.fingerprint_key = bytes(32)
-
-
-@pytest.mark.parametrize("is_first_file_rounded", [False, True])
-def test_export_that_is_rounded_by_under_1_percent_stores_nothing_again(
-    state, is_first_file_rounded
-):
-    fix_fingerprint_key(state)
-    exports = [FEATURES, (FEATURES * 50).round() / 50]  # They differ by 0.6%.
-    first, second = exports[::-1] if is_first_file_rounded else exports
-    add_selection(state, np.arange(2_000), features=first[:2_000])
-    erase_selection(state, sources=[write_selection(state, range(1_000), features=first[:1_000])])
-
-    report = add_selection(state, np.arange(3_000), features=second)
-
-    assert (report.erased_count, report.known_count, report.record_count) == (1_000, 1_000, 1_000)
-
-
-@pytest.mark.parametrize("has_patients", [False, True])
-@pytest.mark.parametrize("step_counts", [[50], [50, 60]])
-def test_file_with_exact_and_rounded_copies_stores_nothing_again(state, has_patients, step_counts):
-    def build_columns(indices):
-        return {"patients": indices} if has_patients else {}
-
-    fix_fingerprint_key(state)
-    add_selection(state, np.arange(1_000), **build_columns(np.arange(1_000)))
-    erase_selection(state, np.arange(500))
-    copies = [(FEATURES[:1_000] * count).round() / count for count in step_counts]
-    indices = np.append(np.tile(np.arange(1_000), len(copies)), np.arange(1_001))
-    features = np.concatenate([*copies, FEATURES[:1_001]])
-
-    report = add_selection(state, indices, features=features, **build_columns(indices))
-
-    assert (report.erased_count, report.known_count, report.record_count) == (500, 500, 1)
+    assert read_stored_bytes(state.directory / "records") == stored_bytes
 
 
-def test_coarsely_rounded_export_is_refused_only_if_it_has_known_records(state):
-    fix_fingerprint_key(state)
-    add_selection(state, np.arange(1_000))
-    erase_selection(state, np.arange(1_000))
-    rounded = FEATURES.round(1)
+@pytest.mark.parametrize("name", EXPORTS)
+def test_rounded_export_is_skipped_under_its_ids_and_refused_under_new_ones(state, name):
+    add_selection(state, INDICES)
+    erase_selection(state, INDICES[:500])
 
-    with pytest.raises(LatticeError, match="export more decimals"):
-        add_selection(state, np.arange(2_000), features=rounded[:2_000])
+    for indices in np.split(INDICES, 2):
+        with pytest.raises(LatticeError, match="have the features of"):
+            add_selection(state, indices, features=EXPORTS[name][indices], record_id=-1 - indices)
+    report = add_selection(state, np.arange(3_000), features=EXPORTS[name])
 
-    for stop in (2_000, 3_000):
-        report = add_selection(state, np.arange(1_000, stop), features=rounded[1_000:stop])
-        assert report.record_count == 1_000
-
-
-@pytest.mark.parametrize(("scale", "decimal_count"), [(1, 1), (0.1, 2), (0.01, 3)])
-def test_precise_export_of_coarsely_rounded_records_stores_nothing_again(
-    state, scale, decimal_count
-):
-    fix_fingerprint_key(state)
-    precise = FEATURES[:1_100] * np.float32(scale)
-    rounded = precise.astype(float).round(decimal_count)
-    add_selection(state, np.arange(1_000), features=rounded[:1_000])
-    source = write_selection(state, range(500), features=precise[:500])
-    assert erase_selection(state, sources=[source]).erased_count == 500
-
-    report = add_selection(state, np.arange(1_100), features=precise)
-
-    assert (report.erased_count, report.known_count, report.record_count) == (500, 500, 100)
+    assert (report.erased_count, report.known_count, report.record_count) == (500, 500, 2_000)
 
 
-def test_probes_alone_link_no_patients(state):
-    fix_fingerprint_key(state)
-    indices = np.arange(1_000)
-    similar = FEATURES[:1_000] + np.random.default_rng(0).normal(scale=0.032, size=(1_000, 16))
-    add_selection(state, indices, patients=indices)
+def test_erased_ids_stay_out_with_any_features(state):
+    add_selection(state, INDICES)
+    erase_selection(state, INDICES)
 
-    with pytest.raises(LatticeError, match="--keep-patients"):
-        add_selection(state, indices, features=similar, patients=indices + 1_000)
+    report = add_selection(state, np.arange(1_001), features=np.rint(FEATURES[:1_001]))
 
-
-def test_rounded_export_with_new_patient_ids_stores_nothing_again(state):
-    fix_fingerprint_key(state)
-    indices = np.arange(1_000)
-    add_selection(state, indices, patients=indices)
-    rounded = (FEATURES[:1_000] * 50).round() / 50
-
-    report = add_selection(state, indices, features=rounded, patients=indices + 1_000)
-
-    assert (report.linked_count, report.record_count) == (1_000, 0)
+    assert (report.erased_count, report.record_count) == (1_000, 1)
 
 
-@pytest.mark.parametrize("scale", [0.017, 0.02, 0.025])
-def test_file_of_very_similar_records_links_no_patients(state, scale):
-    fix_fingerprint_key(state)
-    indices = np.arange(1_000)
-    similar = FEATURES[:1_000] + np.random.default_rng(0).normal(scale=scale, size=(1_000, 16))
-    add_selection(state, indices, patients=indices)
+def test_rounded_copy_in_the_same_file_is_never_stored_silently(state):
+    indices = np.tile(INDICES, 2)
+    features = np.concatenate([FEATURES[INDICES], EXPORTS["int8"][INDICES]])
 
-    with pytest.raises(LatticeError, match="only resemble"):
-        add_selection(state, indices, features=similar, patients=indices + 1_000)
-    options = {"merges_patients": False}
-    report = add_selection(state, indices, options, features=similar, patients=indices + 1_000)
+    with pytest.raises(LatticeError, match="have the features of"):
+        add_selection(state, indices, features=features, record_id=np.arange(2_000))
+    report = add_selection(state, indices, features=features)
 
-    assert report.linked_count == 0
-    assert erase_selection(state, patient_ids=list(map(str, indices))).erased_count == 1_000
+    assert (report.record_count, report.duplicate_count) == (1_000, 1_000)
 
 
-@pytest.mark.parametrize("step_count", [40, 10**6])
-def test_export_with_some_very_similar_records_links_no_patients(state, step_count):
-    fix_fingerprint_key(state)
-    add_selection(state, np.arange(3_000), patients=np.arange(3_000))
-    similar = FEATURES[:200] + np.random.default_rng(0).normal(scale=0.02, size=(200, 16))
-    features = (np.concatenate([FEATURES[1_000:], similar]) * step_count).round() / step_count
-    indices = np.r_[1_000:3_000, :200]
+@pytest.mark.parametrize("deviation", [0.02, 0.05, 0.2])
+def test_export_with_several_photographs_of_each_lesion_passes(state, deviation):
+    lesions = np.arange(3_000) % 600
+    features = np.random.default_rng(0).normal(FEATURES[lesions], deviation)
 
-    with pytest.raises(LatticeError, match="only resemble"):
-        add_selection(state, indices, features=features, patients=np.arange(1_000, 3_200))
+    for count in (2_000, 3_000):
+        arrays = {"features": features[:count], "patients": lesions[:count] // 2}
+        add_selection(state, lesions[:count], record_id=np.arange(count), **arrays)
 
-
-def test_rounded_export_with_one_corrected_id_stores_no_erased_record_again(state):
-    fix_fingerprint_key(state)
-    indices = np.arange(1_000)
-    add_selection(state, indices, patients=indices)
-    erase_selection(state, patient_ids=list(map(str, range(20))))
-    rounded = (FEATURES[:1_000] * 40).round() / 40  # They differ by 0.7%.
-
-    for index in range(20):
-        patients = np.where(indices == index, 5_000 + index, indices)
-        source = write_selection(state, indices, features=rounded, patients=patients)
-
-        report = check_file(state, source)
-
-        assert (report.erased_count, report.record_count) == (20, 0)
+    assert erase_selection(state, record_ids=["5"]).remaining_count == 2_999
 
 
-def test_similar_records_stay_distinct(state):
-    fix_fingerprint_key(state)
-    similar = FEATURES[:1_000] + np.random.default_rng(0).normal(scale=0.2, size=(1_000, 16))
-    add_selection(state, np.arange(1_000))
+def test_ids_are_the_same_in_every_file_format(state, tmp_path):
+    add_selection(state, INDICES, patients=INDICES // 2)
+    frame = pd.DataFrame(FEATURES).add_prefix("f")
+    frame = frame.assign(label=LABELS, record_id=frame.index, patient_id=frame.index // 2)
+    frame.to_csv(tmp_path / "export.csv", index=False, float_format="%.4f")
 
-    assert add_selection(state, np.arange(1_000), features=similar).record_count == 1_000
+    report = ingest_file(state, SourceFile(tmp_path / "export.csv"), IngestionOptions())
+
+    assert (report.known_count, report.record_count) == (1_000, 2_000)
 
 
-def test_rounded_copy_in_the_same_file_is_a_duplicate(state):
-    features = np.concatenate([FEATURES[:100], FEATURES[:100].round(5)])
+@pytest.mark.parametrize("is_same", [False, True])
+def test_conflicts_file_serves_as_the_clinics_statement(state, tmp_path, is_same):
+    add_selection(state, [0, 1], patients=["007", "B"], record_id=["a", "b"])
+    arrays = {"patients": ["7", "7", "C", "c"], "record_id": ["=x", "y", "z", "w"]}
+    path = tmp_path / "conflicts.csv"
+    with pytest.raises(LatticeError, match=r"conflicts\.csv lists them"):
+        add_selection(state, [0, 2, 3, 4], {"similarity": SimilarityOptions(None, path)}, **arrays)
+    rows = list(csv.DictReader(path.read_text("utf-8-sig").splitlines()))
+    assert [(x["data_row"], x["patient_id"]) for x in rows] == [("1", ""), ("1", "7"), ("4", "c")]
+    assert (rows[0]["record_id"][:12], rows[2]["same_as"]) == ("lattice-key:", "C")
 
-    report = add_selection(state, np.arange(200) % 100, features=features)
+    if is_same:
+        link_ids(state, path)
+    options = {} if is_same else {"similarity": SimilarityOptions(path)}
+    report = add_selection(state, [0, 2, 3, 4], options, **arrays)
 
-    assert (report.record_count, report.duplicate_count) == (100, 100)
+    assert report.record_count == 4 - is_same
+    with pytest.raises(LatticeError, match="4 rows are in earlier batches"):
+        add_selection(state, [0, 2, 3, 4], **arrays)
+    assert erase_selection(state, patient_ids=["007", "c"]).erased_count == (4 if is_same else 2)
+
+
+def test_new_id_of_an_erased_patient_stops_the_file_until_it_is_linked(state, tmp_path):
+    add_selection(state, [0, 1], patients=["typo", "B"])
+    erase_selection(state, patient_ids=["typo"])
+
+    with pytest.raises(LatticeError, match="a record of an erased patient"):
+        add_selection(state, [0, 2, 3], patients=["A", "A", "C"])
+    link_ids(state, write_sheet(state, patient_id=["A"], same_as=["typo"]))
+    add_selection(state, [0, 2, 3], patients=["A", "A", "C"])
+
+    assert list_stored_indices(state) == [1, 3]
+
+
+def test_erasure_reports_an_equal_record_of_another_patient_and_spares_it(state):
+    options = declare_distinct(state, record_id=["b"])
+    add_selection(state, [0, 0, 1], options, patients=list("ABC"), record_id=list("abc"))
+    with pytest.raises(LatticeError, match="only by its features"):
+        erase_selection(state, sources=[write_selection(state, [0], record_id=None)])
+
+    report = erase_selection(state, patient_ids=["A"])
+
+    (similar,) = report.similar_records
+    assert (report.erased_count, list_stored_indices(state)) == (1, [0, 1])
+    assert similar.origin.startswith("data row 2 of selection.npz")
+    assert erase_selection(state, record_ids=[similar.reference]).similar_count == 0
+    assert list_stored_indices(state) == [1]
+
+
+@pytest.mark.parametrize("field", ["patient_ids", "record_ids"])
+def test_erasure_of_another_spelling_destroys_nothing(state, field):
+    add_selection(state, [0], patients=["007"], record_id=["007"])
+
+    for _ in range(2):
+        report = erase_selection(state, **{field: ["7"]})
+        assert (report.erased_count, report.unmatched_count, report.similar_count) == (0, 1, 1)
+
+    assert add_selection(state, [0, 1], patients=["007"] * 2, record_id=["007", "8"]).known_count
+
+
+def test_renumbered_file_erases_nothing(state):
+    add_selection(state, [0, 1])
+
+    with pytest.raises(LatticeError, match="renumbering"):
+        erase_selection(state, sources=[write_selection(state, [1], record_id=[0])])
+    report = erase_selection(state, sources=[write_selection(state, [1], record_id=[9])])
+
+    assert (report.erased_count, report.unmatched_count, report.similar_count) == (0, 1, 1)
+
+
+def test_erasure_before_the_add_keeps_the_records_out(state):
+    erasure = erase_selection(state, [1], patient_ids=["C"], record_ids=["3"])
+
+    add_selection(state, [1, 2, 3, 4], patients=list("BCDE"))
+
+    assert (erasure.unmatched_count, list_stored_indices(state)) == (3, [4])
+
+
+def test_returning_patient_stays_on_their_first_budget_after_an_erasure(state):
+    add_selection(state, [0, 1], patients=["A", "B"])
+    erase_selection(state, [0])
+
+    add_selection(state, [2, 3], patients=["A", "C"])
+
+    assert list_budget_numbers(state) == [1, 1, 1, 2]
+
+
+def test_local_market_identifies_plain_rows_by_their_exact_features(state):
+    features = np.concatenate([FEATURES[[0, 0, 1, 2]], FEATURES[[2]].round(4), np.zeros((1, 16))])
+    first = add_selection(state, [0, 0, 1, 2, 2, 9], PLAIN_FILE, features=features, record_id=None)
+    erasure = erase_selection(state, sources=[write_selection(state, [1], record_id=None)])
+
+    second = add_selection(state, [0, 1, 3], PLAIN_FILE, record_id=None)
+
+    assert (first.record_count, first.duplicate_count, erasure.erased_count) == (5, 1, 1)
+    assert (second.known_count, second.erased_count, second.record_count) == (1, 1, 1)
+    with pytest.raises(LatticeError, match="resembles an erased record"):
+        add_selection(state, [1], PLAIN_FILE, features=FEATURES[[1]].round(4), record_id=None)
 
 
 @pytest.mark.parametrize(
@@ -227,208 +266,9 @@ def test_distinct_records_share_no_token(distort_features):
     assert len(np.unique(tokens)) == tokens.size
 
 
-def test_record_id_recognizes_an_image_that_was_encoded_again(state):
-    indices = np.arange(100)
-    reencoded = FEATURES[:100] + np.random.default_rng(0).normal(scale=0.2, size=(100, 16))
-    add_selection(state, indices, record_id=indices)
-
-    report = add_selection(state, indices, features=reencoded, record_id=indices.astype(str))
-    by_id = erase_selection(state, record_ids=["3"])
-    source = write_selection(state, [4], features=reencoded[[4]])
-
-    assert (report.known_count, report.record_count, report.batch_id) == (100, 0, None)
-    assert by_id.erased_count == erase_selection(state, sources=[source]).erased_count == 1
-    assert list_stored_indices(state, 6) == [0, 1, 2, 5]
-
-
-def test_erased_record_id_erases_the_stored_record_that_a_later_export_names(state):
-    indices = np.arange(100)
-    add_selection(state, indices)
-    assert erase_selection(state, record_ids=["3"]).unmatched_count == 1
-
-    report = add_selection(state, indices, record_id=indices)
-
-    assert "1 stored records" in report.warnings[0]
-    assert list_stored_indices(state, 5) == [0, 1, 2, 4]
-
-
-def test_unrecognized_patient_column_is_reported_and_can_be_named_afterwards(state, tmp_path):
-    source = write_csv(tmp_path / "a.csv", np.arange(6), pat_id=[1, 1, 1, 2, 2, 3])
-
-    (warning,) = ingest_file(state, source).warnings
-    report = ingest_file(state, SourceFile(source.path, ColumnNames(patient="pat_id")))
-
-    assert "--patient-column" in warning
-    assert (report.warnings, list_budget_ids(state)) == ([], [1, 1, NO_BUDGET, 1, 1, 1])
-
-
-def test_record_ids_that_name_other_records_are_refused(state, tmp_path):
-    add_selection(state, np.arange(100), record_id=np.arange(100))
-    by_patient = write_csv(tmp_path / "a.csv", [200, 201], record_id=["P", "P"])
-
-    with pytest.raises(LatticeError, match="unrelated features"):
-        add_selection(state, np.arange(100, 200), record_id=np.arange(100))
-    with pytest.raises(LatticeError, match="unrelated features"):
-        add_selection(state, np.arange(100), record_id=np.arange(100)[::-1])
-    with pytest.raises(LatticeError, match="rows 1 and 2 have the same record ID"):
-        ingest_file(state, by_patient)
-
-    source = SourceFile(by_patient.path, ColumnNames(patient="record_id"))
-    assert ingest_file(state, source).privacy_unit == "patient"
-
-
-def test_empty_record_ids_match_nothing(state, tmp_path):
-    source = write_csv(tmp_path / "a.csv", np.arange(5), record_id=["", "", "NA", "NA", "x"])
-
-    assert ingest_file(state, source).record_count == 5
-
-
-@pytest.mark.parametrize(
-    ("is_released", "expected_ids"), [(False, [1, 1, 1, 2]), (True, [1, 1, 2])]
-)
-def test_export_with_a_patient_column_links_the_stored_records(
-    state, tmp_path, is_released, expected_ids
-):
-    ingest_file(state, write_csv(tmp_path / "a.csv", [0, 1], pat_id=["A", "B"]))
-    if is_released:
-        release_counts(state, 1)
-
-    report = add_selection(state, [0, 1, 2, 3], patients=["A", "B", "A", "C"])
-
-    assert (report.linked_count, list_budget_ids(state)) == (2, expected_ids)
-    assert erase_selection(state, patient_ids=["A"]).unmatched_count == 0
-    assert list_stored_indices(state) == [1, 3]
-
-
-@pytest.mark.parametrize("erased_id", ["typo", "A"])
-def test_corrected_id_keeps_one_budget_and_either_id_erases_the_patient(state, erased_id):
-    add_selection(state, [0, 1, 2], {"max_records_per_patient": 3}, patients=["typo", "typo", "B"])
-
-    report = add_selection(state, [1, 3, 4, 5], patients=["A", "A", "A", "C"])
-
-    assert (report.linked_count, report.surplus_count) == (2, 1)
-    assert list_budget_ids(state) == [1, 1, 1, 1, 2]
-    assert erase_selection(state, patient_ids=[erased_id]).erased_count == 3
-    assert list_stored_indices(state) == [2, 5]
-
-
-def test_misfiled_record_moves_without_the_other_records_of_its_patient(state):
-    add_selection(state, [0, 1], patients=["A", "A"])
-
-    add_selection(state, [0, 1], patients=["A", "B"])
-    erase_selection(state, patient_ids=["B"])
-
-    assert list_stored_indices(state) == [0]
-
-
-def test_blank_image_does_not_merge_its_patients(state):
-    add_selection(state, [0, 1], patients=["A", "A"])
-
-    add_selection(state, [0, 0, 2, 3], patients=["B", "C", "B", "C"])
-    erase_selection(state, patient_ids=["B"])
-
-    assert list_stored_indices(state) == [1, 3]
-
-
-def test_patient_who_was_released_under_two_ids_is_withheld(state):
-    add_selection(state, [0, 1], patients=["A", "B"])
-    add_selection(state, [2, 3], patients=["typo", "C"])
-    release_counts(state, 1, 2)
-
-    report = add_selection(state, [2, 4, 5], patients=["A", "A", "D"])
-
-    assert list_budget_ids(state) == [NO_BUDGET, 1, NO_BUDGET, 2, 3]
-    assert "each of 1 patients" in report.warnings[0]
-
-
-def test_record_that_a_later_export_links_to_an_erased_patient_is_erased(state):
-    add_selection(state, [0, 1])
-    add_selection(state, [2], patients=["A"])
-    assert "2 records have no patient" in erase_selection(state, patient_ids=["A"]).warnings[0]
-
-    add_selection(state, [0, 1, 2], patients=["A", "B", "A"])
-
-    assert list_stored_indices(state) == [1]
-
-
-def test_erased_patient_stays_erased_under_a_corrected_id(state):
-    add_selection(state, [0, 1], patients=["typo", "B"])
-    erase_selection(state, patient_ids=["typo"])
-
-    report = add_selection(state, [0, 2, 3], patients=["A", "A", "C"])
-
-    assert (report.erased_count, list_stored_indices(state)) == (2, [1, 3])
-
-
-@pytest.mark.parametrize(
-    ("fields", "expected_indices"),
-    [
-        ({"patient_ids": ["007"]}, [3, 4, 5]),
-        ({"indices": [0]}, [1, 2, 3, 4, 5]),
-        ({"record_ids": ["2"]}, [0, 1, 3, 4, 5]),
-    ],
-)
-def test_undoing_an_add_does_not_undo_an_erasure(state, fields, expected_indices):
-    arrays = {"patients": ["007"] * 3 + ["12"] * 3, "record_id": np.arange(6)}
-    add_selection(state, np.arange(6), **arrays)
-    erase_selection(state, **fields)
-
-    erase_selection(state, batch_ids=[1])
-    assert list_stored_indices(state) == []
-    report = add_selection(state, np.arange(6), {"max_records_per_patient": 4}, **arrays)
-
-    assert (report.batch_id, list_stored_indices(state)) == (1, expected_indices)
-
-
-def test_undoing_an_earlier_add_moves_its_patients_to_their_next_batch(state):
-    add_selection(state, [0], patients=["A"])
-    add_selection(state, [1, 2], patients=["A", "B"])
-
-    erase_selection(state, batch_ids=[1])
-    add_selection(state, [0], patients=["A"])
-
-    assert list_budget_ids(state)[1:] == [2, 2, 2]
-
-
-def test_erasure_before_the_add_keeps_the_records_out(state):
-    add_selection(state, [0], patients=["A"])
-    erasure = erase_selection(state, [1], patient_ids=["C"], record_ids=["3"])
-
-    add_selection(state, [1, 2, 3, 4], patients=list("BCDE"), record_id=[1, 2, 3, 4])
-
-    assert (erasure.unmatched_count, list_stored_indices(state)) == (3, [0, 4])
-
-
-def test_returning_patient_has_one_lifetime_limit_which_erasure_does_not_free(state):
-    options = {"has_exact_ids": False}
-    first = add_selection(state, np.arange(6), options, patients=["A", "a", "A", "B", "C", "C"])
-    erase_selection(state, [4])
-
-    options |= {"max_records_per_patient": 4}
-    second = add_selection(state, np.arange(6, 11), options, patients=["b", "B", "C", "A", "D"])
-
-    assert (first.privacy_unit, first.record_count, first.surplus_count) == ("patient", 5, 1)
-    assert (second.record_count, second.surplus_count) == (2, 3)
-    assert list_budget_ids(state)[5:] == [1, 2]
-
-
-def test_option_without_effect_and_file_without_patients_are_refused(state):
-    add_selection(state, [0], patients=["A"])
-    for options, arrays, expected_message in [
-        ({}, {}, "has no patient column"),
-        ({"max_records_per_patient": 4}, {}, "needs a patient column"),
-        ({"has_no_patients": True}, {"patients": ["B"]}, "the file has patients"),
-        ({"is_never_released": True}, {"patients": ["B"]}, "only after a restore"),
-    ]:
-        with pytest.raises(LatticeError, match=expected_message):
-            add_selection(state, [1], options, **arrays)
-
-    assert add_selection(state, [1], {"has_no_patients": True}).batch_id == 2
-
-
-def test_tokens_are_those_that_format_2_stores():
+def test_tokens_are_those_that_earlier_releases_stored():
     features = np.arange(1_600.0).reshape(100, 16) ** 0.5 % 3
 
     tokens = TokenHasher(bytes(32), fit_token_scaling(features)).compute_tokens(features)
 
-    assert np.bitwise_xor.reduce(tokens, axis=None) == 0x7906FA354EEB6B28
+    assert np.bitwise_xor.reduce(tokens, axis=None) == 0x267316F3F6DAC830

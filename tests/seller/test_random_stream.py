@@ -17,6 +17,7 @@ from tests.seller.harness import (
     build_open_request,
     build_round_request,
     erase_selection,
+    find_batch_ids,
     write_records,
 )
 
@@ -33,7 +34,7 @@ def run_after_rollback(state, tmp_path, monkeypatch):
         with closing(engine.state):
             return getattr(engine, method_name)(*arguments)
 
-    run_job("ingest_records", write_records(tmp_path / "table.npz", 600, seed=1))
+    run_job("ingest_records", write_records(tmp_path / "table.npz", 600, seed=1), True)
     return run_job
 
 
@@ -56,10 +57,12 @@ def test_possession_masks_differ_between_challenges_and_versions(state, run_afte
     assert get_mask(0) != masks[0] == masks[1] != masks[2]
 
 
-def test_training_noise_differs_between_sessions(run_after_rollback):
+def test_training_noise_differs_between_sessions(state, run_after_rollback):
     updates = []
     for pilot_id in ("first", "first", "second"):
-        session = TrainingSession(build_open_request("c", pilot_id), (1,), (0, 1), 600, rho=0.0)
+        session = TrainingSession(
+            build_open_request("c", pilot_id), find_batch_ids(state, [1]), (0, 1), 600, rho=0.0
+        )
         updates.append(run_after_rollback("train_round", session, build_round_request(0, pilot_id)))
 
     assert updates[0] == updates[1] != updates[2]

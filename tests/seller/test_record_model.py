@@ -1,4 +1,4 @@
-"""Seeded histories of commands and faults, against a model of records, patients and budgets."""
+"""Seeded histories of commands and faults, against `record_model` and each record's spending."""
 
 import copy
 import errno
@@ -7,62 +7,45 @@ import random
 import shutil
 from collections import Counter
 from contextlib import closing, suppress
-from dataclasses import dataclass, field
+from itertools import count
 
 import numpy as np
 import pytest
 
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.seller.records.batch_removal import discard_batch
 from lattice_exchange.seller.records.commit_plan import request_commit
-from lattice_exchange.seller.records.record_index import NO_LABEL
+from lattice_exchange.seller.records.corrections import correct_records
+from lattice_exchange.seller.records.feature_replacement import replace_features
+from lattice_exchange.seller.records.id_links import link_ids
+from lattice_exchange.seller.records.identifiers import find_keys, hash_ids
+from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import recover_store
+from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.state.accountant import EMPTY_CHECKPOINT, Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch
-from lattice_exchange.seller.state.undone_batches import list_ambiguous_undos
+from lattice_exchange.seller.state.documents import Batch, SketchScope
+from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 from tests.seller.crash_images import CrashRecorder, restore_image
 from tests.seller.harness import (
     FEATURES,
-    LABELS,
     ROWS,
     SCHEMA,
-    add_selection,
     create_state,
+    declare_distinct,
     erase_selection,
+    list_batch_ids,
+    write_selection,
+    write_sheet,
 )
+from tests.seller.record_model import Model, Record, RefusalError
 
-PATIENT_COUNT = 60
-RECORD_COUNT = 3 * PATIENT_COUNT
-RECORD_LIMIT = 2
-STEP_COUNT = 60
-
-
-@dataclass
-class Model:
-    """What a data directory should hold. Record `i` belongs to patient `i % PATIENT_COUNT`."""
-
-    labels: dict = field(default_factory=dict)
-    batch_ids: dict = field(default_factory=dict)  # Includes erased records, which use their limit.
-    erased_records: set = field(default_factory=set)
-    erased_patients: set = field(default_factory=set)
-    patient_ids: list = field(
-        default_factory=lambda: [f"{'pP'[i % 2]}{i // 2}" for i in range(PATIENT_COUNT)]
-    )
-
-    def add_records(self, indices, labels, batch_id):
-        for index, label in zip(indices, labels, strict=True):
-            patient = index % PATIENT_COUNT
-            used_count = sum(other % PATIENT_COUNT == patient for other in self.batch_ids)
-            is_blocked = index in self.erased_records or patient in self.erased_patients
-            if index in self.labels or not (is_blocked or used_count >= RECORD_LIMIT):
-                self.labels[index] = label
-                self.batch_ids.setdefault(index, batch_id)
-
-    def erase_records(self, indices):
-        self.erased_records.update(indices)
-        self.labels = {key: label for key, label in self.labels.items() if key not in indices}
+PATIENT_COUNT = 30
+RECORD_COUNT = 4 * PATIENT_COUNT
+STEP_COUNT = 80
+PILOT_RHO = 0.01
 
 
 class History:
@@ -71,9 +54,8 @@ class History:
     def __init__(self, directory, seed):
         self.random, self.directory = random.Random(seed), directory
         self.state, self.model = create_state(directory / "data"), Model()
-        with self.state.edit_settings() as settings:
-            settings.fingerprint_key = self.random.randbytes(32)
         self.backups, self.checkpoint, self.released_rhos = [], EMPTY_CHECKPOINT, Counter()
+        self.batch_ids, self.unused_indices = [], count(RECORD_COUNT)
 
     def close(self):
         self.state.close()
@@ -109,109 +91,134 @@ class History:
         restore_image(self.state.directory, image)
         self.state = SellerState(self.state.directory)
 
-    def add_file(self, indices, labels, patient_ids, **options):
-        options |= {"has_exact_ids": True, "corrects_labels": True}
-        arrays = {"features": FEATURES[indices].round(self.random.choice([4, 9])), "labels": labels}
+    def compare_outcomes(self, change_model, command):
+        """Run `command`, which must be refused exactly if `change_model` is. Return if it ran."""
+        try:
+            change_model()
+        except RefusalError:
+            with pytest.raises(LatticeError, match="nothing"):
+                command()
+            return False
+        self.run_command(command)
+        return True
 
-        def run_add():
-            try:
-                add_selection(
-                    self.state, indices, options, patients=patient_ids, record_id=indices, **arrays
-                )
-            except LatticeError as error:
-                if error.code is not ErrorCode.EMPTY_DATASET:
-                    raise
+    def write_file(self, file):
+        patients, labels, indices = map(list, zip(*file.values(), strict=True))
+        features = FEATURES[indices].round(self.random.choice([4, 9]))
+        arrays = {"features": features, "labels": labels, "patients": patients}
+        return write_selection(self.state, indices, record_id=list(file), **arrays)
 
-        earlier_ids = self.list_batch_ids()
-        self.run_command(run_add)
-        return max(set(self.list_batch_ids()) - set(earlier_ids), default=None)
+    def draw_patient(self):
+        return f"p{self.random.randrange(PATIENT_COUNT + 5)}"
 
-    def erase_names(self, **fields):
-        self.run_command(lambda: erase_selection(self.state, **fields))
+    def draw_export(self):
+        indices = self.random.sample(range(RECORD_COUNT), self.random.choice([3, 12, 30]))
+        file = {f"r{i}": Record(f"p{i % PATIENT_COUNT}", i % 2, i) for i in indices}
+        return {key: self.model.stored.get(key, record) for key, record in file.items()}
 
-    def list_batch_ids(self):
-        return [batch.batch_id for batch in self.state.get_all(Batch) if not batch.is_erased]
+    def draw_change(self, *names):
+        """Return a file of one stored record, in which one of the fields `names` is drawn anew."""
+        key = self.random.choice(sorted(self.model.stored))
+        values = {
+            "patient": self.draw_patient(),
+            "label": self.random.randrange(2),
+            "features": next(self.unused_indices),
+        }
+        name = self.random.choice(names)
+        return {key: self.model.stored[key]._replace(**{name: values[name]})}
 
-    def add_export(self, indices=None):
-        indices = indices or self.random.sample(
-            range(RECORD_COUNT), self.random.choice([3, 12, 30])
+    def add_export(self, file=None, distinct_ids=()):
+        file = file or self.draw_export()
+        source = self.write_file(file)
+        options = IngestionOptions(
+            **declare_distinct(self.state, record_id=["other", *distinct_ids])
         )
-        labels = [self.model.labels.get(index, LABELS[index]) for index in indices]
-        patient_ids = [self.model.patient_ids[index % PATIENT_COUNT] for index in indices]
-        self.model.add_records(indices, labels, self.add_file(indices, labels, patient_ids))
+        if self.compare_outcomes(
+            lambda: self.model.add_file(file, len(self.batch_ids), distinct_ids),
+            lambda: ingest_file(self.state, source, options),
+        ):
+            self.batch_ids.append(list_batch_ids(self.state)[-1])
 
-    def correct_label(self):
-        if self.model.labels:
-            index = self.random.choice(sorted(self.model.labels))
-            self.model.labels[index] ^= 1
-            self.add_export([index])
+    def add_contradiction(self):
+        self.add_export(self.draw_export() | self.draw_change(*Record._fields))
 
-    def correct_patient_id(self):
-        if self.model.labels:
-            index = self.random.choice(sorted(self.model.labels))
-            self.model.patient_ids[index % PATIENT_COUNT] += "+"
-            self.add_export([index])
+    def add_copy(self):
+        """Add known features under a new ID, which may be linked or declared distinct first."""
+        key, features = self.random.choice(sorted(self.model.seen_features))
+        new_id, statement = f"r{next(self.unused_indices)}", self.random.randrange(3)
+        record = self.model.stored.get(key, Record(self.draw_patient(), 0, 0))
+        if statement == 1:
+            self.link_names("record_id", new_id, key)
+        self.add_export({new_id: record._replace(features=features)}, [new_id] * (statement == 2))
 
-    def undo_wrong_export(self):
-        """Add a file with a wrong patient column and wrong labels, and erase its batch."""
-        indices = [RECORD_COUNT, *(i for i in self.model.labels if self.random.random() < 0.5)]
-        divisor = self.random.choice([1, 20])
-        patient_ids = [f"visit-{index // divisor}" for index in indices]
-        batch_id = self.add_file(indices, [0] * len(indices), patient_ids, merges_patients=True)
-        self.erase_names(batch_ids=[batch_id])
+    def link_names(self, role, first, second):
+        path = write_sheet(self.state, **{role: [first], "same_as": [second]})
+        self.compare_outcomes(
+            lambda: self.model.link_ids(first, second), lambda: link_ids(self.state, path)
+        )
+
+    def link_patients(self):
+        self.link_names("patient_id", self.draw_patient(), self.draw_patient())
+
+    def change_record(self, command, *names):
+        file = self.draw_change(*names, *Record._fields)
+        source = self.write_file(file)
+        self.compare_outcomes(
+            lambda: getattr(self.model, command.__name__)(file),
+            lambda: command(self.state, source, SimilarityOptions()),
+        )
+
+    def correct_record(self):
+        self.change_record(correct_records, "patient", "label")
+
+    def replace_record(self):
+        self.change_record(replace_features, "features", "features")
+
+    def erase_names(self, names, **fields):
+        self.compare_outcomes(
+            lambda: self.model.erase_ids(names), lambda: erase_selection(self.state, **fields)
+        )
 
     def erase_patient(self):
-        patient = self.random.randrange(PATIENT_COUNT)
-        self.erase_names(patient_ids=[self.model.patient_ids[patient]])
-        self.model.erased_patients.add(patient)
-        self.model.erase_records(range(patient, RECORD_COUNT, PATIENT_COUNT))
+        names = [self.draw_patient()]
+        self.erase_names(names, patient_ids=names)
 
     def erase_record(self):
-        index = self.random.randrange(RECORD_COUNT)
-        self.erase_names(**self.random.choice([{"indices": [index]}, {"record_ids": [str(index)]}]))
-        self.model.erase_records([index])
+        file = dict([self.draw_export().popitem()])
+        requests = [{"sources": [self.write_file(file)]}, {"record_ids": list(file)}]
+        self.erase_names(file, **self.random.choice(requests))
 
-    def erase_batch(self):
-        if not (batch_ids := self.list_batch_ids()):
-            return
-        batch_id = self.random.choice(batch_ids)
-        indices = [index for index, key in self.model.batch_ids.items() if key == batch_id]
-        is_committed = self.state.get_batch(batch_id).is_committed
-        if is_committed:
-            self.model.erase_records(indices)
+    def remove_batch(self):
+        batch_id = self.random.choice(list_batch_ids(self.state))
+        number = self.batch_ids.index(batch_id)
+        if self.random.random() < 0.3:
+            self.erase_names(self.model.batches[number], batch_ids=[batch_id])
+        elif batch_id in Accountant(self.state).list_released_batch_ids():
+            with pytest.raises(LatticeError, match="was committed"):
+                discard_batch(self.state, batch_id)
         else:
-            for index in indices:
-                self.model.labels.pop(index, None)
-                del self.model.batch_ids[index]
-        if len(batch_ids) == 1:  # Every batch is withdrawn, and pays for no further record.
-            self.model.erased_patients.update(i % PATIENT_COUNT for i in self.model.batch_ids)
-        try:
-            self.erase_names(batch_ids=[batch_id])
-        except LatticeError as error:
-            # Only a lost history can have spent under the ID of an uncommitted batch.
-            is_spent = any(entry.batch_id == batch_id for entry in self.checkpoint.spending)
-            if is_committed or not is_spent or "--uncommitted" not in str(error):
-                raise
-            self.erase_names(batch_ids=[batch_id], was_committed=False)
+            assert not self.state.get_batch(batch_id).is_committed
+            self.model.discard_batch(number)
+            self.run_command(lambda: discard_batch(self.state, batch_id))
 
     def commit_batches(self):
         request_commit(RecordStore(self.state, SCHEMA))
 
     def release_pilot(self):
-        """Connect, and train on every patient of a committed batch."""
+        """Connect, and train on every record of a committed batch."""
         accountant = Accountant(self.state)
         accountant.merge_remote_checkpoint(self.checkpoint)
-        for batch in list_ambiguous_undos(self.state):
-            assert any(entry.batch_id == batch.batch_id for entry in self.checkpoint.spending)
-            erase_selection(self.state, was_committed=False)
-        batch_ids = [batch.batch_id for batch in self.state.get_all(Batch) if batch.is_committed]
-        accountant.charge_batches(dict.fromkeys(batch_ids, compute_gaussian_curve(0.01)), "pilot")
+        batches = [x for x in self.state.get_all(Batch) if x.is_committed and not x.is_withdrawn]
+        batch_ids = tuple(batch.batch_id for batch in batches)
+        new_ids = tuple(batch.batch_id for batch in batches if not batch.buffered_delta)
+        SketchAccountant(self.state).charge_counts(SketchScope(0.002, new_ids, batch_ids))
+        accountant.charge_batches(
+            dict.fromkeys(batch_ids, compute_gaussian_curve(PILOT_RHO)), "pilot"
+        )
         self.checkpoint = accountant.report_checkpoint()
-        entries = self.read_entries().items()
-        for patient in {
-            i % PATIENT_COUNT for i, entry in entries if entry["budget_batch_id"] in batch_ids
-        }:
-            self.released_rhos[patient] += 0.01
+        labels = RecordStore(self.state, SCHEMA).select_labels(batch_ids)
+        for key, row in zip(self.model.stored, self.find_stored_rows(), strict=True):
+            self.released_rhos[key] += PILOT_RHO * (labels[row] >= 0)
 
     def create_backup(self):
         self.state.close()
@@ -225,50 +232,54 @@ class History:
         self.load_image(image)
         self.model = copy.deepcopy(model)
 
-    def read_entries(self):
-        store = RecordStore(self.state, SCHEMA)
-        metadata, rows = store.map_metadata(), store.map_rows()
-        is_stored = metadata["label"] != NO_LABEL
-        indices = (
-            np.abs(rows[is_stored, None] - ROWS[: RECORD_COUNT + 1].astype(int))
-            .sum(axis=2)
-            .argmin(axis=1)
-            .tolist()
-        )
-        assert not rows[~is_stored].any()
-        assert len(set(indices)) == len(indices)
-        return dict(zip(indices, metadata[is_stored], strict=True))
+    def find_named_keys(self, role, names):
+        ids = hash_ids(np.array(names, str), self.state.get_settings().fingerprint_key)
+        return find_keys(RecordStore(self.state, SCHEMA).map_index(), role, ids)
+
+    def find_stored_rows(self):
+        keys = self.find_named_keys("record_id", list(self.model.stored))
+        return RecordStore(self.state, SCHEMA).map_index().find_rows(keys)
 
     def check_invariants(self, *, is_connected):
-        entries, budget = self.read_entries(), Accountant(self.state).get_budget()
-        assert {index: entry["label"] for index, entry in entries.items()} == self.model.labels
-        units = {
-            (i % PATIENT_COUNT, int(entry["patient"]), int(entry["budget_batch_id"]))
-            for i, entry in entries.items()
-        }
-        assert len(units) == len({unit[0] for unit in units}) == len({unit[1] for unit in units})
-        for patient, _, batch_id in units if is_connected else ():
-            charged_rho = get_rho(budget.get_spending(batch_id, "pilot").divergences, 4)
-            assert self.released_rhos[patient] <= charged_rho + 1e-9
+        store, expected = RecordStore(self.state, SCHEMA), self.model.stored.values()
+        index, rows = store.map_index(), self.find_stored_rows()
+        assert sorted(rows) == np.flatnonzero(index.is_stored).tolist()
+        assert not store.map_rows()[~index.is_stored].any()
+        differences = store.map_rows()[rows].astype(int) - ROWS[[x.features for x in expected]]
+        assert np.abs(differences).max(initial=0) <= 1
+        entries, budget = index.metadata[rows], Accountant(self.state).get_budget()
+        assert entries["label"].tolist() == [x.label for x in expected]
+        patients = self.find_named_keys("patient_id", [x.patient for x in expected])
+        np.testing.assert_array_equal(entries["patient"], patients)
+        budget_ids = entries["budget_batch_id"].tolist()
+        assert len(set(zip(patients, budget_ids, strict=True))) == len(set(patients))
+        assert set(budget_ids) <= {0, *list_batch_ids(self.state)}
+        for key, batch_id in zip(self.model.stored, budget_ids, strict=True):
+            if is_connected and batch_id:
+                charged_rho = get_rho(budget.get_spending(batch_id, "pilot").divergences, 4)
+                assert self.released_rhos[key] <= charged_rho + 1e-9
 
 
-@pytest.mark.parametrize("seed", [*range(8), 18, 42])
+@pytest.mark.parametrize("seed", range(10))
 def test_node_agrees_with_the_model(tmp_path, seed):
     weights = {
         History.add_export: 6,
-        History.correct_label: 1,
-        History.correct_patient_id: 2,
-        History.undo_wrong_export: 2,
+        History.add_contradiction: 1,
+        History.add_copy: 2,
+        History.link_patients: 2,
+        History.correct_record: 2,
+        History.replace_record: 2,
         History.erase_patient: 1,
-        History.erase_record: 2,
-        History.erase_batch: 2,
+        History.erase_record: 1,
+        History.remove_batch: 3,
         History.commit_batches: 3,
-        History.release_pilot: 3,
-        History.create_backup: 1,
+        History.release_pilot: 4,
+        History.create_backup: 2,
         History.restore_backup: 1,
     }
     with closing(History(tmp_path, seed)) as history:
         history.create_backup()
         for step in history.random.choices(list(weights), list(weights.values()), k=STEP_COUNT):
+            step = step if history.model.stored else History.add_export
             step(history)
             history.check_invariants(is_connected=step is History.release_pilot)

@@ -10,7 +10,7 @@ from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.training_messages import TrainingUpdate
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
-from lattice_exchange.seller.records.ingestion import check_file, ingest_file
+from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.documents import Batch
@@ -33,13 +33,15 @@ from tests.seller.harness import (
 def test_repeated_and_known_records_get_no_new_budget(state):
     first = add_selection(state, [*range(100), 3, 3])
     second_source = write_selection(state, np.arange(60, 200))
-    checked, second = check_file(state, second_source), ingest_file(state, second_source)
+    options = IngestionOptions(has_no_patients=True)
+    checked = ingest_file(state, second_source, options, is_dry_run=True)
+    second = ingest_file(state, second_source, options)
 
     assert (first.record_count, first.duplicate_count, first.known_count) == (100, 2, 0)
     assert (second.record_count, second.duplicate_count, second.known_count) == (100, 0, 40)
-    assert (checked.record_count, checked.batch_id, second.batch_id) == (100, None, 2)
+    assert (checked.record_count, checked.batch_id) == (100, None)
     store = RecordStore(state, SCHEMA)
-    labels = store.select_labels([1, 2])
+    labels = store.select_labels([first.batch_id, second.batch_id])
     np.testing.assert_array_equal(store.map_rows()[labels >= 0], ROWS[:200])
     np.testing.assert_array_equal(labels[labels >= 0], LABELS[:200])
 
@@ -68,13 +70,12 @@ def test_named_columns_are_read_in_the_order_of_the_schema(tmp_path):
         (FEATURES[:50], LABELS[:50], ErrorCode.EMPTY_DATASET),
     ],
 )
-def test_refused_file_changes_nothing(state, tmp_path, features, labels, expected_code):
+def test_refused_file_changes_nothing(state, features, labels, expected_code):
     add_selection(state, np.arange(100))
     stored_bytes = read_stored_bytes(state.directory / "records")
-    np.savez(tmp_path / "b.npz", features=features, labels=labels)
 
     with pytest.raises(LatticeError) as raised:
-        ingest_file(state, SourceFile(tmp_path / "b.npz"))
+        add_selection(state, np.arange(len(labels)), features=features, labels=labels)
 
     assert raised.value.code == expected_code
     assert len(state.get_all(Batch)) == 1
@@ -102,7 +103,9 @@ def test_patient_bears_the_squared_cost_of_its_records(node, gateway):
     opened = gateway.send_request(build_open_request(gateway.enroll_node()))
 
     assert gateway.sketch.header.rho == 0.06
-    expected_rho = 4 * 0.06 * 1.08 + (4 + 1) * 1e-4 + get_rho(compute_verdict_curve(4 * 0.06), 4)
+    expected_rho = (
+        4 * 0.06 * 1.08 + (4 + 1 + 8) * 1e-4 + get_rho(compute_verdict_curve(4 * 0.06), 4)
+    )
     assert initial_rho - gateway.heartbeat.budget.sketch_rho == pytest.approx(expected_rho)
     assert opened.row_count == pytest.approx(1_500, abs=500)
     assert isinstance(gateway.send_request(build_round_request(0)), TrainingUpdate)
@@ -115,13 +118,12 @@ def test_checkpoint_does_not_show_that_a_batch_is_empty(node, gateway, is_withdr
     with node.open_clinic() as clinic:
         add_selection(clinic.state, np.arange(1_000))
         add_selection(clinic.state, [2_999])
-        erase_selection(clinic.state, [2_999], batch_ids=[2] if is_withdrawn else [])
+        erase_selection(clinic.state, [2_999], batch_numbers=[2] if is_withdrawn else [])
         clinic.request_commit()
 
     gateway.enroll_node()
 
-    charged_ids = [entry.batch_id for entry in gateway.checkpoint.spending]
-    assert charged_ids == ([1] if is_withdrawn else [1, 2])
+    assert len(gateway.checkpoint.spending) == (1 if is_withdrawn else 2)
 
 
 def test_node_without_records_refuses_a_second_schema(node, gateway):

@@ -23,7 +23,9 @@ from tests.seller.harness import (
     add_selection,
     build_open_request,
     build_round_request,
+    correct_by_sheet,
     erase_selection,
+    list_batch_ids,
 )
 
 
@@ -45,7 +47,7 @@ def test_second_withdrawal_ends_no_unrelated_segment(clinic, gateway):
         gateway.enroll_node(number)
 
     reports = [
-        erase_selection(clinic.state, batch_ids=[i], withdraws_evidence=True) for i in (1, 1, 2)
+        erase_selection(clinic.state, batch_numbers=[i], withdraws_evidence=True) for i in (1, 1, 2)
     ]
 
     assert [report.ended_segments for report in reports] == [(1,), (), ()]
@@ -57,21 +59,19 @@ def test_withdrawal_ends_the_segment_with_the_relabelled_records(clinic, gateway
     add_selection(clinic.state, np.arange(3_000), labels=np.append([2] * 20, LABELS[20:]))
     clinic.request_commit()
     gateway.enroll_node(1)
-    add_selection(clinic.state, np.arange(20), {"corrects_labels": True})
+    correct_by_sheet(clinic.state, record_id=np.arange(20), label=LABELS[:20])
     add_new_records(clinic.state, 7_000, seed=2)
     clinic.request_commit()
     gateway.enroll_node(2)
 
-    report = erase_selection(clinic.state, batch_ids=[1], withdraws_evidence=True)
+    report = erase_selection(clinic.state, batch_numbers=[1], withdraws_evidence=True)
 
     assert report.ended_segments == (1, 2)
 
 
 def test_relabelled_records_are_not_counted_as_listed(node, commitment_id):
     with node.open_clinic() as clinic:
-        add_selection(
-            clinic.state, np.arange(500), {"corrects_labels": True}, labels=1 - LABELS[:500]
-        )
+        correct_by_sheet(clinic.state, record_id=np.arange(500), label=1 - LABELS[:500])
 
         for counts in (clinic.get_status(), clinic.plan_commit()):
             assert (counts.listed_count, counts.buffered_count, counts.left_out_count) == (
@@ -130,7 +130,9 @@ def test_patients_over_a_lowered_ceiling_are_not_sketched_again(clinic, gateway)
     add_new_records(clinic.state, 3_000, seed=1, patients=np.arange(3_000))
     clinic.request_commit()
     gateway.enroll_node(1)
-    Accountant(clinic.state).charge_batches({1: compute_gaussian_curve(0.6)}, "pilot")
+    Accountant(clinic.state).charge_batches(
+        {list_batch_ids(clinic.state)[0]: compute_gaussian_curve(0.6)}, "pilot"
+    )
     clinic.set_ceiling(5)
 
     add_new_records(clinic.state, 11_000, seed=2, patients=np.arange(11_000))

@@ -17,7 +17,7 @@ from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.state import checkpoint_file
 from lattice_exchange.seller.state.documents import NoisySize
 from testing.cli import run_lattice, run_lattice_json
-from tests.seller.harness import add_selection
+from tests.seller.harness import add_selection, list_batch_ids
 
 FULL_DISK_ERROR = OSError(errno.ENOSPC, "No space left on device")
 
@@ -92,7 +92,7 @@ def test_negative_noisy_sizes_do_not_inflate_the_unit_count(state):
     noisy_counts = [120, -60, 80, -100]
     for index in range(len(noisy_counts)):
         add_selection(state, [index])
-    for batch_id, count in enumerate(noisy_counts, 1):
+    for batch_id, count in zip(list_batch_ids(state), noisy_counts, strict=True):
         batch = state.get_batch(batch_id)
         batch.noisy_size = NoisySize(count, count)
         state.put_document(batch, batch_id)
@@ -102,4 +102,4 @@ def test_negative_noisy_sizes_do_not_inflate_the_unit_count(state):
         engine.commit_batches()
         result = engine.commit_records("s0", 1, duplicate_allowance=1.25)
 
-    assert result.unit_counts == {1: 24, 2: 1, 3: 16, 4: 1}
+    assert list(result.unit_counts.values()) == [24, 1, 16, 1]

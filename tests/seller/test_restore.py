@@ -4,6 +4,7 @@ import shutil
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
 from lattice_exchange.protocol import seller_messages as messages
@@ -13,8 +14,6 @@ from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.protocol.training_messages import TrainingUpdate
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
-from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
-from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON, Accountant
 from testing.waiting import wait_until
 from tests.seller.harness import (
@@ -22,6 +21,7 @@ from tests.seller.harness import (
     build_open_request,
     build_round_request,
     erase_selection,
+    list_batch_ids,
     write_records,
 )
 
@@ -185,12 +185,13 @@ def test_lost_batch_that_returns_in_several_files_gets_no_new_budget(state, tmp_
     accountant.merge_checkpoint(messages.Checkpoint(7, 1, (lost_spending,)))
 
     for seed in (1, 2, 3):
-        source = SourceFile(write_records(tmp_path / "part.npz", 100, seed))
-        report = ingest_file(state, source, IngestionOptions(is_never_released=seed == 3))
-        assert (report.batch_id, report.inherits_spending) == (seed + 1, seed != 3)
+        report = add_new_records(state, 100, seed, {"is_never_released": seed == 3})
+        assert report.inherits_spending == (seed != 3)
 
     budget = accountant.get_budget()
-    spent_rhos = [get_rho(budget.get_spending(key, "pilot").divergences, 4) for key in (2, 3, 4)]
+    spent_rhos = [
+        get_rho(budget.get_spending(key, "pilot").divergences, 4) for key in list_batch_ids(state)
+    ]
     assert spent_rhos == [0.5, 0.5, 0.0]
 
 
@@ -270,6 +271,9 @@ def test_false_checkpoint_neither_lowers_spending_nor_damages_the_state(state):
     accountant.merge_remote_checkpoint(messages.Checkpoint(100, 0, lower_spending))
     for invalid in (
         messages.Checkpoint(2**53, 0, ()),
+        messages.Checkpoint(
+            200, 0, tuple(replace(spending[0], batch_id=i) for i in range(2, 2_002))
+        ),
         messages.Checkpoint(200, 0, (messages.Spending(1, "pilot", (1.0,)),)),
     ):
         with pytest.raises(LatticeError, match="invalid_request"):

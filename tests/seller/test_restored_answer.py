@@ -8,7 +8,7 @@ from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.segments import end_segment
 from lattice_exchange.seller.state.sketch_costs import compute_sketch_costs
-from tests.seller.harness import add_new_records
+from tests.seller.harness import add_new_records, list_batch_ids
 
 ANSWER_COST = compute_sketch_costs(0.25, records_per_unit=1).answer
 
@@ -29,21 +29,12 @@ def segment_id(node, gateway):
 
 
 def get_sketch_spending(state):
-    return Accountant(state).get_budget().get_spending(1, "sketch").divergences
+    return (
+        Accountant(state).get_budget().get_spending(list_batch_ids(state)[0], "sketch").divergences
+    )
 
 
-@pytest.mark.parametrize(
-    "witness",
-    [
-        "checkpoint_file",
-        pytest.param(
-            "exchange",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="its checkpoint names no segment"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("witness", ["checkpoint_file", "exchange"])
 def test_answer_in_a_snapshot_before_its_verdict_is_counted_once(
     node, gateway, segment_id, witness
 ):
@@ -54,7 +45,7 @@ def test_answer_in_a_snapshot_before_its_verdict_is_counted_once(
         Accountant(clinic.state).merge_remote_checkpoint(gateway.checkpoint)
         end_segment(clinic.state, 1)
 
-        batch = clinic.state.get_batch(1)
+        batch = clinic.state.get_batch(list_batch_ids(clinic.state)[0])
         assert batch.buffered_cost == get_sketch_spending(clinic.state)
         assert batch.buffered_delta >= 2 * ANSWER_DELTA + COUNT_DELTA
         assert clinic.plan_commit().sketch_rho == 0.03
@@ -68,10 +59,12 @@ def test_answer_is_added_to_equal_spending_on_another_segment(node, segment_id):
         end_segment(clinic.state, 1)
 
         expected_cost = add_curves(get_sketch_spending(clinic.state), ANSWER_COST)
-        assert clinic.state.get_batch(1).buffered_cost == expected_cost
+        assert (
+            clinic.state.get_batch(list_batch_ids(clinic.state)[0]).buffered_cost == expected_cost
+        )
 
 
-def test_answer_is_added_to_larger_spending_that_only_the_exchange_reports(
+def test_answer_is_added_to_larger_spending_that_does_not_name_its_segment(
     node, gateway, segment_id
 ):
     spending = tuple(
@@ -80,9 +73,11 @@ def test_answer_is_added_to_larger_spending_that_only_the_exchange_reports(
     )
 
     with node.open_clinic() as clinic:
-        checkpoint = replace(gateway.checkpoint, spending=spending)
+        checkpoint = replace(gateway.checkpoint, spending=spending, paid_segment_ids=())
         Accountant(clinic.state).merge_remote_checkpoint(checkpoint)
         end_segment(clinic.state, 1)
 
         expected_cost = add_curves(get_sketch_spending(clinic.state), ANSWER_COST)
-        assert clinic.state.get_batch(1).buffered_cost == expected_cost
+        assert (
+            clinic.state.get_batch(list_batch_ids(clinic.state)[0]).buffered_cost == expected_cost
+        )

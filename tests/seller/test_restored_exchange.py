@@ -49,7 +49,7 @@ def test_paused_node_replaces_a_restored_commitment(
         clinic.request_commit()
         gateway.enroll_node(2)
         if withdraws_evidence:
-            erase_selection(clinic.state, batch_ids=[1], withdraws_evidence=True)
+            erase_selection(clinic.state, batch_numbers=[1], withdraws_evidence=True)
         clinic.update_policy(paused=True)
         clinic.wait_for_listing(300)
         node.kill()
@@ -128,7 +128,7 @@ def test_node_keeps_only_its_own_pilots_and_drops_withdrawn_ones(node, gateway, 
     assert gateway.send_request(GetPilotCopy(copy.pilot_id)) == later_copy
 
     with node.open_clinic() as clinic:
-        erase_selection(clinic.state, batch_ids=[1], withdraws_evidence=True)
+        erase_selection(clinic.state, batch_numbers=[1], withdraws_evidence=True)
 
     assert gateway.send_request(ListPilotCopies()) == PilotCopyList(())
     assert gateway.send_request(GetPilotCopy(copy.pilot_id)) == messages.RefusalCode.UNKNOWN_PILOT

@@ -9,9 +9,7 @@ from lattice_exchange.models import clipping
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.protocol.training_messages import MAX_MAGNITUDE
-from lattice_exchange.seller.records.ingestion import ingest_file
 from lattice_exchange.seller.records.record_store import RecordStore
-from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.records.subnormals import IS_FLUSH_SUPPORTED
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.documents import TrainingSession
@@ -19,16 +17,19 @@ from tests.seller.harness import (
     CLASS_COUNT,
     SCHEMA,
     WIDTH,
+    add_new_records,
     build_open_request,
     build_round_request,
-    write_records,
+    find_batch_ids,
 )
 
 
-def run_step(state, batch_ids, parameters, learning_rate, seed, **settings):
-    """Return the noisy gradient sum of one step on all records of `batch_ids`."""
+def run_step(state, batch_numbers, parameters, learning_rate, seed, **settings):
+    """Return the noisy gradient sum of one step on all records of `batch_numbers`."""
     request = build_open_request("c", sampling_rate=1.0, **settings)
-    session = TrainingSession(request, batch_ids, class_ids=(0, 1), unit_count=1, rho=0.0)
+    session = TrainingSession(
+        request, find_batch_ids(state, batch_numbers), class_ids=(0, 1), unit_count=1, rho=0.0
+    )
     trainer = Trainer(
         session, SCHEMA, RecordStore(state, SCHEMA), np.random.default_rng(seed).bytes
     )
@@ -40,10 +41,8 @@ def run_step(state, batch_ids, parameters, learning_rate, seed, **settings):
 
 @pytest.mark.parametrize("hidden_units", [0, 32])
 @pytest.mark.parametrize("scale", [0.0, 1e-30, 1.0, 1e3, MAX_MAGNITUDE])
-def test_one_more_record_moves_the_sum_by_at_most_the_clip_norm(
-    state, tmp_path, hidden_units, scale
-):
-    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+def test_one_more_record_moves_the_sum_by_at_most_the_clip_norm(state, hidden_units, scale):
+    add_new_records(state, 200, seed=1)
     parameter_count = Architecture(WIDTH, hidden_units, CLASS_COUNT).parameter_count
     parameters = (np.random.default_rng(0).uniform(-1, 1, parameter_count) * scale).astype("<f4")
     # Equal seeds give equal noise, and this little of it makes the rounding grid negligible.
@@ -52,15 +51,15 @@ def test_one_more_record_moves_the_sum_by_at_most_the_clip_norm(
 
     distances = []
     for seed in range(2, 14):
-        report = ingest_file(state, SourceFile(write_records(tmp_path / "one.npz", 1, seed)))
-        neighbor_sum = run_step(state, (1, report.batch_id), parameters, 1e6, seed=0, **settings)
+        add_new_records(state, 1, seed)
+        neighbor_sum = run_step(state, (1, seed), parameters, 1e6, seed=0, **settings)
         distances.append(np.linalg.norm(neighbor_sum - gradient_sum))
 
     assert max(distances) == pytest.approx(0.5, rel=1e-3)
 
 
-def test_update_has_the_stated_noise_and_no_low_bits(state, tmp_path):
-    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+def test_update_has_the_stated_noise_and_no_low_bits(state):
+    add_new_records(state, 200, seed=1)
     parameters = np.zeros(Architecture(WIDTH, 512, CLASS_COUNT).parameter_count, "<f4")
     settings = {"hidden_units": 512, "noise_multiplier": 3.0, "clip_norm": 2.0}
 
@@ -70,9 +69,11 @@ def test_update_has_the_stated_noise_and_no_low_bits(state, tmp_path):
     np.testing.assert_array_equal(first % 0.5, 0)
 
 
-def build_trainer(state, batch_ids, class_ids=(0, 1), random_bytes=os.urandom, **settings):
+def build_trainer(state, batch_numbers, class_ids=(0, 1), random_bytes=os.urandom, **settings):
     request = build_open_request("c", **settings)
-    session = TrainingSession(request, batch_ids, class_ids, unit_count=300, rho=0.0)
+    session = TrainingSession(
+        request, find_batch_ids(state, batch_numbers), class_ids, unit_count=300, rho=0.0
+    )
     return Trainer(session, SCHEMA, RecordStore(state, SCHEMA), random_bytes)
 
 
@@ -80,9 +81,9 @@ def sample_weights(trainer):
     return np.concatenate([rows.weights for rows in trainer.sample_batch()])
 
 
-def test_rows_in_a_step_depend_on_the_noisy_count_only(state, tmp_path):
+def test_rows_in_a_step_depend_on_the_noisy_count_only(state):
     for row_count, seed in ((200, 1), (201, 2)):
-        ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", row_count, seed)))
+        add_new_records(state, row_count, seed)
     selections = [((1,), (0, 1)), ((2,), (0, 1)), ((2,), (0,))]
 
     batches = [sample_weights(build_trainer(state, *ids, sampling_rate=1.0)) for ids in selections]
@@ -94,8 +95,8 @@ def test_rows_in_a_step_depend_on_the_noisy_count_only(state, tmp_path):
     assert np.mean(sizes) == pytest.approx(0.05 * 725, rel=0.02)
 
 
-def test_padding_has_no_gradient(state, tmp_path):
-    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+def test_padding_has_no_gradient(state):
+    add_new_records(state, 200, seed=1)
     trainer = build_trainer(state, (1,), class_ids=(), sampling_rate=1.0, noise_multiplier=1e-9)
 
     update = trainer.run_round(build_round_request(0))
@@ -103,8 +104,8 @@ def test_padding_has_no_gradient(state, tmp_path):
     assert np.abs(np.frombuffer(update, "<f4")).max() < 1e-8
 
 
-def test_no_request_makes_a_gradient_overflow(state, tmp_path, monkeypatch):
-    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+def test_no_request_makes_a_gradient_overflow(state, monkeypatch):
+    add_new_records(state, 200, seed=1)
     generator, finite_flags = np.random.default_rng(0), []
     compute_norms = clipping._compute_gradient_norms
 
@@ -130,8 +131,8 @@ def test_no_request_makes_a_gradient_overflow(state, tmp_path, monkeypatch):
     assert finite_flags == [True] * 4
 
 
-def test_steps_run_without_subnormal_numbers(state, tmp_path, monkeypatch):
-    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+def test_steps_run_without_subnormal_numbers(state, monkeypatch):
+    add_new_records(state, 200, seed=1)
     factors = np.full((64, 64), 1e-21, np.float32)
     monkeypatch.setattr(PrivateTrainer, "run_round", lambda *_, **__: factors @ factors)
 

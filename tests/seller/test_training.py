@@ -17,16 +17,14 @@ from lattice_exchange.protocol.training_messages import (
     TrainingOpened,
     TrainingUpdate,
 )
-from lattice_exchange.seller.records.ingestion import ingest_file
-from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.documents import Reservation
 from testing.waiting import wait_until
 from tests.seller.harness import (
     PARAMETER_COUNT,
     WIDTH,
+    add_new_records,
     build_open_request,
     build_round_request,
-    write_records,
 )
 
 
@@ -186,7 +184,7 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
     assert isinstance(gateway.send_request(job), TrainingOpened)
 
     with node.open_clinic() as clinic:
-        ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 7_000, seed=2)))
+        add_new_records(clinic.state, 7_000, seed=2)
         clinic.request_commit()
         new_commitment_id = gateway.enroll_node(2)
         offered = gateway.heartbeat.budget

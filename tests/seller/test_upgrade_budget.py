@@ -5,6 +5,7 @@ from contextlib import closing
 
 import pytest
 
+from lattice_exchange.migrations.seller.directory import migrate_data_directory
 from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.privacy.budget import PURPOSES
 from lattice_exchange.seller.state.database import SellerState
@@ -18,6 +19,7 @@ def test_unlisted_batch_keeps_the_budget_shares_of_the_first_release(tmp_path):
     with closing(sqlite3.connect(directory / "state.sqlite")) as database, database:
         assert database.execute("DELETE FROM documents WHERE kind = 'Commitment'").rowcount
 
+    migrate_data_directory(directory)
     with closing(SellerState(directory)) as state:
         accountant = SketchAccountant(state)
         assert accountant.can_afford(1, 0.125)

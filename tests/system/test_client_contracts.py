@@ -419,7 +419,8 @@ def test_spent_epsilon_does_not_fall_when_a_batch_is_erased(cluster, page):
     epsilon = get_seller_status(cluster, "s0003").remaining_budget["spent_epsilon"]
     config_option = "--config", cluster.state.get_process("s0003").config_file
 
-    run_lattice("seller", "erase", "--batch", 1, *config_option)
+    (batch,) = run_lattice_json("seller", "budget", *config_option)
+    run_lattice("seller", "erase", "--batch", batch["batch_id"], *config_option)
     run_lattice("seller", "ceiling", 11, *config_option)
 
     def get_new_budget():

@@ -55,14 +55,20 @@ class GuideRunner:
 def write_clinic_files(cluster, directory):
     with np.load(cluster.market.root.parent / "clinic.npz") as arrays:
         features, labels = arrays["features"], arrays["labels"]
-    np.savez(directory / "records.npz", features=features[:7_000], labels=labels[:7_000])
-    np.savez(directory / "withdrawn.npz", features=features[:10], labels=labels[:10])
+    for name, count in (("records", 7_000), ("withdrawn", 10)):
+        ids = {"record_id": np.arange(count), "patient_id": np.arange(count)}
+        np.savez(directory / name, features=features[:count], labels=labels[:count], **ids)
     # Enough new records for a second segment: each keeps only the label's shift.
     indices, random = np.arange(12_000) % len(labels), np.random.default_rng(0)
     shifts = np.where(np.abs(features) > 2.5, features, 0)[indices]
     frame = pd.DataFrame(random.normal(shifts)).add_prefix("feature_").assign(label=labels[indices])
     frame["patient"] = [f"P-{index // 3:04}" for index in range(len(frame))]
+    frame["image"] = [f"IMG-{index:05}" for index in range(len(frame))]
     frame.to_csv(directory / "new-records.csv", index=False)
+    retaken = frame[-3:].rename(columns={"image": "record_id"})
+    retaken.assign(feature_0=retaken["feature_0"] + 2).to_csv(
+        directory / "retaken.csv", index=False
+    )
 
 
 def admit_clinic(cluster, seller_id):
@@ -116,15 +122,18 @@ def test_guide(cluster, tmp_path):
         guide.run_next_block("add")
         with pytest.raises(LatticeError, match="commitment_replaced"):
             buyer.settle_quote(quote, idempotency_key="order-2")
+        for command in ("link-ids", "correct-records", "replace-features"):
+            guide.run_next_block(command)
+        assert guide.run_command("status")["segment_count"] == 2
         assert payment.payment_id in guide.run_next_block("budget")
         record_count = guide.run_command("status")["record_count"]
         guide.run_next_block("erase")
 
         assert guide.blocks == []
         assert find_quote(buyer, task) is None
-        assert guide.run_command("status")["record_count"] == record_count - 12
+        assert guide.run_command("status")["record_count"] == record_count - 13
         budgets = guide.run_command("budget")
-        assert [budget["privacy_unit"] for budget in budgets] == ["record", "patient"]
+        assert [budget["privacy_unit"] for budget in budgets] == ["patient", "patient"]
         assert all(0 < budget["spent_epsilon"] <= 8 for budget in budgets)
     key_body = (tmp_path / "tls" / "key.pem").read_text().splitlines()[1]
     assert key_body not in json.dumps(guide.run_command("sent"))

@@ -2,7 +2,8 @@
 
 import json
 import secrets
-import shutil
+
+import numpy as np
 
 from testing.guides import build_environment, read_code_blocks, run_code
 from testing.markets import generate_test_market
@@ -18,7 +19,9 @@ lattice operator parties --json > parties.json
 
 def test_each_role_starts_from_its_own_configuration(tmp_path):
     market = generate_test_market(tmp_path, seller_count=1)
-    shutil.copy(market.get_seller_path("s0000"), tmp_path / "records.npz")
+    with np.load(market.get_seller_path("s0000")) as arrays:
+        ids = np.arange(len(arrays["labels"]))
+        np.savez(tmp_path / "records.npz", **arrays, record_id=ids)
     # The guide uses fixed ports, so concurrent runs need different addresses.
     subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
     hosts = {name: f"{subnet}.{index}" for index, name in enumerate(HOST_VARIABLES, start=1)}

@@ -12,6 +12,7 @@ import msgspec
 import typer
 
 from lattice_exchange.cli.file_options import ExcludedColumnsOption
+from lattice_exchange.cli.option_checks import require_exclusive_options
 from lattice_exchange.cli.output import (
     JsonOption,
     print_fields,
@@ -19,16 +20,25 @@ from lattice_exchange.cli.output import (
     show_progress,
 )
 from lattice_exchange.datasets.table import ColumnNames
+from lattice_exchange.migrations.seller.directory import (
+    load_migrated_config,
+    migrate_data_directory,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formatting import format_time
 from lattice_exchange.seller.clinic import Clinic, NodeStatus
-from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.node.joining import CONFIG_FILE_NAME, join_market
 from lattice_exchange.seller.node.node import run_node
 from lattice_exchange.seller.records import ingestion
+from lattice_exchange.seller.records.batch_removal import discard_batch
 from lattice_exchange.seller.records.commit_plan import CommitPlan, require_complete_plan
+from lattice_exchange.seller.records.corrections import correct_records
 from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
+from lattice_exchange.seller.records.feature_replacement import replace_features
+from lattice_exchange.seller.records.id_assignment import assign_ids
+from lattice_exchange.seller.records.id_links import link_ids
 from lattice_exchange.seller.records.ingestion import IngestionOptions
+from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON
 from lattice_exchange.seller.state.segments import find_quotable_id, is_publication_deferred
@@ -57,16 +67,8 @@ PatientLimitOption = Annotated[
 RecordOption = Annotated[
     str | None, typer.Option(help="Identifies a record across exports. Default: record_id.")
 ]
-CorrectionOption = Annotated[
-    bool | None,
-    typer.Option(
-        "--correct-labels/--keep-labels",
-        help="What to do if a stored record has another label in the file. Default: refuse.",
-        show_default=False,
-    ),
-]
 WithoutPatientsOption = Annotated[
-    bool, typer.Option("--without-patients", help="The file has no patient of an earlier batch.")
+    bool, typer.Option("--without-patients", help="Each record is the only one of its patient.")
 ]
 NeverReleasedOption = Annotated[
     bool, typer.Option("--never-released", help="After a restore: no lost batch had these records.")
@@ -75,23 +77,16 @@ ExtremeRowsOption = Annotated[
     bool,
     typer.Option("--clip-extreme-rows", help="Scale down rows far from all others, not refuse."),
 ]
-SpellingOption = Annotated[
-    bool | None,
+DistinctIdsOption = Annotated[
+    Path | None,
     typer.Option(
-        "--exact-ids/--normalized-ids",
-        help="Whether IDs that differ only in letter case, spacing or number format are different "
-        "IDs or the same. Default: refuse, unless the records show it.",
-        show_default=False,
+        "--distinct-ids",
+        help="A CSV file with a column record_id or patient_id: IDs that only resemble others.",
     ),
 ]
-MergeOption = Annotated[
-    bool | None,
-    typer.Option(
-        "--merge-patients/--keep-patients",
-        help="Let the file unite any stored patients, or leave each stored record with its "
-        "patient. Default: link corrected IDs, and refuse to unite many.",
-        show_default=False,
-    ),
+ConflictsOption = Annotated[
+    Path | None,
+    typer.Option("--write-conflicts", help="List the IDs that resemble others in a new CSV file."),
 ]
 DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Only report what would happen.")]
 NoWaitOption = Annotated[
@@ -122,7 +117,12 @@ def join_exchange(
     """Generate the node's key, obtain its certificate and write its configuration."""
     config = asyncio.run(
         join_market(
-            directory, token=token, ca_file=ca_file, gateway_urls=gateway_urls, proxy_url=proxy_url
+            directory,
+            token=token,
+            ca_file=ca_file,
+            gateway_urls=gateway_urls,
+            proxy_url=proxy_url,
+            prepare_data_directory=migrate_data_directory,
         )
     )
     result = {"seller_id": config.seller_id, "config": directory / CONFIG_FILE_NAME}
@@ -132,10 +132,10 @@ def join_exchange(
 @app.command("run")
 def run_seller(config: ConfigOption = DEFAULT_CONFIG) -> None:
     """Run the node until it is interrupted."""
-    run_node(load_config(config))
+    run_node(load_migrated_config(config))
 
 
-@app.command("check", help="Report what `add` would keep and drop. Nothing is stored or sent.")
+@app.command("check", help="Report what `add` would store and skip. Nothing is stored or sent.")
 @app.command("add")
 def add_file(
     context: typer.Context,
@@ -145,39 +145,161 @@ def add_file(
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
     max_records_per_patient: PatientLimitOption = None,
-    corrects_labels: CorrectionOption = None,
     has_no_patients: WithoutPatientsOption = False,
     is_never_released: NeverReleasedOption = False,
-    has_exact_ids: SpellingOption = None,
-    merges_patients: MergeOption = None,
+    has_only_new_records: Annotated[
+        bool,
+        typer.Option("--only-new-records", help="It has no image that is stored without an ID."),
+    ] = False,
+    distinct_ids_file: DistinctIdsOption = None,
+    conflicts_file: ConflictsOption = None,
     clips_extreme_rows: ExtremeRowsOption = False,
+    is_dry_run: DryRunOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Store a file's new records as a batch, and apply its corrections. `commit` lists them."""
-    columns = ColumnNames(
-        label=label_column,
-        patient=patient_column,
-        record=record_column,
-        excluded=tuple(excluded_columns or ()),
-    )
-    options = IngestionOptions(
-        max_records_per_patient,
-        corrects_labels,
-        has_no_patients,
-        is_never_released,
-        has_exact_ids,
-        merges_patients,
-        clips_extreme_rows,
-    )
-    read_file = ingestion.check_file if context.info_name == "check" else ingestion.ingest_file
+    """Store a file's new records as a batch. `commit` lists them."""
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    is_dry_run |= context.info_name == "check"
     with _open_clinic(config) as clinic:
-        erasure_count = clinic.state.get_settings().erasure_count
+        options = IngestionOptions(
+            max_records_per_patient=max_records_per_patient,
+            has_no_patients=has_no_patients,
+            is_never_released=is_never_released,
+            has_only_new_records=has_only_new_records,
+            clips_extreme_rows=clips_extreme_rows,
+            uses_feature_hashes=clinic.config.uses_feature_hashes,
+            similarity=SimilarityOptions(distinct_ids_file, conflicts_file),
+        )
         with show_progress("Reading") as update_progress:
-            report = read_file(clinic.state, SourceFile(file, columns, update_progress), options)
-        if clinic.state.get_settings().erasure_count != erasure_count:
+            source = SourceFile(file, columns, update_progress)
+            report = ingestion.ingest_file(clinic.state, source, options, is_dry_run=is_dry_run)
+        _print_report(report, as_json, commitment_id=find_quotable_id(clinic.state))
+
+
+@app.command("link-ids")
+def link_listed_ids(
+    file: Annotated[
+        Path,
+        typer.Argument(help="A CSV file with the columns record_id or patient_id, and same_as."),
+    ],
+    is_dry_run: DryRunOption = False,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """State that two IDs name one record, or one patient."""
+    with _open_clinic(config) as clinic:
+        _print_report(link_ids(clinic.state, file, is_dry_run=is_dry_run), as_json)
+
+
+@app.command("correct-records")
+def correct_stored_records(
+    file: Annotated[
+        Path,
+        typer.Argument(help="An export, or a CSV file of only record_id, and label or patient_id."),
+    ],
+    label_column: LabelOption = None,
+    patient_column: PatientOption = None,
+    record_column: RecordOption = None,
+    excluded_columns: ExcludedColumnsOption = None,
+    distinct_ids_file: DistinctIdsOption = None,
+    conflicts_file: ConflictsOption = None,
+    is_dry_run: DryRunOption = False,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Give stored records the labels and patients of a file."""
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    with _open_clinic(config) as clinic:
+        with show_progress("Correcting") as update_progress:
+            report = correct_records(
+                clinic.state,
+                SourceFile(file, columns, update_progress),
+                SimilarityOptions(distinct_ids_file, conflicts_file),
+                uses_feature_hashes=clinic.config.uses_feature_hashes,
+                is_dry_run=is_dry_run,
+            )
+        if not is_dry_run:
             _wait_for_update(clinic, UPDATE_TIMEOUT_SECONDS)
         _print_report(report, as_json, commitment_id=find_quotable_id(clinic.state))
+
+
+@app.command("replace-features")
+def replace_stored_features(
+    file: FileArgument,
+    withdraws_evidence: Annotated[
+        bool | None,
+        typer.Option(
+            "--withdraw/--keep-listing",
+            help="Whether each segment with a replaced record ends, so that `commit` sketches it "
+            "again. Default: end the wholly replaced ones, and refuse a partly replaced one.",
+            show_default=False,
+        ),
+    ] = None,
+    label_column: LabelOption = None,
+    patient_column: PatientOption = None,
+    record_column: RecordOption = None,
+    excluded_columns: ExcludedColumnsOption = None,
+    distinct_ids_file: DistinctIdsOption = None,
+    conflicts_file: ConflictsOption = None,
+    clips_extreme_rows: ExtremeRowsOption = False,
+    is_dry_run: DryRunOption = False,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Give stored records the features of a file. They keep their spent budget.
+
+    Try --dry-run first: it shows what the new listing can afford.
+    """
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    with _open_clinic(config) as clinic:
+        with show_progress("Replacing") as update_progress:
+            report = replace_features(
+                clinic.state,
+                SourceFile(file, columns, update_progress),
+                SimilarityOptions(distinct_ids_file, conflicts_file),
+                withdraws_evidence=withdraws_evidence,
+                clips_extreme_rows=clips_extreme_rows,
+                is_dry_run=is_dry_run,
+            )
+        if not is_dry_run:
+            _wait_for_update(clinic, UPDATE_TIMEOUT_SECONDS)
+        _print_report(report, as_json, commitment_id=find_quotable_id(clinic.state))
+
+
+@app.command("assign-ids")
+def assign_missing_ids(
+    file: FileArgument,
+    label_column: LabelOption = None,
+    patient_column: PatientOption = None,
+    record_column: RecordOption = None,
+    excluded_columns: ExcludedColumnsOption = None,
+    distinct_ids_file: DistinctIdsOption = None,
+    conflicts_file: ConflictsOption = None,
+    is_dry_run: DryRunOption = False,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Give the records that have no IDs those of the rows with exactly their features."""
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    options = SimilarityOptions(distinct_ids_file, conflicts_file)
+    with _open_clinic(config) as clinic:
+        with show_progress("Reading") as update_progress:
+            source = SourceFile(file, columns, update_progress)
+            report = assign_ids(clinic.state, source, options, is_dry_run=is_dry_run)
+        _print_report(report, as_json)
+
+
+@app.command("discard-batch")
+def discard_added_batch(
+    batch_id: Annotated[int, typer.Argument(help="As `add` and `budget` print it.")],
+    is_dry_run: DryRunOption = False,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Undo an `add` that was not committed. Its records can be added again."""
+    with _open_clinic(config) as clinic:
+        _print_report(discard_batch(clinic.state, batch_id, is_dry_run=is_dry_run), as_json)
 
 
 @app.command("commit")
@@ -197,7 +319,7 @@ def commit_records(
 
     It first prints what that costs, and what will be listed, buffered and left out.
     """
-    _require_exclusive_options(context, "is_dry_run", "is_queued", "timeout_seconds")
+    require_exclusive_options(context, "is_dry_run", "is_queued", "timeout_seconds")
     with _open_clinic(config) as clinic:
         plan = None  # `initial_data_file` has none, because the node adds it later.
         if is_dry_run or not clinic.request_initial_listing():
@@ -230,7 +352,7 @@ def reissue_commitment(
     as_json: JsonOption = False,
 ) -> None:
     """Give the commitment a new ID, which invalidates its open quotes. Nothing is released."""
-    _require_exclusive_options(context, "is_queued", "timeout_seconds")
+    require_exclusive_options(context, "is_queued", "timeout_seconds")
     with _open_clinic(config) as clinic:
         clinic.request_reissue()
         status = clinic.get_status() if is_queued else _wait_for_request(clinic, timeout_seconds)
@@ -268,23 +390,8 @@ def erase_selected_records(
             "records leave the listing, so try --dry-run first.",
         ),
     ] = False,
-    was_committed: Annotated[
-        bool | None,
-        typer.Option(
-            "--committed/--uncommitted",
-            help="Whether the records of --batch were committed before a restore. Only then does "
-            "the erasure keep them from being added again. Without --batch, it applies to the "
-            "undone batch that `add` or `commit` asks about.",
-        ),
-    ] = None,
-    normalizes_ids: Annotated[
-        bool,
-        typer.Option(
-            "--normalized-ids",
-            help="Also erase IDs that differ only in letter case, spacing or number format.",
-        ),
-    ] = False,
     label_column: LabelOption = None,
+    patient_column: PatientOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
     is_dry_run: DryRunOption = False,
@@ -293,49 +400,54 @@ def erase_selected_records(
     as_json: JsonOption = False,
 ) -> None:
     """Destroy records, and keep them from being added again. The others stay listed."""
-    _require_exclusive_options(context, "is_dry_run", "timeout_seconds")
-    if not (patient_ids or record_ids or files or batch_ids) and was_committed is None:
+    require_exclusive_options(context, "is_dry_run", "timeout_seconds")
+    if not (patient_ids or record_ids or files or batch_ids):
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, "give --patient, --record-id, --records or --batch"
         )
     if withdraws_evidence and not batch_ids:
         raise LatticeError(ErrorCode.INVALID_REQUEST, "--withdraw needs --batch")
-    if was_committed is not None and not batch_ids and (patient_ids or record_ids or files):
-        raise LatticeError(ErrorCode.INVALID_REQUEST, "--committed and --uncommitted need --batch")
-    if (label_column or record_column or excluded_columns) and not files:
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST,
-            "--label-column, --record-column and --exclude-column need --records",
-        )
-    columns = ColumnNames(
-        label=label_column, record=record_column, excluded=tuple(excluded_columns or ())
-    )
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    if columns != ColumnNames() and not files:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "the options for columns need --records")
     with _open_clinic(config) as clinic:
         with show_progress("Erasing") as update_progress:
             sources = [SourceFile(file, columns, update_progress) for file in files or ()]
             request = ErasureRequest(
-                patient_ids or (),
-                record_ids or (),
-                sources,
-                batch_ids or (),
-                withdraws_evidence,
-                normalizes_ids,
-                was_committed,
+                patient_ids or (), record_ids or (), sources, batch_ids or (), withdraws_evidence
             )
             report = erase_records(clinic.state, request, is_dry_run=is_dry_run)
         if not (is_dry_run or report.unmatched_count):
-            _wait_for_update(clinic, timeout_seconds)
+            _wait_for_erasure(clinic, timeout_seconds)
         commitment_id = find_quotable_id(clinic.state)
+        is_pending = clinic.state.get_settings().is_erasure_pending
     if report.unmatched_count:
         outcome = "would erase" if is_dry_run else "erased"
         problem = (
             f"{outcome} {report.erased_count} records, but {report.unmatched_count} of the named "
-            "patients, records and batches match nothing that was added: check their spelling, or "
-            "pass --normalized-ids to ignore letter case and leading zeros. An erasure also keeps "
-            "those patients and records from being added later"
+            "patients, records and batches match nothing that was added: spell each ID exactly as "
+            "its file did. An erasure also keeps those patients and records from being added later"
         )
-        raise LatticeError(ErrorCode.NOT_FOUND, "; ".join([problem, *report.warnings]))
-    _print_report(report, as_json, commitment_id=commitment_id)
+        similar = (f"{record.reference} is {record.origin}" for record in report.similar_records)
+        raise LatticeError(ErrorCode.NOT_FOUND, "; ".join([problem, *report.warnings, *similar]))
+    _print_report(report, as_json, commitment_id=commitment_id, is_erasure_pending=is_pending)
+
+
+def _name_columns(
+    label: str | None, patient: str | None, record: str | None, excluded: list[str] | None
+) -> ColumnNames:
+    return ColumnNames(label=label, patient=patient, record=record, excluded=tuple(excluded or ()))
+
+
+def _wait_for_erasure(clinic: Clinic, timeout_seconds: float) -> None:
+    status = _wait_for_update(clinic, timeout_seconds)
+    if not clinic.wait_for_erasure(0 if status.has_pending_request else timeout_seconds):
+        _print_warnings(
+            [
+                "the erasure is pending until the exchange acknowledges it, which `lattice seller "
+                "status` shows. Until then, a restore of the whole machine undoes it unnoticed"
+            ]
+        )
 
 
 @app.command("approve")
@@ -480,7 +592,7 @@ def _open_clinic(config_file: Path, *, is_resuming: bool = False) -> Iterator[Cl
     """Yield the clinic, and report a storage failure after a decision as `outcome_unknown`."""
     has_decided = has_finished = False
     try:
-        with closing(Clinic(load_config(config_file))) as clinic:
+        with closing(Clinic(load_migrated_config(config_file))) as clinic:
             if clinic.acknowledge_restore():
                 if is_resuming:
                     raise LatticeError(
@@ -508,17 +620,6 @@ def _open_clinic(config_file: Path, *, is_resuming: bool = False) -> Iterator[Cl
             f"the change may already be in force, but a later write failed: {error}. Free disk "
             "space, and repeat the command",
         ) from None
-
-
-def _require_exclusive_options(context: typer.Context, *names: str) -> None:
-    """Refuse more than one of the parameters `names`, since the others would have no effect."""
-    options = [
-        parameter.opts[0]
-        for parameter in context.command.params
-        if parameter.name in names and context.params[parameter.name] != parameter.default
-    ]
-    if len(options) > 1:
-        raise LatticeError(ErrorCode.INVALID_REQUEST, f"give only one of {' and '.join(options)}")
 
 
 def _wait_for_request(clinic: Clinic, timeout_seconds: float) -> NodeStatus:
@@ -550,18 +651,17 @@ def _wait_for_update(clinic: Clinic, timeout_seconds: float) -> NodeStatus:
 
 
 def _print_report(report: msgspec.Struct, as_json: bool, **extra_fields: object) -> None:
-    """Print `report`. As text, its `classes` are a table and its `warnings` only go to stderr."""
+    """Print `report`. As text, its entries form tables and its `warnings` only go to stderr."""
     fields: dict[str, Any] = msgspec.structs.asdict(report) | extra_fields
     if as_json:
         print_result(fields, as_json=True)
     else:
-        names = [
-            name for name in fields if name not in ("classes", "warnings", "omissions", "plan")
-        ]
+        tables = ("classes", "similar_records")
+        names = [name for name in fields if name not in (*tables, "warnings", "omissions", "plan")]
         print_result(fields, as_json=False, text_fields=names)
-        if fields.get("classes"):
+        for rows in filter(None, map(fields.get, tables)):
             print()
-            print_result(fields["classes"], as_json=False)
+            print_result(rows, as_json=False)
     _print_warnings(() if as_json else fields.get("warnings", ()))
 
 

@@ -237,6 +237,11 @@ def _is_number(value: Any) -> bool:
     return type(value) not in _TIME_TYPES
 
 
+def convert_ids(values: NDArray[Any]) -> NDArray[Any]:
+    """Return a column of IDs as `validate_block` does. A missing one is `MISSING_CATEGORY`."""
+    return _convert_categories(values, "record", first_row_index=0)
+
+
 def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) -> NDArray[Any]:
     if values.dtype.kind in "iu" and values.max() < 2**63:
         return values.astype(np.int64)
@@ -252,7 +257,7 @@ def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) 
         is_integer = _find_integers(values)
         integers = np.where(is_integer, values, 0).astype(np.int64)
         values = np.where(is_integer, integers.astype(str), values.astype(str))
-    text = _convert_to_text(values, role)
+    text = convert_to_text(values, role)
     spellings: Sequence[str] = _MISSING_LABELS if role == "label" else _MISSING_CATEGORIES
     if role in ID_ROLES:
         rounded_indices = _find_rounded_ids(text) + _find_rounded_unsigned_ids(text)
@@ -325,7 +330,7 @@ def _normalize_item(item: object) -> object:
     return item.decode() if isinstance(item, bytes) else item
 
 
-def _convert_to_text(values: NDArray[Any], role: Role) -> NDArray[np.str_]:
+def convert_to_text(values: NDArray[Any], role: Role) -> NDArray[np.str_]:
     try:
         if values.dtype.kind in "SO":
             values = np.fromiter(map(_normalize_item, values), object, len(values))

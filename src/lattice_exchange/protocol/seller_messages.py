@@ -40,6 +40,8 @@ PROTOCOL_VERSION = 2
 MAX_FRAME_BYTES = 41 * 2**20
 MAX_SEGMENT_COUNT = 32
 MAX_BATCH_COUNT = 1_000
+# A restored node adds the batches of the history that it has lost to its own.
+MAX_CHECKPOINT_BATCH_COUNT = 2 * MAX_BATCH_COUNT
 MAX_STATEMENT_ENTRY_COUNT = 1_000
 # The largest counter that a seller takes over from the exchange. It is far enough below the limit
 # of `Count` that the following values always decode.
@@ -125,7 +127,7 @@ DENY_ALL = Policy(paused=True, approved_buyer_ids=(), approved_purposes=())
 class Spending(Part, frozen=True):
     """The Renyi divergences, one per `privacy.accounting.ORDERS`, charged to one budget."""
 
-    batch_id: Annotated[int, Meta(ge=1, le=MAX_BATCH_COUNT)]
+    batch_id: Annotated[int, Meta(ge=1, le=2**53)]
     purpose: Purpose
     divergences: Annotated[tuple[Rho, ...], Meta(max_length=64)]
     release_count: Count = 0
@@ -141,13 +143,18 @@ class Checkpoint(Message, frozen=True):
     Attributes:
         answered_round_count: The training updates that were computed for release.
         decision_count: The clinic's erasures, retirements and changes of policy or ceiling.
+        paid_segment_ids: The latest segments whose answers `spending` includes. It stays unset
+            for a node that sends none, which would refuse an unknown field.
     """
 
     counter: Count
     manifest_sequence: Count
-    spending: Annotated[tuple[Spending, ...], Meta(max_length=3 * MAX_BATCH_COUNT)]
+    spending: Annotated[tuple[Spending, ...], Meta(max_length=3 * MAX_CHECKPOINT_BATCH_COUNT)]
     answered_round_count: Count = 0
     decision_count: Count = 0
+    paid_segment_ids: (
+        Annotated[tuple[Identifier, ...], Meta(max_length=MAX_SEGMENT_COUNT)] | msgspec.UnsetType
+    ) = msgspec.UNSET
 
     @property
     def largest_value(self) -> float:

@@ -20,7 +20,7 @@ from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.state.connection import read_connection_status
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, StoredStatement
+from lattice_exchange.seller.state.documents import Batch, Settings, StoredStatement
 from lattice_exchange.seller.state.locks import is_node_running
 from lattice_exchange.seller.state.sessions import close_sessions
 
@@ -32,6 +32,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
     Attributes:
         has_pending_request: The exchange has not yet acknowledged a change of the listing.
+        is_erasure_pending: Nor an erasure, which a restore of the whole machine would undo.
         record_count: The sum of the next three counts, which `classes` gives for each class.
         pause_reason: Why the node paused itself, if it did.
     """
@@ -44,6 +45,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     is_enrolling: bool
     enrollment_problem: str | None
     has_pending_request: bool
+    is_erasure_pending: bool
     segment_count: int
     record_count: int
     listed_count: int
@@ -105,6 +107,7 @@ class Clinic:
                 is_enrolling=segments.is_enrolling(self.state),
                 enrollment_problem=settings.enrollment_problem,
                 has_pending_request=segments.is_publication_pending(self.state),
+                is_erasure_pending=settings.is_erasure_pending,
                 segment_count=len(segments.list_offered_references(self.state)),
                 record_count=sum(batch.record_count for batch in batches),
                 listed_count=sum(entry.listed_count for entry in classes),
@@ -248,13 +251,11 @@ class Clinic:
 
     def wait_for_policy(self, timeout_seconds: float) -> bool:
         """Wait while the node is connected, and return whether the exchange has its approvals."""
+        return self._wait_while_connected(lambda x: x.is_policy_pending, timeout_seconds)
 
-        def is_finished() -> bool:
-            is_connected = read_connection_status(self.state.directory).gateway_url is not None
-            return not (is_connected and self.state.get_settings().is_policy_pending)
-
-        self._wait_for_node(is_finished, timeout_seconds)
-        return not self.state.get_settings().is_policy_pending
+    def wait_for_erasure(self, timeout_seconds: float) -> bool:
+        """Wait while the node is connected, and return whether the exchange has every erasure."""
+        return self._wait_while_connected(lambda x: x.is_erasure_pending, timeout_seconds)
 
     def fetch_statement(self, timeout_seconds: float) -> StoredStatement:
         """Return a new statement, or the latest stored one if the node cannot fetch it in time."""
@@ -272,6 +273,16 @@ class Clinic:
 
     def _open_store(self) -> RecordStore:
         return RecordStore(self.state, load_schema(self.state))
+
+    def _wait_while_connected(
+        self, is_pending: Callable[[Settings], bool], timeout_seconds: float
+    ) -> bool:
+        def is_finished() -> bool:
+            is_connected = read_connection_status(self.state.directory).gateway_url is not None
+            return not (is_connected and is_pending(self.state.get_settings()))
+
+        self._wait_for_node(is_finished, timeout_seconds)
+        return not is_pending(self.state.get_settings())
 
     def _wait_for_node(self, is_finished: Callable[[], bool], timeout_seconds: float) -> bool:
         """Wait for the node, if one is running. Return False on a timeout."""

@@ -48,6 +48,9 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
             (journal/seller-node.md).
         proxy_url: An HTTP proxy through which to reach the gateways. It overrides `HTTPS_PROXY`
             and `NO_PROXY`; the empty string selects a direct connection.
+        uses_feature_hashes: Accept files without IDs, and identify each record by a hash of its
+            exact features. It lets a local market run on plain files. Off by default, because an
+            image that is embedded again then gets a second budget (journal/record-identity.md).
         format_version: The version of this format.
     """
 
@@ -63,6 +66,7 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     checkpoint_file: str | None = None
     keep_sent_messages: bool = False
     proxy_url: str | None = None
+    uses_feature_hashes: bool = False
     format_version: int = CONFIG_FORMAT_VERSION
 
     def __post_init__(self) -> None:

@@ -8,7 +8,7 @@ import argparse
 import os
 from pathlib import Path
 
-from lattice_exchange.seller.config import load_config
+from lattice_exchange.migrations.seller.directory import load_migrated_config
 from lattice_exchange.seller.node.node import run_node
 from lattice_exchange.simulation import dishonest_engines as engines
 
@@ -48,7 +48,8 @@ def main() -> None:
     if arguments.donor_file:
         os.environ[engines.DONOR_FILE_VARIABLE] = arguments.donor_file
     engine = ENGINES_BY_CHEAT[arguments.cheat]
-    run_node(load_config(arguments.config), engine_name=f"{engine.__module__}:{engine.__name__}")
+    config = load_migrated_config(arguments.config)
+    run_node(config, engine_name=f"{engine.__module__}:{engine.__name__}")
 
 
 if __name__ == "__main__":

@@ -128,7 +128,9 @@ class Enroller:
         config, state = self._config, self._state
         try:
             if initial_file := self._get_initial_file():
-                await self._worker.run_job("ingest_records", initial_file)
+                await self._worker.run_job(
+                    "ingest_records", initial_file, config.uses_feature_hashes
+                )
             async with lock_records(state, self._worker):
                 batches = state.get_all(Batch)
                 if config.initial_data_file and len(batches) == 1 and not batches[0].is_committed:
@@ -275,7 +277,7 @@ class Enroller:
         """Pay for the moments only now, so that an erasure can replace a stored answer for free."""
         with self._state.open_transaction():
             segment = self._state.get_segment(self._accept_seed(request))
-            if segment.answer_state != "stored":
+            if segment.answer_state != "stored" or segment.segment_id is None:
                 return
             try:
                 SketchAccountant(self._state).charge_answer(segment.scope)
@@ -283,6 +285,7 @@ class Enroller:
                 self._reject_segment(segment, error.message)
             else:
                 segment.answer_state, segment.are_erasures_paid = "paid", True
+                self._accountant.record_paid_answer(segment.segment_id)
                 self._state.put_document(segment, segment.sequence_number)
                 return
         raise RefusedError(RefusalCode.BUDGET_EXCEEDED)

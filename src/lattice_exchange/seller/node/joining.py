@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 import ssl
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 
@@ -47,11 +47,15 @@ async def join_market(
     ca_file: Path,
     gateway_urls: Sequence[str],
     proxy_url: str | None = None,
+    prepare_data_directory: Callable[[Path], None] = lambda _: None,
 ) -> SellerConfig:
     """Obtain a certificate and the schema, and write the node's configuration in `directory`.
 
     Repeating this after a failure is safe. With a new token, it replaces the key and the
     certificate, and keeps the node's records, budget and other settings.
+
+    Args:
+        prepare_data_directory: Is called before an existing data directory is opened.
 
     Raises:
         LatticeError: The token was refused, or no gateway could be reached.
@@ -61,6 +65,7 @@ async def join_market(
         settings["proxy_url"] = proxy_url
     stored_config = _prepare_directory(directory, ca_file, settings)
     config = resolve_config_paths(stored_config, directory)
+    prepare_data_directory(Path(config.data_directory))
     problems = []
     with closing(SellerState(Path(config.data_directory))) as state:
         for url in gateway_urls:

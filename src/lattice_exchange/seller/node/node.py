@@ -146,7 +146,7 @@ class SellerNode:
         return heartbeat
 
     async def _recover_records(self) -> None:
-        """Complete an interrupted erasure or migration, retrying until it succeeds."""
+        """Complete an interrupted change of the records, retrying until it succeeds."""
         while True:
             try:
                 async with lock_records(self.state, self._request_worker):
@@ -245,8 +245,10 @@ class SellerNode:
         return OFFER_INTERVAL_SECONDS if segments.is_enrolling(self.state) else None
 
     async def _update_listing(self, channel: Outbox) -> None:
+        decision_count = self.state.get_settings().decision_count
         await self.replicator.confirm_checkpoint(channel)
         await self.listing.publish_listing(channel)
+        segments.acknowledge_erasure(self.state, decision_count)
 
     async def _run_maintenance(self, channel: Outbox) -> float:
         self.training.close_expired_sessions()

@@ -70,6 +70,7 @@ class Outbox(Channel):
         fields = {
             name: _describe_bytes(value) if isinstance(value, bytes) else value
             for name, value in msgspec.structs.asdict(message).items()
+            if value is not msgspec.UNSET
         }
         if isinstance(message, Join):  # After a failed attempt, the token is still valid.
             fields["token"] = _describe_bytes(message.token.encode())

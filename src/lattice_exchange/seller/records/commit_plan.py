@@ -23,7 +23,6 @@ from lattice_exchange.seller.records.sketch_selection import find_sketch_rows
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
 from lattice_exchange.seller.state.segments import request_listing
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
-from lattice_exchange.seller.state.undone_batches import require_no_ambiguous_undo
 
 _SAFE_PROBABILITY = 0.99
 # With the default options, a class of this many records is listed in a segment of any size.
@@ -85,7 +84,6 @@ def list_class_statuses(store: RecordStore) -> list[ClassStatus]:
 def plan_commit(store: RecordStore) -> CommitPlan:
     """Return what `request_commit` would do. Nothing is charged or released."""
     with store.state.open_transaction():
-        require_no_ambiguous_undo(store.state)
         return _describe_plan(store, plan_enrollment(store, includes_uncommitted=True))
 
 
@@ -93,7 +91,6 @@ def request_commit(store: RecordStore) -> None:
     """Pay for the new batches' sizes, and have the node list them or keep them buffered."""
     state = store.state
     with state.open_transaction():
-        require_no_ambiguous_undo(state)
         plan = plan_enrollment(store, includes_uncommitted=True)
         SketchAccountant(state).commit_batches(plan.measured_ids)
         request_listing(state, starts_enrollment=plan.is_due)
@@ -107,8 +104,9 @@ def require_complete_plan(plan: CommitPlan, *, allows_partial: bool) -> None:
     if plan.omissions and not allows_partial:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
-            f"nothing was spent, because {'; '.join(plan.omissions)}. Add more records, or `erase "
-            "--batch` and add them with a lower --max-records-per-patient, or pass --allow-partial",
+            f"nothing was spent, because {'; '.join(plan.omissions)}. Add more records, or run "
+            "`discard-batch` and add them with a lower --max-records-per-patient, or pass "
+            "--allow-partial",
         )
 
 

@@ -1,4 +1,4 @@
-"""Tells the clinic which of its remaining records an erasure takes off the listing."""
+"""Tells the clinic which of its remaining records a change takes off the listing."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -24,6 +24,7 @@ class Delisting:
     ended_segments: tuple[int, ...] = ()
     delisted_count: int = 0
     relistable_count: int = 0
+    sketch_rho: float | None = None
     warnings: tuple[str, ...] = ()
 
 
@@ -45,17 +46,21 @@ class DelistingReporter:
             for batch_id in batch_ids
             for segment in segments.list_segments_of_batch(live, batch_id)
         }
-        self._remaining_rows = {
+        self.remaining_rows = {
             segment.sequence_number: _list_remaining_rows(store, segment.sequence_number, labels)
             for segment in live
         }
+
+    def add_ending(self, sequence_number: int, cause: str) -> None:
+        """Include a segment that the change ends directly."""
+        self._causes[sequence_number] = cause
 
     def build_report(self) -> Delisting:
         """Return what the erasure has done or, if it was not committed, what it would do."""
         state = self._store.state
         causes = {
             number: self._causes.get(number) or state.get_segment(number).ending_cause
-            for number in self._remaining_rows
+            for number in self.remaining_rows
             if number in self._causes or state.get_segment(number).state == "ended"
         }
         if not causes:
@@ -66,18 +71,19 @@ class DelistingReporter:
                 segments.end_segment(state, number)
             plan = plan_enrollment(self._store, includes_uncommitted=True)
             payable_rows = np.flatnonzero(find_payable_rows(self._store, plan))
-        rows = np.concatenate([self._remaining_rows[number] for number in causes])
+        rows = np.concatenate([self.remaining_rows[number] for number in causes])
         relistable_count = int(np.isin(rows, payable_rows).sum())
         warnings = [
-            f"segment {number} ends, because {cause}: its {len(self._remaining_rows[number])} "
-            "other records stay stored, but leave the listing with their sketch and pilots"
+            f"segment {number} ends, because {cause}: its {len(self.remaining_rows[number])} "
+            "remaining records stay stored, but leave the listing with their sketch and pilots"
             for number, cause in causes.items()
         ]
         if len(rows):
             warnings.append(_describe_relisting(plan, relistable_count))
         if not plan.headers:
             warnings.append("no segment remains, so the clinic is not quoted")
-        return Delisting(tuple(causes), len(rows), relistable_count, tuple(warnings))
+        rho = plan.scope.rho if plan.scope and relistable_count else None
+        return Delisting(tuple(causes), len(rows), relistable_count, rho, tuple(warnings))
 
 
 def _list_remaining_rows(

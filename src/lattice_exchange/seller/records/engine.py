@@ -22,7 +22,7 @@ from lattice_exchange.protocol.seller_messages import PossessionChallenge, hash_
 from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.jobs import CommitResult
 from lattice_exchange.seller.records.enrollment_plan import plan_enrollment
-from lattice_exchange.seller.records.ingestion import ingest_file
+from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.random_stream import RandomStream
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
@@ -50,12 +50,14 @@ class Engine:
         self._trainers: dict[OpenTraining, Trainer] = {}
         self._trainer_generation = 0
 
-    def ingest_records(self, path: Path) -> None:
+    def ingest_records(self, path: Path, uses_feature_hashes: bool) -> None:
         """Store the file at `path` as a batch."""
-        ingest_file(self.state, SourceFile(path))
+        ingest_file(
+            self.state, SourceFile(path), IngestionOptions(uses_feature_hashes=uses_feature_hashes)
+        )
 
     def recover_store(self) -> None:
-        """Complete an interrupted erasure or migration."""
+        """Complete an interrupted change of the records."""
         recover_store(self.state)
 
     def commit_batches(self) -> None:

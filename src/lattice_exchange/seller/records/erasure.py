@@ -1,50 +1,42 @@
-"""Removes records from a node. `recovery` has the order of the steps."""
+"""Destroys exactly the records that the clinic names. `recovery` has the order of the steps."""
 
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 
-from lattice_exchange.protocol.arrays import BoolArray
+from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.seller.records import spellings, undo
+from lattice_exchange.seller.records.batch_removal import delete_batches, remove_rows
 from lattice_exchange.seller.records.delisting import DelistingReporter
-from lattice_exchange.seller.records.matching import find_new_identities, match_records
-from lattice_exchange.seller.records.patient_links import (
-    describe_merged_budgets,
-    merge_budgets,
-    reassign_budgets,
+from lattice_exchange.seller.records.id_assignment import find_unnamed_keys
+from lattice_exchange.seller.records.identifiers import (
+    describe_rows,
+    find_keys,
+    format_reference,
+    hash_ids,
 )
+from lattice_exchange.seller.records.keys import Keys, find_first_occurrences, find_members, look_up
+from lattice_exchange.seller.records.matching import FileMatch, refuse_rows
 from lattice_exchange.seller.records.record_index import (
-    ERASED_ROW,
-    IDENTITY_DTYPE,
+    ERASED_RECORD_DTYPE,
     NO_LABEL,
     NO_PATIENT,
     Entries,
     IdRole,
-    Keys,
     RecordIndex,
 )
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
-from lattice_exchange.seller.records.tombstones import (
-    Tombstones,
-    build_tombstones,
-    restore_tombstones,
-    write_tombstones,
-)
-from lattice_exchange.seller.records.unit_counts import count_returned_units, recount_units
+from lattice_exchange.seller.records.unit_counts import count_returned_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, UndoneBatch
+from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.seller.state.segments import withdraw_batches
-from lattice_exchange.seller.state.undone_batches import (
-    list_ambiguous_undos,
-    require_no_ambiguous_undo,
-)
+
+_MAX_LISTED_RECORD_COUNT = 100
 
 
 @dataclass(frozen=True)
@@ -52,11 +44,9 @@ class ErasureRequest:
     """The patients, records and whole batches to erase.
 
     Attributes:
+        sources: Files whose rows name records by ID or, without one, by their exact features.
         withdraws_evidence: End every segment that covers one of `batch_ids`, although other
             batches have paid for its sketch and pilots.
-        normalizes_ids: An ID also names those that differ in case, spacing or number format.
-        was_committed: Whether the records of `batch_ids` were committed before a restore. In a
-            request that names nothing, it applies to the oldest ambiguous `UndoneBatch`.
     """
 
     patient_ids: Sequence[str] = ()
@@ -64,13 +54,13 @@ class ErasureRequest:
     sources: Sequence[SourceFile] = ()
     batch_ids: Sequence[int] = ()
     withdraws_evidence: bool = False
-    normalizes_ids: bool = False
-    was_committed: bool | None = None
 
-    @property
-    def is_empty(self) -> bool:
-        """Whether the request names no patient, record or batch."""
-        return not (self.patient_ids or self.record_ids or self.sources or self.batch_ids)
+
+class SimilarRecord(msgspec.Struct, frozen=True):
+    """A record that an erasure did not name. `reference` names it instead of its ID."""
+
+    reference: str
+    origin: str
 
 
 class ErasureReport(msgspec.Struct, frozen=True):
@@ -78,6 +68,9 @@ class ErasureReport(msgspec.Struct, frozen=True):
 
     Attributes:
         unmatched_count: Named patients, record IDs, rows and batches that the node does not know.
+        similar_count: Remaining records with the features of a named one, or nearly so, or under
+            another spelling of a named ID that matched nothing.
+        similar_records: The first of them.
         ended_segments: The sequence numbers of the segments that leave the listing for ever.
         delisted_count: Their records that were not erased.
         relistable_count: Those of them that have budget for another sketch.
@@ -86,10 +79,12 @@ class ErasureReport(msgspec.Struct, frozen=True):
     erased_count: int
     unmatched_count: int
     remaining_count: int
-    ended_segments: tuple[int, ...] = ()
-    delisted_count: int = 0
-    relistable_count: int = 0
-    warnings: tuple[str, ...] = ()
+    similar_count: int
+    similar_records: tuple[SimilarRecord, ...]
+    ended_segments: tuple[int, ...]
+    delisted_count: int
+    relistable_count: int
+    warnings: tuple[str, ...]
 
 
 def erase_records(
@@ -101,302 +96,204 @@ def erase_records(
     tell whether the node held a patient. It needs no connection.
 
     Raises:
-        LatticeError: The request names only unknown batches, or a file is invalid, or a patient ID
-            may stand for several patients, or `was_committed` is missing or wrong. Nothing changes.
+        LatticeError: The request names only unknown batches, or a file is invalid. Nothing changes.
     """
     with open_store_for_writing(state) as store:
-        batches, index = state.get_all(Batch), store.map_index()
-        decided = _select_decided_undos(state, request)
-        named_ids = set(request.batch_ids) - {batch.batch_id for batch in decided}
-        unknown_ids = named_ids - {batch.batch_id for batch in batches}
-        request = replace(request, batch_ids=sorted(named_ids - unknown_ids))
-        if unknown_ids and request.is_empty and not decided:
+        index, all_batches = store.map_index(), state.get_all(Batch)
+        batches = [batch for batch in all_batches if batch.batch_id in request.batch_ids]
+        unknown_ids = set(request.batch_ids) - {batch.batch_id for batch in batches}
+        if unknown_ids and not (
+            batches or request.patient_ids or request.record_ids or request.sources
+        ):
             raise LatticeError(ErrorCode.NOT_FOUND, f"batch {min(unknown_ids)} does not exist")
-        record_count = _count_records(index)
-        patients, unmatched_count = _erase_named_records(store, index, request)
-        charged_ids = _list_committed_ids(state, request)
-        for undone in decided if request.was_committed else ():
-            _erase_identities(index, restore_tombstones(store, index, undone, charged_ids))
-        forgotten = []
-        for batch in batches:
-            is_named = batch.batch_id in request.batch_ids
-            if is_named and batch.batch_id in charged_ids:
-                _erase_identities(index, undo.select_batch_identities(index, batch))
-            elif batch.batch_id not in charged_ids and (is_named or batch.is_erased):
-                forgotten.append(batch)
-        unconfirmed = _prepare_undos(state, index, forgotten, request.was_committed)
-        old_units = index.metadata["patient"].copy()
-        reverted = undo.forget_batches(index, forgotten if request.batch_ids else [])
-        warnings = _merge_trained_units(store, index, old_units, reverted)
-        warnings += _list_link_warnings(index, patients, set(request.batch_ids) - charged_ids)
-        withdrawn_ids = _select_withdrawn_ids(state, request, charged_ids)
-        reporter = DelistingReporter(store, index.metadata["label"], withdrawn_ids)
+        record_count, selection = int(index.is_stored.sum()), _Selection(store, index)
+        selection.add_request(request, batches)
+        selection.erase_rows()
+        similar_rows = selection.find_similar_rows()
+        released_ids = Accountant(state).list_released_batch_ids()
+        removed_ids = {batch.batch_id for batch in batches} - released_ids
+        withdrawn_ids = _select_withdrawn_ids(all_batches, request) - removed_ids
+        reporter = DelistingReporter(store, index.metadata["label"], sorted(withdrawn_ids))
+        if removed_ids:
+            remove_rows(state, index, removed_ids)
         if not is_dry_run:
-            for undone, tombstones in unconfirmed:
-                write_tombstones(store, undone, tombstones)
-            with _commit_erasure(store, index, request, charged_ids, withdrawn_ids, reverted):
-                _store_undos(state, [undone for undone, _ in unconfirmed], decided)
-    remaining_count, delisting = _count_records(index), reporter.build_report()
+            with commit_index(store, index, "update" if all_batches else "append"):
+                delete_batches(state, removed_ids)
+                _mark_batches(
+                    state, index, {x.batch_id for x in batches} - removed_ids, withdrawn_ids
+                )
+                with state.edit_settings() as settings:
+                    settings.is_erasure_pending = True
+                    # An `erasure_count` would keep an empty node from adding `initial_data_file`.
+                    settings.decision_count += not all_batches
+    remaining_count, delisting = int(index.is_stored.sum()), reporter.build_report()
+    listed_rows = similar_rows[:_MAX_LISTED_RECORD_COUNT]
+    references = map(format_reference, index.identities["record"][listed_rows].tolist())
     return ErasureReport(
         erased_count=record_count - remaining_count,
-        unmatched_count=unmatched_count + len(unknown_ids),
+        unmatched_count=selection.unmatched_count + len(unknown_ids),
         remaining_count=remaining_count,
+        similar_count=len(similar_rows),
+        similar_records=tuple(
+            map(SimilarRecord, references, describe_rows(index, all_batches, listed_rows))
+        ),
         ended_segments=delisting.ended_segments,
         delisted_count=delisting.delisted_count,
         relistable_count=delisting.relistable_count,
         warnings=(
             *delisting.warnings,
-            *warnings,
-            *_list_warnings(index, request, charged_ids & set(withdrawn_ids)),
+            *_list_warnings(index, request, withdrawn_ids, len(similar_rows)),
         ),
     )
 
 
-def _select_decided_undos(state: SellerState, request: ErasureRequest) -> list[UndoneBatch]:
-    """Return the ambiguous undone batches to which `request.was_committed` applies."""
-    ambiguous = list_ambiguous_undos(state)
-    if request.is_empty and request.was_committed is not None:
-        if not ambiguous:
-            raise LatticeError(
-                ErrorCode.INVALID_REQUEST,
-                "no undone batch awaits a decision, so --committed and --uncommitted need --batch",
-            )
-        return ambiguous[:1]
-    named = {x.batch_id: x for x in reversed(ambiguous) if x.batch_id in request.batch_ids}
-    stored_ids = {batch.batch_id for batch in state.get_all(Batch) if not batch.is_erased}
-    is_id_reused = len(named.keys() - stored_ids) < sum(x.batch_id in named for x in ambiguous)
-    if named and (request.was_committed is None or is_id_reused):
-        require_no_ambiguous_undo(state)
-    return list(named.values())
+class _Selection:
+    """Collects the keys that a request names, and adds its unknown IDs and features to `index`."""
 
+    def __init__(self, store: RecordStore, index: RecordIndex) -> None:
+        self._store, self._index = store, index
+        self._record_keys: Keys = np.empty(0, np.uint64)
+        self._has_other_spelling = np.zeros(len(index.metadata), bool)
+        self.unmatched_count = 0
 
-def _prepare_undos(
-    state: SellerState, index: RecordIndex, batches: list[Batch], was_committed: bool | None
-) -> list[tuple[UndoneBatch, Tombstones]]:
-    """Return the tombstones of the unerased `batches` if `was_committed` is None."""
-    generation, unconfirmed = state.get_store_version().generation, []
-    for batch in (batch for batch in batches if not batch.is_erased):
-        if was_committed is None:
-            undone = UndoneBatch(generation, batch.batch_id, batch.source)
-            unconfirmed.append((undone, build_tombstones(index, batch)))
-    return unconfirmed
+    def add_request(self, request: ErasureRequest, batches: list[Batch]) -> None:
+        """Select the records of `request` and of its existing `batches`, and block its patients."""
+        index = self._index
+        patient_keys = self._find_named_keys("patient_id", request.patient_ids)
+        index.erased_patients = np.union1d(index.erased_patients, patient_keys)
+        row_keys = index.identities["record"]
+        keys = [
+            row_keys[find_members(index.metadata["patient"], patient_keys)],
+            self._find_named_keys("record_id", request.record_ids),
+            *(self._read_named_keys(source) for source in request.sources),
+            *(row_keys[batch.row_range] for batch in batches),
+        ]
+        self._record_keys = np.setdiff1d(np.concatenate(keys), np.zeros(1, np.uint64))
 
-
-def _store_undos(
-    state: SellerState, unconfirmed: list[UndoneBatch], decided: list[UndoneBatch]
-) -> None:
-    for batch in unconfirmed:
-        if batch.batch_id in Accountant(state).list_ambiguous_batch_ids():
-            raise LatticeError(ErrorCode.UNAVAILABLE, "a restore was detected meanwhile; retry")
-        state.put_document(batch, batch.key)
-    for batch in decided:
-        state.delete_document(UndoneBatch, batch.key)
-
-
-def _list_committed_ids(state: SellerState, request: ErasureRequest) -> set[int]:
-    """Return the batches whose erasure keeps their records out, instead of undoing their `add`."""
-    accountant = Accountant(state)
-    released_ids = accountant.list_released_batch_ids()
-    named_ids = {key for key in request.batch_ids if not state.get_batch(key).is_erased}
-    if request.was_committed is None:
-        invalid_ids = named_ids & accountant.list_ambiguous_batch_ids()
-        problem = (
-            "or another batch with its ID was committed, and a restore has lost that. Pass "
-            "--committed to keep its records from being added again, or --uncommitted to only "
-            "undo its `add`"
+    def erase_rows(self) -> None:
+        """Block the selected records, and mark their rows."""
+        index, keys = self._index, self._record_keys
+        keys = keys[~find_members(keys, index.erased_records["record"])]
+        erased = np.zeros(len(keys), ERASED_RECORD_DTYPE)
+        erased["record"] = keys
+        erased["patient"] = look_up(
+            keys, index.identities["record"], index.metadata["patient"], erased["patient"]
         )
-    elif request.was_committed:
-        invalid_ids = set(request.batch_ids) - accountant.list_charged_batch_ids()
-        problem = "has no spending, so --committed does not apply. After a restore, start the node"
-        released_ids |= named_ids
-    else:
-        invalid_ids = released_ids.intersection(request.batch_ids)
-        problem = "was committed, so --uncommitted does not apply"
-    if invalid_ids:
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST, f"nothing was erased: batch {min(invalid_ids)} {problem}"
-        )
-    return released_ids
-
-
-def _select_withdrawn_ids(
-    state: SellerState, request: ErasureRequest, charged_ids: set[int]
-) -> list[int]:
-    """Return the batches to withdraw. Unless it is requested, no other batch loses evidence."""
-    batches = [batch for batch in state.get_all(Batch) if not batch.is_withdrawn]
-    if all(batch.is_erased or batch.batch_id in request.batch_ids for batch in batches):
-        return [batch.batch_id for batch in batches]
-    return [
-        key for key in request.batch_ids if request.withdraws_evidence or key not in charged_ids
-    ]
-
-
-def _find_named_keys(
-    index: RecordIndex, role: IdRole, names: Sequence[str], key: bytes, *, normalizes_ids: bool
-) -> tuple[Keys, int]:
-    """Return the keys that `names` stand for, and how many names the node has never seen."""
-    if not names:
-        return np.empty(0, np.uint64), 0
-    texts, hasher = sorted(set(names)), spellings.IdHasher(index, role, key)
-    hasher.add_ids(np.array(texts, str))
-    ids, misread_keys = hasher.build_ids(), hasher.find_misread_keys(texts)
-    if role == "patient" and not normalizes_ids:
-        _require_confirmed_patients(index, texts, ids.normalized)
-    keys = spellings.assign_keys(index, role, ids, is_exact=not normalizes_ids)
-    entries, is_matched = index.get_spellings(role), np.isin(keys, index.list_id_keys(role))
-    if not normalizes_ids:  # A misspelling stays unmatched although an earlier erasure stored it.
-        is_matched &= (keys == ids.normalized) | np.isin(
-            keys, entries["key"][entries["is_distinct"] | (entries["key"] == entries["normalized"])]
-        )
-    unmatched_count = len(np.unique(keys[~is_matched]))
-    if normalizes_ids:
-        keys = np.append(keys, entries["key"][np.isin(entries["normalized"], ids.normalized)])
-    return np.union1d(keys, misread_keys[misread_keys != 0]), unmatched_count
-
-
-def _require_confirmed_patients(index: RecordIndex, texts: list[str], normalized: Keys) -> None:
-    """Refuse IDs whose spelling matters, while it is unknown for records under their key."""
-    is_exact = np.array(list(map(spellings.has_mixed_case, texts)))
-    is_exact |= spellings.has_exact_ids(index, "patient")
-    rows = index.identities["row_index"][np.isin(index.identities["patient"], normalized[is_exact])]
-    if count := index.metadata["is_unconfirmed"][np.unique(rows[rows >= 0])].sum():
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST,
-            f"nothing was erased: {count} matching records may be another patient's, because an "
-            "earlier release ignored the letter case and leading zeros of IDs. Add their files "
-            "again first, or pass --normalized-ids to erase the records of every spelling",
+        index.erased_records = np.concatenate([index.erased_records, erased])
+        index.metadata["label"][find_members(index.identities["record"], self._record_keys)] = (
+            NO_LABEL
         )
 
-
-def _erase_named_records(
-    store: RecordStore, index: RecordIndex, request: ErasureRequest
-) -> tuple[Keys, int]:
-    """Erase all but the batches of `request`. Return its patients' IDs and the unmatched count."""
-    key, normalizes_ids = store.state.get_settings().fingerprint_key, request.normalizes_ids
-    patients, unmatched_count = _find_named_keys(
-        index, "patient", request.patient_ids, key, normalizes_ids=normalizes_ids
-    )
-    record_ids, unknown_count = _find_named_keys(
-        index, "record_id", request.record_ids, key, normalizes_ids=normalizes_ids
-    )
-    index.add_patients(patients)
-    owners = index.patients["owner"]
-    is_erased = np.isin(owners, owners[np.isin(index.patients["patient"], patients)])
-    index.patients["is_erased"] |= is_erased
-    patients = index.patients["patient"][is_erased]
-    undo.retain_patient_erasures(index, patients)
-
-    unknown_ids = record_ids[~np.isin(record_ids, index.identities["record_id"])]
-    tombstones = [np.zeros(len(unknown_ids), IDENTITY_DTYPE)]
-    tombstones[0]["record_id"] = tombstones[0]["fingerprint"] = unknown_ids
-    tombstones[0]["row_index"] = ERASED_ROW
-    fingerprints: list[Keys] = [unknown_ids]
-    for source in request.sources:
-        records = read_records(source, store, index, reads_labels=False)
-        matches = match_records(
-            records, index, store.map_rows(), has_exact_ids=not normalizes_ids, is_erasure=True
+    def find_similar_rows(self) -> IntArray:
+        """Return the rows of `ErasureReport.similar_count`."""
+        index, is_similar = self._index, self._has_other_spelling.copy()
+        named = np.concatenate(
+            [
+                x[find_members(x["record"], self._record_keys)]
+                for x in (index.identities, index.former_identities)
+            ]
         )
-        unmatched_count += int((~matches.is_known).sum())
-        records.identities["row_index"] = ERASED_ROW
-        is_new = find_new_identities(records.identities, matches, index.identities)
-        tombstones.append(records.identities[is_new])
-        fingerprints.append(records.identities["fingerprint"])
-    if any(map(len, tombstones)):
-        index.identities = np.concatenate([index.identities, *tombstones])
-    is_named = np.isin(index.identities["fingerprint"], np.concatenate(fingerprints))
-    is_named |= np.isin(index.identities["record_id"], record_ids)
-    _erase_identities(index, is_named | np.isin(index.identities["patient"], patients))
-    return patients, unmatched_count + unknown_count
-
-
-def _erase_identities(index: RecordIndex, is_selected: BoolArray) -> None:
-    index.erase_records(is_selected)
-    undo.retain_record_erasures(index, is_selected)
-
-
-def _merge_trained_units(
-    store: RecordStore, index: RecordIndex, old_units: Keys, reverted: Entries
-) -> list[str]:
-    """Withhold the patients whom training treated as several units before the undo, and warn."""
-    round_count = Accountant(store.state).get_checkpoint().answered_round_count
-    if (reverted["key"][reverted["kind"] == undo.ChangeKind.ROUND_COUNT] == round_count).all():
-        return []
-    old_units = old_units * (index.metadata["patient"] != NO_PATIENT)
-    count = merge_budgets(index.metadata, old_units, store.state.get_all(Batch))
-    return [describe_merged_budgets(count)] if count else []
-
-
-def _list_link_warnings(index: RecordIndex, patients: Keys, forgotten_ids: set[int]) -> list[str]:
-    warnings = []
-    if count := undo.count_changed_rows(index, forgotten_ids):
-        warnings.append(
-            f"{count} earlier records keep the patient or label that the erased batch's file gave "
-            "them, because a later file relies on it: erase its batch too, or add a corrected file"
-        )
-    is_linked = np.isin(index.metadata["patient"], index.find_units(patients))
-    if count := int((is_linked & (index.metadata["label"] != NO_LABEL)).sum()):
-        warnings.append(
-            f"{count} records stay stored under other IDs that an earlier release merged with a "
-            "named patient's: add a complete export, with --merge-patients if that merge was right"
-        )
-    return warnings
-
-
-@contextmanager
-def _commit_erasure(
-    store: RecordStore,
-    index: RecordIndex,
-    request: ErasureRequest,
-    charged_ids: set[int],
-    withdrawn_ids: list[int],
-    reverted: Entries,
-) -> Iterator[None]:
-    """Commit `index` and the batches, in one transaction with the block's changes."""
-    state, batches = store.state, store.state.get_all(Batch)
-    forgotten_ids = set(request.batch_ids) - charged_ids
-    reassign_budgets(index.metadata, batches, forgotten_ids)
-    removed_ids = []
-    for batch in reversed(batches):
-        if batch.batch_id in charged_ids or not (
-            batch.is_withdrawn or batch.batch_id in forgotten_ids
+        is_similar |= find_members(index.identities["fingerprint"], named["fingerprint"])
+        for tokens, named_tokens in zip(
+            index.identities["tokens"].T, named["tokens"].T, strict=True
         ):
-            break
-        removed_ids.append(batch.batch_id)
-        undo.remove_last_batch(index, batch)
-    with commit_index(store, index, is_erasure=bool(batches)):
-        if not batches:  # An `erasure_count` would keep the node from adding `initial_data_file`.
-            with state.edit_settings() as settings:
-                settings.decision_count += 1
-        if forgotten_ids & Accountant(state).list_released_batch_ids():
-            raise LatticeError(ErrorCode.UNAVAILABLE, "a `commit` ran meanwhile; retry")
-        Accountant(state).mark_batches_released(charged_ids.intersection(request.batch_ids))
-        for batch in map(state.get_batch, request.batch_ids):
-            batch.is_erased = True
-            state.put_document(batch, batch.batch_id)
-        limited_ids = reverted["key"][reverted["kind"] == undo.ChangeKind.BATCH_LIMIT]
-        for batch in map(state.get_batch, set(limited_ids.tolist()) - charged_ids):
-            batch.max_records_per_patient = None
-            state.put_document(batch, batch.batch_id)
-        withdraw_batches(state, withdrawn_ids)
-        if (reverted["kind"] == undo.ChangeKind.ROW_PATIENT).any():
-            recount_units(state, index.metadata)
-        else:
-            erased_ids = charged_ids.intersection(request.batch_ids)
-            erased = [b for b in batches if b.batch_id in erased_ids and not b.is_erased]
-            count_returned_units(state, index.metadata, erased)
-        for batch_id in removed_ids:
-            state.delete_document(Batch, batch_id)
-        yield
+            is_similar |= find_members(tokens, named_tokens[named_tokens != 0])
+        return np.flatnonzero(is_similar & index.is_stored)
+
+    def _find_named_keys(self, role: IdRole, names: Sequence[str]) -> Keys:
+        texts = np.array(sorted({name.strip() for name in names}), str)
+        ids = hash_ids(texts, self._store.state.get_settings().fingerprint_key)
+        if not ids["key"].all():
+            raise LatticeError(ErrorCode.INVALID_REQUEST, f"a {role} must not be empty")
+        ids["key"] = find_keys(self._index, role, ids)
+        self._record_unmatched_ids(role, ids)
+        return ids["key"]
+
+    def _read_named_keys(self, source: SourceFile) -> Keys:
+        """Return the keys that a file names: by ID or, if either side has none, by features."""
+        store, index = self._store, self._index
+        records = read_records(source, store, index, reads_labels=False)
+        match = FileMatch(store, index, records, uses_feature_hashes=True)
+        refuse_rows(
+            match.find_other_features(),
+            "have the ID of a stored record with other features, as after renumbering. Correct "
+            "the file, or name the records with --record-id",
+        )
+        ids, known = records.ids["record_id"], index.list_identities()
+        is_unknown = match.has_record_id & ~find_members(ids["key"], known["record"])
+        unnamed_keys = find_unnamed_keys(match, is_unknown)
+        ids["key"] = np.where(unnamed_keys != 0, unnamed_keys, ids["key"])
+        refuse_rows(
+            (~match.has_record_id | is_unknown) & _find_ambiguous_rows(match, known),
+            "name a record only by its features, which belong to several records or to another "
+            "patient. Name those records with --record-id or --patient",
+        )
+        is_unmatched = self._record_unmatched_ids("record_id", ids[match.is_first])
+        unmatched = records.identities[match.is_first][is_unmatched]
+        index.former_identities = np.concatenate([index.former_identities, unmatched])
+        return ids["key"]
+
+    def _record_unmatched_ids(self, role: IdRole, ids: Entries) -> BoolArray:
+        """Count and return those of `ids` that never had a record, and store all spellings."""
+        index = self._index
+        former_keys = (
+            index.former_identities["record"]
+            if role == "record_id"
+            else index.erased_records["patient"]
+        )
+        is_unmatched = ~find_members(ids["key"], np.append(index.get_row_keys(role), former_keys))
+        self.unmatched_count += int(is_unmatched.sum())
+        has_text, known = ids["normalized"] != 0, index.get_ids(role)
+        is_alike = find_members(known["normalized"], ids["normalized"][is_unmatched & has_text])
+        self._has_other_spelling |= find_members(index.get_row_keys(role), known["key"][is_alike])
+        index.add_ids(role, ids[has_text])
+        return is_unmatched
 
 
-def _count_records(index: RecordIndex) -> int:
-    return int((index.metadata["label"] != NO_LABEL).sum())
+def _find_ambiguous_rows(match: FileMatch, known: Entries) -> BoolArray:
+    """Return the rows whose stored record has another patient, or shares features and no ID."""
+    index, keys = match.index, match.record_keys
+    patients = look_up(keys, index.identities["record"], index.metadata["patient"], 0 * keys)
+    named_patients = find_keys(index, "patient_id", match.records.ids["patient_id"])
+    is_ambiguous: BoolArray = (np.minimum(patients, named_patients) != NO_PATIENT) & (
+        patients != named_patients
+    )
+    is_shared = known["record"] != known["record"][find_first_occurrences(known["fingerprint"])]
+    is_ambiguous |= ~match.has_record_id & find_members(
+        match.records.identities["fingerprint"], known["fingerprint"][is_shared]
+    )
+    return is_ambiguous & (index.find_rows(keys) >= 0)
+
+
+def _select_withdrawn_ids(batches: list[Batch], request: ErasureRequest) -> set[int]:
+    """Return the batches to withdraw. Unless it is requested, no other batch loses evidence."""
+    batch_ids = {batch.batch_id for batch in batches if not batch.is_withdrawn}
+    if all(batch.is_erased or batch.batch_id in request.batch_ids for batch in batches):
+        return batch_ids
+    return batch_ids.intersection(request.batch_ids) if request.withdraws_evidence else set()
+
+
+def _mark_batches(
+    state: SellerState, index: RecordIndex, erased_ids: set[int], withdrawn_ids: set[int]
+) -> None:
+    erased = [batch for batch in map(state.get_batch, erased_ids) if not batch.is_erased]
+    for batch in erased:
+        batch.is_erased = True
+        state.put_document(batch, batch.batch_id)
+    withdraw_batches(state, withdrawn_ids)
+    count_returned_units(state, index.metadata, erased)
 
 
 def _list_warnings(
-    index: RecordIndex, request: ErasureRequest, withdrawn_ids: set[int]
+    index: RecordIndex, request: ErasureRequest, withdrawn_ids: set[int], similar_count: int
 ) -> list[str]:
-    metadata, warnings = index.metadata[index.metadata["label"] != NO_LABEL], []
+    metadata, warnings = index.metadata[index.is_stored], []
+    if similar_count:
+        warnings.append(
+            f"{similar_count} records stay stored under other IDs, although their features or the "
+            "spelling of their IDs resemble what was named. If they are the same, erase them too: "
+            "--record-id takes each reference"
+        )
     if count := int(np.isin(metadata["budget_batch_id"], list(withdrawn_ids)).sum()):
         warnings.append(
             f"{count} records of later batches were on the budget of an erased batch, which had "
@@ -405,7 +302,7 @@ def _list_warnings(
     count = int((metadata["patient"] == NO_PATIENT).sum())
     if request.patient_ids and count:
         warnings.append(
-            f"{count} records have no patient, so --patient cannot find any among them; add their "
-            "file again with its patient column, which erases those of erased patients"
+            f"{count} records have no patient, so --patient cannot find any among them; name them "
+            "with --record-id or --records"
         )
     return warnings

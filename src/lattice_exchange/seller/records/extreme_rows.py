@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.datasets.table import build_file_error
 from lattice_exchange.datasets.transform import WITHIN_CLASS_RMS_NORM, PublicTransform
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.seller.state.documents import Batch
@@ -98,11 +99,15 @@ class FeatureSummary:
         return RowSizes(relative_distances, magnitudes)
 
 
-def compute_typical_magnitude(magnitudes: FloatArray) -> float:
-    """Return the rounded mean of `magnitudes`, or 0 if they are too few."""
-    if len(magnitudes) < _MIN_CLASS_ROW_COUNT:
-        return 0.0
-    return _round_to_grid(float(magnitudes.mean()))
+def record_batch_scale(batch: Batch, sizes: RowSizes, is_member: BoolArray) -> None:
+    """Set `magnitude` and `mean_excess` of `batch`, whose rows are those of `is_member`."""
+    magnitudes, has_enough_rows = (
+        sizes.magnitudes[is_member],
+        is_member.sum() >= _MIN_CLASS_ROW_COUNT,
+    )
+    batch.magnitude = _round_to_grid(float(magnitudes.mean())) if has_enough_rows else 0.0
+    excesses = np.maximum(sizes.distances[is_member] - MAX_ORDINARY_DISTANCE, 0)
+    batch.mean_excess = _round_to_grid(float(excesses.mean()))
 
 
 def find_extreme_batches(
@@ -180,9 +185,16 @@ def _compute_magnitude_units(
     return units
 
 
-def compute_mean_excess(distances: FloatArray) -> float:
-    """Return the rounded mean by which `distances` exceed an ordinary one."""
-    return _round_to_grid(float(np.maximum(distances - MAX_ORDINARY_DISTANCE, 0).mean()))
+def require_ordinary_rows(
+    distances: FloatArray, is_selected: BoolArray, earlier_batches: Sequence[Batch]
+) -> None:
+    """Raise `invalid_file` if `describe_extreme_rows` finds any."""
+    if description := describe_extreme_rows(distances, is_selected, earlier_batches):
+        raise build_file_error(
+            f"{description}, as from corrupt images or another preprocessing. Quotes cannot "
+            "predict training on them: correct or remove them, or pass --clip-extreme-rows "
+            "to list them scaled down"
+        )
 
 
 def describe_extreme_rows(

@@ -1,4 +1,4 @@
-"""The only copy of a node's records: two append-only files, of which a batch is a range of rows.
+"""The only copy of a node's records: two files, of which a batch is a range of rows.
 
 A segment stores an order of these rows instead of a second copy. The `RecordIndex` is replaced as
 a whole: a writer stores its next generation, and commits it together with its documents.
@@ -7,7 +7,7 @@ a whole: a writer stores its next generation, and commits it together with its d
 import dataclasses
 import os
 import shutil
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, Literal
 
@@ -19,19 +19,14 @@ from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import sync_path
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.seller.records.record_index import (
-    NO_LABEL,
-    Entries,
-    RecordIndex,
-    build_empty_index,
-)
+from lattice_exchange.seller.records.record_index import NO_LABEL, Entries, RecordIndex
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, UndoneBatch
+from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.seller.state.segment_files import destroy_tail
-from lattice_exchange.seller.state.undone_batches import get_undone_directory
 
 ROWS_FILE = "rows.bin"
 FULL_WIDTH_FILE = "full_width_rows.bin"
+_REPLACEMENTS_FILE = "replacements.bin"
 _OVERWRITE_BLOCK_ROW_COUNT = 4_096
 
 Rows = NDArray[np.int8]
@@ -68,6 +63,8 @@ class RecordStore:
             ROWS_FILE: (np.dtype("i1"), schema.dimension),
             FULL_WIDTH_FILE: (np.dtype("<f2"), full_width),
         }
+        forms = [(name, dtype, (width,)) for name, (dtype, width) in self._layouts.items()]
+        self._replacement_dtype = np.dtype([("row_index", "<i8"), *forms])
 
     def count_rows(self) -> int:
         """Return the number of rows in stored batches, including erased ones."""
@@ -90,13 +87,9 @@ class RecordStore:
         with self.state.open_transaction():  # No writer can replace the generation meanwhile.
             generation = self.state.get_store_version().generation
             if generation == 0:
-                return build_empty_index()
-            return RecordIndex(*map(self.map_index_array, self._list_index_paths(generation)))
-
-    def map_index_array(self, name: str) -> NDArray[Any]:
-        """Return the array `name` of the current generation. Changes to it stay in memory."""
-        directory = self._get_index_directory(self.state.get_store_version().generation)
-        return np.asarray(np.load(directory / f"{name}.npy", mmap_mode="c"))
+                return RecordIndex()
+            paths = self._list_index_paths(generation).values()
+            return RecordIndex(*(np.asarray(np.load(path, mmap_mode="c")) for path in paths))
 
     def map_metadata(self) -> Entries:
         """Return `RecordIndex.metadata`."""
@@ -123,19 +116,14 @@ class RecordStore:
     def write_index(self, index: RecordIndex) -> int:
         """Durably store `index`, and return the generation for a `StoreVersion` to commit."""
         generation = self.state.get_store_version().generation + 1
-        paths = self._list_index_paths(generation)
-        self.write_arrays({path: getattr(index, name) for name, path in paths.items()})
-        return generation
-
-    def write_arrays(self, arrays: Mapping[Path, NDArray[Any]]) -> None:
-        """Durably store `arrays`, whose paths are in one subdirectory of `directory`."""
-        for path, array in arrays.items():
+        for name, path in self._list_index_paths(generation).items():
             path.parent.mkdir(exist_ok=True, mode=0o700)
             path.touch(mode=0o600)
-            _write_array(path, array)
+            _write_array(path, getattr(index, name))
             sync_path(path)
         for directory in (path.parent, self.directory, self.state.directory):
             sync_path(directory)
+        return generation
 
     def write_rows(
         self, name: str, row_count: int, blocks: Iterable[tuple[IntArray, NDArray[Any]]]
@@ -151,6 +139,35 @@ class RecordStore:
                     file.write(run.tobytes())
         sync_path(path)
 
+    def stage_replacements(self, blocks: Iterable[tuple[IntArray, Rows, FullWidthRows]]) -> None:
+        """Durably store new features for the indexed rows, which the next commit puts in force."""
+        path = self.directory / _REPLACEMENTS_FILE
+        path.touch(mode=0o600)
+        with path.open("wb") as file:
+            for indices, *forms in blocks:
+                entries = np.zeros(len(indices), self._replacement_dtype)
+                entries["row_index"] = indices
+                entries[ROWS_FILE], entries[FULL_WIDTH_FILE] = forms
+                file.write(entries.tobytes())
+        sync_path(path)
+        sync_path(self.directory)
+
+    def map_replacements(self) -> Entries:
+        """Return the entries of `stage_replacements`. They are valid while a step is pending."""
+        path = self.directory / _REPLACEMENTS_FILE
+        if not path.exists():
+            return np.empty(0, self._replacement_dtype)
+        return np.asarray(np.memmap(path, self._replacement_dtype, "r"))
+
+    def overwrite_replaced_rows(self) -> None:
+        """Durably copy the staged replacements into their rows."""
+        if len(entries := self.map_replacements()):
+            blocks = np.array_split(entries, len(entries) // _OVERWRITE_BLOCK_ROW_COUNT + 1)
+            for name in self._layouts:
+                self.write_rows(
+                    name, self.count_rows(), ((x["row_index"], x[name]) for x in blocks)
+                )
+
     def overwrite_erased_rows(self) -> None:
         """Durably replace both forms of each erased record with zeros."""
         erased_indices = np.flatnonzero(self.map_metadata()["label"] == NO_LABEL)
@@ -162,7 +179,7 @@ class RecordStore:
             sync_path(self.directory / name)
 
     def discard_uncommitted_data(self) -> None:
-        """Destroy rows after the last batch, other generations and unused tombstones."""
+        """Destroy rows after the last batch, other generations and unused replacements."""
         row_count = self.count_rows()
         for name in self._layouts:
             path, size_bytes = self.directory / name, self._measure_file(name, row_count)
@@ -175,9 +192,11 @@ class RecordStore:
         for directory in set(self.directory.glob("index-*")) - {current}:
             shutil.rmtree(directory)
             sync_path(self.directory)
-        used = {get_undone_directory(self.state, x) for x in self.state.get_all(UndoneBatch)}
-        for directory in set(self.directory.glob("undone-*")) - used:
-            shutil.rmtree(directory, ignore_errors=True)  # The node may be removing it too.
+        path = self.directory / _REPLACEMENTS_FILE
+        if path.exists() and self.state.get_store_version().pending_step is None:
+            destroy_tail(path, 0)
+            path.unlink()
+            sync_path(self.directory)
 
     def _get_index_directory(self, generation: int) -> Path:
         return self.directory / f"index-{generation}"

@@ -3,24 +3,27 @@
 1. One transaction commits the new index. From here on no release reads an erased record.
 2. prove: Each segment's update and new opening are stored beside the old ones.
 3. One transaction makes them current, and queues the updates.
-4. overwrite: The erased rows and the old openings are destroyed.
+4. overwrite: The erased and the replaced rows and the old openings are destroyed.
 """
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Literal
 
 import numpy as np
 
-from lattice_exchange.seller.records.migration import convert_files
-from lattice_exchange.seller.records.migration_v2 import convert_index
 from lattice_exchange.seller.records.record_index import NO_LABEL, RecordIndex
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.segment_updates import update_segments
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, StoreVersion
+from lattice_exchange.seller.state.documents import Batch, StoreStep, StoreVersion
 from lattice_exchange.seller.state.locks import get_writer_lock
 from lattice_exchange.seller.state.segment_files import destroy_unused_files
 from lattice_exchange.seller.state.segments import abandon_enrollment
+
+# append: only adds records. decision: a restore that loses it must pause the node.
+# update: a decision that updates every segment, which hides whether and which rows have changed.
+ChangeKind = Literal["append", "decision", "update"]
 
 
 @contextmanager
@@ -36,29 +39,26 @@ def open_store_for_writing(state: SellerState) -> Iterator[RecordStore]:
 
 
 def recover_store(state: SellerState) -> None:
-    """Complete an interrupted erasure or migration, or wait for a running one."""
+    """Complete an interrupted change, or wait for a running one."""
     if state.get_store_version().pending_step is not None:
         with get_writer_lock(state.directory):
             _complete_steps(RecordStore(state, load_schema(state)))
 
 
 @contextmanager
-def commit_index(store: RecordStore, index: RecordIndex, *, is_erasure: bool) -> Iterator[None]:
-    """Make `index` current, in one transaction with the block's changes to the batches.
-
-    Args:
-        is_erasure: Whether to update every segment. An update hides which records have changed,
-            and whether any has.
-    """
+def commit_index(store: RecordStore, index: RecordIndex, kind: ChangeKind) -> Iterator[None]:
+    """Make `index` current, in one transaction with the block's changes to the batches."""
     state, generation = store.state, store.write_index(index)
     with state.open_transaction():
-        if is_erasure:
-            abandon_enrollment(state, includes_paid_answer=True)
+        if kind != "append":
             with state.edit_settings() as settings:
                 settings.erasure_count += 1
                 settings.decision_count += 1
+        if kind == "update":
+            abandon_enrollment(state, includes_paid_answer=True)
         yield
-        state.put_document(StoreVersion(generation, "prove" if is_erasure else None))
+        next_steps: dict[ChangeKind, StoreStep] = {"decision": "overwrite", "update": "prove"}
+        state.put_document(StoreVersion(generation, next_steps.get(kind)))
         for batch in state.get_all(Batch):
             labels = index.metadata["label"][batch.row_range]
             record_count = int(np.count_nonzero(labels != NO_LABEL))
@@ -70,14 +70,12 @@ def commit_index(store: RecordStore, index: RecordIndex, *, is_erasure: bool) ->
 
 def _complete_steps(store: RecordStore) -> None:
     state = store.state
-    if state.get_store_version().pending_step == "migrate_v2":
-        convert_index(store)
-    if state.get_store_version().pending_step == "migrate":
-        convert_files(store)
     store.discard_uncommitted_data()
     if state.get_store_version().pending_step == "prove":
         update_segments(store)
     if (version := state.get_store_version()).pending_step == "overwrite":
+        store.overwrite_replaced_rows()
         store.overwrite_erased_rows()
         destroy_unused_files(state)
         state.put_document(StoreVersion(version.generation))
+        store.discard_uncommitted_data()

@@ -1,4 +1,4 @@
-"""Commits to each segment again, without the rows that were erased or moved to another class."""
+"""Commits to each segment again, without the rows that were erased, relabelled or replaced."""
 
 import zlib
 from pathlib import Path
@@ -14,6 +14,7 @@ from lattice_exchange.privacy.noise import sample_discrete_gaussian, sample_geom
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.seller.records.random_stream import RandomStream
+from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
 from lattice_exchange.seller.state.database import SellerState
@@ -28,6 +29,7 @@ def update_segments(store: RecordStore) -> None:
     Any other failure is raised and changes nothing, so that the next writer repeats the step.
     """
     state, labels = store.state, store.map_metadata()["label"]
+    labels[store.map_replacements()["row_index"]] = NO_LABEL
     segments = [segment for segment in state.list_segments(*LIVE_STATES) if segment.segment_id]
     retained_numbers = {
         segment.sequence_number

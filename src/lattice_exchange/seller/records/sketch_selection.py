@@ -10,14 +10,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
-from lattice_exchange.seller.records.record_index import (
-    NO_LABEL,
-    NO_PATIENT,
-    Entries,
-    Keys,
-    combine_keys,
-    rank_within_groups,
-)
+from lattice_exchange.seller.records.keys import Keys, combine_keys, rank_within_groups
+from lattice_exchange.seller.records.record_index import NO_LABEL, NO_PATIENT, Entries
 from lattice_exchange.seller.records.record_store import RecordStore, Rows
 from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.state.accountant import Accountant
@@ -109,7 +103,7 @@ def _sort_by_rarity(store: RecordStore, row_indices: IntArray, stages: IntArray)
     A class that is n times rarer thus gets n slots before the other class gets one. Classes that
     the reference set has balanced alternate, so that its sampling error excludes none of them.
     """
-    hashes = _hash_rows(store.map_rows(), row_indices)
+    hashes = hash_rows(store.map_rows(), row_indices)
     row_indices = row_indices[np.lexsort((hashes, stages[row_indices]))]
     entries = store.map_metadata()[row_indices]
     labels = entries["label"]
@@ -120,7 +114,7 @@ def _sort_by_rarity(store: RecordStore, row_indices: IntArray, stages: IntArray)
     return row_indices[np.lexsort((labels, priorities, stages[row_indices]))]
 
 
-def _hash_rows(rows: Rows, row_indices: IntArray) -> Keys:
+def hash_rows(rows: Rows, row_indices: IntArray) -> Keys:
     """Return a polynomial hash of each row's features, which breaks ties."""
     powers = np.cumprod(np.full(rows.shape[1], _HASH_MULTIPLIER))
     blocks = np.array_split(row_indices, len(row_indices) // _HASH_BLOCK_ROW_COUNT + 1)

@@ -1,8 +1,7 @@
 """Reads a clinic's labelled feature file into table rows and identities."""
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
-from itertools import compress
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
@@ -14,36 +13,28 @@ from lattice_exchange.datasets.feature_order import align_features
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import stream_table
 from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.datasets.table import MISSING_CATEGORY, ColumnNames, Table
-from lattice_exchange.protocol.arrays import BoolArray
+from lattice_exchange.datasets.table import ColumnNames, Table, build_file_error
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.seller.records.extreme_rows import FeatureSummary
-from lattice_exchange.seller.records.fingerprints import (
-    COARSE_DECIMAL_COUNTS,
-    fingerprint_records,
-    fingerprint_rounded_records,
-)
+from lattice_exchange.seller.records.extreme_rows import FeatureSummary, RowSizes
+from lattice_exchange.seller.records.fingerprints import fingerprint_records
+from lattice_exchange.seller.records.identifiers import hash_ids
+from lattice_exchange.seller.records.keys import Keys
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import (
+    ID_DTYPE,
+    ID_ROLES,
     IDENTITY_DTYPE,
     TOKEN_COUNT,
     Entries,
     IdRole,
-    Keys,
     RecordIndex,
 )
-from lattice_exchange.seller.records.record_store import RecordStore, Rows
-from lattice_exchange.seller.records.rounding import estimate_decimal_steps, estimate_rounding_steps
-from lattice_exchange.seller.records.spellings import IdHasher, SpelledIds, find_keys
-from lattice_exchange.seller.records.token_probes import TokenProber
-from lattice_exchange.seller.records.tokens import (
-    TokenHasher,
-    select_similar_scalings,
-    update_token_scalings,
-)
+from lattice_exchange.seller.records.record_store import FullWidthRows, RecordStore, Rows
+from lattice_exchange.seller.records.tokens import TokenHasher, update_token_scalings
 
 RECORD_ID_COLUMN = "record_id"
-# Known and erased records are skipped, so a file may exceed a table's limit.
+# Repeated and erased records are skipped, so a file may exceed a table's limit.
 MAX_FILE_ROW_COUNT = 4 * MAX_ROW_COUNT
 
 
@@ -76,33 +67,30 @@ class SourceFile:
                 )
             yield align_features(block, schema.input_width, schema.feature_names)
 
+    def read_ids(self, schema: Schema, role: IdRole) -> list[str]:
+        """Return each row's ID of `role`, or nothing if the file has no such column."""
+        columns = (
+            x.record_ids if role == "record_id" else x.patients for x in self.read_blocks(schema)
+        )
+        return [str(value) for column in columns if column is not None for value in column.tolist()]
+
 
 @dataclass(frozen=True)
 class FileRecords:
     """The table row, class index and `IDENTITY_DTYPE` entry of each row of a file.
 
     Attributes:
-        ids: The file's ID columns. Their keys in `identities` start as those of `find_keys`.
+        ids: Each row's `ID_DTYPE` entry for each role, which is zero if the row has no such ID.
         other_tokens: The tokens under each of the node's scalings but the file's own.
-        nearby_tokens: See `TokenProber.find_nearby_tokens`. Empty if the node knows no record.
-        has_coarse_probes: See `TokenProber.find_coarse_rows`. Empty if `nearby_tokens` is.
-        rounded_fingerprints: See `fingerprint_rounded_records`. Empty if `nearby_tokens` is.
-        rounding_error: See `TokenHasher.estimate_rounding_error`. It is the largest of all blocks.
-        decimal_error: The same for fixed decimals only. Unlike an inferred grid, it limits matches.
         summary: Empty if the labels were not read.
     """
 
     rows: Rows
     labels: NDArray[np.int8]
     identities: Entries
-    ids: dict[IdRole, SpelledIds]
-    other_tokens: list[Keys]
-    nearby_tokens: Keys
-    has_coarse_probes: BoolArray
-    rounded_fingerprints: Keys
-    rounding_error: float
-    decimal_error: float
-    summary: FeatureSummary
+    ids: dict[IdRole, Entries]
+    other_tokens: list[Keys] = field(default_factory=list)
+    summary: FeatureSummary = field(default_factory=FeatureSummary)
 
 
 def read_records(
@@ -110,72 +98,82 @@ def read_records(
 ) -> FileRecords:
     """Read all of `source`, and make its scaling the first of `index.token_scalings`."""
     schema, key = store.schema, store.state.get_settings().fingerprint_key
-    projection = ExactProjection(schema.transform)
+    projection, summary = ExactProjection(schema.transform), FeatureSummary()
     row_bytes, label_bytes, identity_bytes, token_bytes = (bytearray() for _ in range(4))
+    id_bytes = {role: bytearray() for role in ID_ROLES}
     hashers: list[TokenHasher] = []
-    id_hashers: dict[IdRole, IdHasher] = {}
-    summary = FeatureSummary()
-    nearby_bytes, coarse_bytes, rounded_bytes = (bytearray() for _ in range(3))
-    rounding_error, decimal_error, prober = 0.0, 0.0, None
     for block in source.read_blocks(schema):
+        features, offset = block.features, block.first_row_index
         if not hashers:
-            scalings = index.token_scalings if len(index.identities) else index.token_scalings[:0]
-            index.token_scalings = update_token_scalings(scalings, block.features)
+            has_tokens = len(index.identities) or len(index.former_identities)
+            scalings = index.token_scalings if has_tokens else index.token_scalings[:0]
+            index.token_scalings = update_token_scalings(scalings, features)
             hashers = [TokenHasher(key, scaling) for scaling in index.token_scalings]
-            if len(index.identities):
-                is_similar = select_similar_scalings(index.token_scalings)
-                prober = TokenProber(index.identities, list(compress(hashers, is_similar)))
         if reads_labels:
-            offset = block.first_row_index
             labels = encode_labels(block.labels, schema.class_names, first_row_index=offset)
             label_bytes += labels.astype(np.int8).tobytes()
-            summary.add_block(block.features, labels)
-        row_bytes += projection.quantize_features(block.features).tobytes()
-        entries = _identify_records(block, hashers[0], key)
-        identity_bytes += entries.tobytes()
-        if prober is not None:
-            nearby_bytes += prober.find_nearby_tokens(block.features, entries["tokens"]).tobytes()
-            coarse_bytes += prober.find_coarse_rows(block.features).tobytes()
-            rounded_bytes += fingerprint_rounded_records(block.features, key).tobytes()
-            errors = [
-                hashers[0].estimate_rounding_error(block.features, estimate_steps(block.features))
-                for estimate_steps in (estimate_rounding_steps, estimate_decimal_steps)
-            ]
-            rounding_error = max(rounding_error, errors[0])
-            decimal_error = max(decimal_error, errors[1])
-        if tokens := [
-            hasher.compute_tokens(block.features, covers_bfloat16=True) for hasher in hashers[1:]
-        ]:
-            token_bytes += np.stack(tokens, axis=1).tobytes()
-        if block.patients is not None:
-            id_hashers.setdefault("patient", IdHasher(index, "patient", key)).add_ids(
-                block.patients
-            )
-        if block.record_ids is not None:
-            id_hasher = id_hashers.setdefault("record_id", IdHasher(index, "record_id", key))
-            id_hasher.add_ids(block.record_ids, MISSING_CATEGORY)
+            summary.add_block(features, labels)
+        row_bytes += projection.quantize_features(features).tobytes()
+        identities = np.zeros(len(features), IDENTITY_DTYPE)
+        identities["fingerprint"] = fingerprint_records(features, key)
+        identities["tokens"], *other_tokens = (x.compute_tokens(features) for x in hashers)
+        identities["data_row"] = offset + 1 + np.arange(len(features))
+        identity_bytes += identities.tobytes()
+        if other_tokens:
+            token_bytes += np.stack(other_tokens, axis=1).tobytes()
+        for role, column in zip(ID_ROLES, (block.record_ids, block.patients), strict=True):
+            ids = np.zeros(len(features), ID_DTYPE) if column is None else hash_ids(column, key)
+            id_bytes[role] += ids.tobytes()
     identities = np.frombuffer(identity_bytes, IDENTITY_DTYPE)
-    ids = {role: id_hasher.build_ids() for role, id_hasher in id_hashers.items()}
-    for role, column in ids.items():
-        identities[role] = find_keys(index, role, column)
     token_shape = (len(identities), len(hashers[1:]), TOKEN_COUNT)
     return FileRecords(
         np.frombuffer(row_bytes, np.int8).reshape(-1, schema.dimension),
         np.frombuffer(label_bytes, np.int8),
         identities,
-        ids,
+        {role: np.frombuffer(data, ID_DTYPE) for role, data in id_bytes.items()},
         list(np.frombuffer(token_bytes, np.uint64).reshape(token_shape).swapaxes(0, 1)),
-        np.frombuffer(nearby_bytes, np.uint64).reshape(-1, TOKEN_COUNT),
-        np.frombuffer(coarse_bytes, bool),
-        np.frombuffer(rounded_bytes, np.uint64).reshape(-1, len(COARSE_DECIMAL_COUNTS)),
-        rounding_error,
-        decimal_error,
         summary,
     )
 
 
-def _identify_records(block: Table, hasher: TokenHasher, key: bytes) -> Entries:
-    identities = np.zeros(len(block.features), IDENTITY_DTYPE)
-    identities["fingerprint"] = fingerprint_records(block.features, key)
-    identities["tokens"] = hasher.compute_tokens(block.features, covers_bfloat16=True)
-    return identities
+def read_full_width_rows(
+    source: SourceFile, schema: Schema, records: FileRecords, is_selected: BoolArray
+) -> Iterator[tuple[IntArray, FullWidthRows]]:
+    """Yield the indices of the selected rows with their full-width form, block by block.
+
+    The file is read again, so that no skipped or erased record is ever written to disk.
+    """
+    if not (schema.transform.has_dropped_columns and is_selected.any()):
+        indices = np.flatnonzero(is_selected)
+        yield indices, np.empty((len(indices), 0), np.float16)
+        return
+    for span, features in _read_features_again(source, schema, records):
+        indices = span.start + np.flatnonzero(is_selected[span])
+        yield indices, schema.transform.encode_full_width_rows(features[is_selected[span]])
+
+
+def measure_row_sizes(
+    source: SourceFile, schema: Schema, records: FileRecords, earlier_scalings: FloatArray
+) -> RowSizes:
+    """Return `FeatureSummary.measure_distances` of the file that gave `records`."""
+    blocks = _read_features_again(replace(source, report_progress=None), schema, records)
+    labelled_blocks = ((features, records.labels[span]) for span, features in blocks)
+    return records.summary.measure_distances(labelled_blocks, schema.transform, earlier_scalings)
+
+
+def _read_features_again(
+    source: SourceFile, schema: Schema, records: FileRecords
+) -> Iterator[tuple[slice, FloatArray]]:
+    projection, read_count = ExactProjection(schema.transform), 0
+    for block in source.read_blocks(schema):
+        span = slice(read_count, read_count + len(block.features))
+        if span.stop > len(records.rows) or not np.array_equal(
+            projection.quantize_features(block.features[[0, -1]]), records.rows[span][[0, -1]]
+        ):
+            break
+        yield span, block.features
+        read_count = span.stop
+    else:
+        if read_count == len(records.rows):
+            return
+    raise build_file_error(f"{source.path} changed while it was read")

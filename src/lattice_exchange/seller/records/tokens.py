@@ -1,4 +1,4 @@
-"""Keyed locality-sensitive hashes that recognize a record after its features were rounded.
+"""Keyed locality-sensitive hashes that detect a rounded copy of a record under another ID.
 
 A token names the cell of a secretly shifted grid in which some secret projections of the record
 lie. Rounding moves a record out of few of its cells, and another record shares none. Tokens do not
@@ -11,8 +11,9 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
-from lattice_exchange.seller.records.record_index import TOKEN_COUNT, Keys
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.seller.records.keys import Keys
+from lattice_exchange.seller.records.record_index import TOKEN_COUNT
 
 _PROJECTIONS_PER_TOKEN = 24
 _CELLS_PER_DEVIATION = 8
@@ -27,7 +28,6 @@ _MAX_OFFSET_DEVIATIONS = 2
 _MAX_ROUNDED_OFFSET = 4
 _OUTLIER_LIMIT = 8.0
 _BLOCK_ROW_COUNT = 1024
-_PROBED_BOUNDARY_COUNT = 6
 
 
 def fit_token_scaling(features: FloatArray) -> NDArray[np.float64]:
@@ -55,7 +55,7 @@ def update_token_scalings(
 ) -> NDArray[np.float64]:
     """Return `scalings`, reordered or extended so that the first tells `features` apart.
 
-    Each has a third row of outlier limits, which are infinite if it is from format 2.
+    Each has a third row of outlier limits, which may be infinite.
     """
     fitted = add_outlier_limits(fit_token_scaling(features))
     if len(scalings) and len(features) < _MIN_SCALING_ROW_COUNT:
@@ -64,14 +64,6 @@ def update_token_scalings(
     if min(distortions, default=np.inf) > 1 and len(scalings) < _MAX_SCALING_COUNT:
         return np.stack([fitted, *scalings])
     return scalings[np.argsort(np.maximum(distortions, 1), kind="stable")]
-
-
-def select_similar_scalings(scalings: NDArray[np.float64]) -> list[bool]:
-    """Return which `scalings` tell records apart about as well as the first."""
-    return [
-        _measure_distortion(add_outlier_limits(scaling[:2]), scalings[0]) <= 1
-        for scaling in scalings
-    ]
 
 
 def add_outlier_limits(
@@ -113,21 +105,15 @@ class TokenHasher:
             algorithms.AES(_derive_words(key, b"cipher", (4,)).tobytes()), modes.ECB()
         )
 
-    def compute_tokens(self, features: FloatArray, *, covers_bfloat16: bool = False) -> Keys:
+    def compute_tokens(self, features: FloatArray) -> Keys:
         """Return odd values of shape (row_count, `TOKEN_COUNT`).
 
-        Args:
-            covers_bfloat16: Take the last token from the features rounded to bfloat16, so that
-                such a copy always shares it. Format 2 did not, and its tokens still match.
+        The last token is that of the features rounded to bfloat16, so such a copy always shares it.
         """
         blocks = []
         for start in range(0, len(features), _BLOCK_ROW_COUNT):
             block = features[start : start + _BLOCK_ROW_COUNT]
-            last = (
-                np.where(self._is_roundable, round_to_bfloat16(block), block)
-                if covers_bfloat16
-                else block
-            )
+            last = np.where(self._is_roundable, round_to_bfloat16(block), block)
             blocks.append(
                 np.hstack(
                     [
@@ -137,41 +123,6 @@ class TokenHasher:
                 )
             )
         return np.concatenate(blocks)
-
-    def compute_probes(self, features: FloatArray) -> Keys:
-        """Return the tokens of each row's cell and its neighbors, by token, row and neighbor.
-
-        The neighbors lie beyond each subset of the `_PROBED_BOUNDARY_COUNT` nearest boundaries.
-        """
-        coordinates = self._compute_coordinates(features, 0, TOKEN_COUNT)
-        offsets = coordinates - np.floor(coordinates) - 0.5
-        nearest = np.argsort(-np.abs(offsets), axis=2)[:, :, :_PROBED_BOUNDARY_COUNT]
-        signs = np.where(np.take_along_axis(offsets, nearest, axis=2) < 0, -1, 1).view(np.uint64)
-        own_digests = self._compute_digests(coordinates, 0, TOKEN_COUNT)
-        digests = np.empty((TOKEN_COUNT, len(features), 2**_PROBED_BOUNDARY_COUNT, 2), "<u8")
-        for word in range(2):
-            steps = signs * self._coefficients[np.arange(TOKEN_COUNT)[:, None], word, nearest]
-            sums = own_digests[None, :, :, word]
-            for step in np.moveaxis(steps, 2, 0):
-                sums = np.concatenate([sums, sums + step])
-            digests[..., word] = sums.T
-        return self._encrypt_digests(digests)
-
-    def estimate_rounding_error(self, features: FloatArray, steps: FloatArray) -> float:
-        """Return the relative error of a typical row of `features` that is rounded to `steps`."""
-        if not steps.any():
-            return 0.0
-        norms = np.linalg.norm((features - self._offsets) / self._scales, axis=1)
-        error = np.median(np.linalg.norm(steps / self._scales, axis=1)) / np.sqrt(12)
-        return float(error / max(np.median(norms), error)) if error else 0.0
-
-    def find_uncompressed_outliers(self, features: FloatArray) -> BoolArray:
-        """Return which rows have a value that dominates their tokens, as only in format 2."""
-        if np.isfinite(self._outlier_limit):
-            return np.zeros(len(features), bool)
-        deviations = np.abs((features - self._offsets) / self._scales)
-        has_outlier: BoolArray = deviations.max(axis=1) > _OUTLIER_LIMIT
-        return has_outlier
 
     def _hash_block(self, features: FloatArray, start_token: int, stop_token: int) -> Keys:
         coordinates = self._compute_coordinates(features, start_token, stop_token)

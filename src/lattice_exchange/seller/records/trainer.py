@@ -14,7 +14,6 @@ from lattice_exchange.privacy.sampling import RandomBytes, sample_normal, sample
 from lattice_exchange.privacy.sketch_budget import ROW_COUNT_VARIANCE
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT
 from lattice_exchange.protocol.training_messages import (
     MAX_MAGNITUDE,
     MAX_ROUND_WORK,
@@ -22,6 +21,7 @@ from lattice_exchange.protocol.training_messages import (
     OpenTraining,
     TrainingRound,
 )
+from lattice_exchange.seller.records.keys import find_first_indices
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.subnormals import flush_subnormals
 from lattice_exchange.seller.records.unit_sampler import UnitSampler, select_rows_per_unit
@@ -148,6 +148,7 @@ def _bound_unit_count(session: TrainingSession, store: RecordStore) -> int:
 
 def _build_row_weights(session: TrainingSession, store: RecordStore) -> FloatArray:
     """Return the weight for which each stored row has paid. See `CostDivision`."""
-    weights = np.zeros(MAX_BATCH_COUNT + 1, np.float32)
-    weights[list(session.batch_ids)] = np.sqrt(session.cost_shares or 1.0)
-    return weights.take(store.map_metadata()["budget_batch_id"])
+    weights = np.zeros(len(session.batch_ids) + 1, np.float32)  # The last is for other batches.
+    weights[:-1] = np.sqrt(session.cost_shares or 1.0)
+    budget_ids = store.map_metadata()["budget_batch_id"].astype(np.uint64)
+    return weights[find_first_indices(budget_ids, np.array(session.batch_ids, np.uint64))]

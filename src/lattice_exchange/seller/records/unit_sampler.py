@@ -14,7 +14,8 @@ from lattice_exchange.privacy.noise import sample_discrete_gaussian
 from lattice_exchange.privacy.sampling import RandomBytes, sample_poisson_indices, sample_uniform
 from lattice_exchange.privacy.sketch_budget import UNIT_SIZE_VARIANCE
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.seller.records.record_index import NO_PATIENT, Keys
+from lattice_exchange.seller.records.keys import Keys
+from lattice_exchange.seller.records.record_index import NO_PATIENT
 
 _UNIT_SIZES = 2 ** np.arange(11)
 # Padding costs only time, so it lowers a size's utility less than omitted records do.

@@ -18,23 +18,25 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.message_types import Purpose
 from lattice_exchange.protocol.seller_messages import (
     MAX_ADOPTED_VALUE,
-    MAX_BATCH_COUNT,
+    MAX_CHECKPOINT_BATCH_COUNT,
+    MAX_SEGMENT_COUNT,
     Checkpoint,
     Spending,
 )
 from lattice_exchange.protocol.training_messages import Budget
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
+    BATCH_ID_RANDOM_RANGE,
     LIVE_STATES,
     PENDING_STATES,
     Batch,
     LostSpending,
     Reservation,
     UnreportedBatches,
+    generate_batch_id,
 )
 from lattice_exchange.seller.state.segments import abandon_enrollment, cancel_commit
 from lattice_exchange.seller.state.sessions import close_sessions
-from lattice_exchange.seller.state.undone_batches import confirm_undos, mark_ambiguous_undos
 
 EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
 RESTORE_PAUSE_REASON = (
@@ -43,7 +45,7 @@ RESTORE_PAUSE_REASON = (
 )
 _CANCELLED_COMMIT_PROBLEM = (
     "a restore has lost a batch, whose spending the new batches inherit; run `lattice seller "
-    "commit` again, or first `erase --batch N --uncommitted` and `add --never-released`"
+    "commit` again, or first `discard-batch` and `add --never-released`"
 )
 
 _logger = logging.getLogger(__name__)
@@ -72,10 +74,16 @@ class Accountant:
         """Return the batches that have paid for anything beyond what they inherited."""
         return self.list_charged_batch_ids() - self._get_lost_spending().inheriting_ids
 
-    def list_ambiguous_batch_ids(self) -> set[int]:
-        """Return the unreleased batches under whose IDs a lost history has released records."""
-        lost = self._get_lost_spending()
-        return lost.alias_ids.keys() & lost.inheriting_ids
+    def list_used_batch_ids(self) -> set[int]:
+        """Return the stored batches, and the lost or discarded ones that have spending."""
+        return self.list_charged_batch_ids() | self._list_stored_ids()
+
+    def forget_successors(self, batch_ids: Collection[int]) -> None:
+        """Treat the discarded `batch_ids` as lost ones, since a backup may still hold them."""
+        if not (lost := self._get_lost_spending()).successor_ids.isdisjoint(batch_ids):
+            lost.successor_ids = lost.successor_ids.difference(batch_ids)
+            lost.inheriting_ids = lost.inheriting_ids.difference(batch_ids)
+            self._state.put_document(lost)
 
     def mark_batches_released(self, batch_ids: Collection[int]) -> None:
         """Count the inherited spending of `batch_ids` as their own. Call this in a transaction."""
@@ -85,7 +93,6 @@ class Accountant:
 
     def report_checkpoint(self) -> Checkpoint:
         """Return the checkpoint to send. Call this only after merging the exchange's."""
-        confirm_undos(self._state)
         with self._state.open_transaction():
             if self._get_unreported_ids():
                 self._state.put_document(UnreportedBatches())
@@ -144,6 +151,11 @@ class Accountant:
         """Mark `sequence_number` as used. Call this in the transaction that charges for it."""
         self._state.put_document(replace(self.get_checkpoint(), manifest_sequence=sequence_number))
 
+    def record_paid_answer(self, segment_id: str) -> None:
+        """Name `segment_id` in the checkpoint. Call this in the transaction that charges for it."""
+        segment_ids = (*(self.get_checkpoint().paid_segment_ids or ()), segment_id)
+        self._advance_checkpoint(paid_segment_ids=segment_ids[-MAX_SEGMENT_COUNT:])
+
     def record_answered_round(self) -> None:
         """Count a training update. Call this in the transaction that stores it."""
         round_count = self.get_checkpoint().answered_round_count
@@ -173,44 +185,56 @@ class Accountant:
                 ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {max_value}"
             )
         with self._state.open_transaction():
+            batch_ids = self.list_used_batch_ids().union(x.batch_id for x in other.spending)
+            if len(batch_ids) >= MAX_CHECKPOINT_BATCH_COUNT:
+                raise LatticeError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"a merged checkpoint must have under {MAX_CHECKPOINT_BATCH_COUNT} batches",
+                )
             self.merge_checkpoint(other, self._get_unreported_ids())
 
     def merge_checkpoint(
-        self,
-        other: Checkpoint,
-        unreported_ids: frozenset[int] = frozenset(),
-        paid_segment_ids: Collection[str] = (),
+        self, other: Checkpoint, unreported_ids: frozenset[int] = frozenset()
     ) -> None:
         """Adopt whatever `other` holds and this disk has lost.
 
         Args:
             unreported_ids: The charged batches that this disk never showed to `other`'s holder.
-            paid_segment_ids: The segments whose answers `other.spending` is known to include.
         """
         with self._state.open_transaction():
             local = self.get_checkpoint()
+            spending = merge_spending(local.spending, other.spending)
             merged = Checkpoint(
                 counter=local.counter,
                 manifest_sequence=max(local.manifest_sequence, other.manifest_sequence),
-                spending=merge_spending(local.spending, other.spending),
+                spending=spending,
                 answered_round_count=max(local.answered_round_count, other.answered_round_count),
                 decision_count=max(local.decision_count, other.decision_count),
+                # A maximum over two histories is the sum of neither one's answers.
+                paid_segment_ids=next(
+                    (x.paid_segment_ids for x in (local, other) if x.spending == spending), ()
+                ),
             )
             shared_ids = self.list_charged_batch_ids() - unreported_ids
-            advanced_ids = {entry.batch_id for entry in set(merged.spending) - set(local.spending)}
-            shared_ids -= advanced_ids & self._get_lost_spending().inheriting_ids
-            lost_entries = [entry for entry in other.spending if entry.batch_id not in shared_ids]
+            # An ID without a random part may name another batch in the history of `other`.
+            own_ids = {key for key in self.list_used_batch_ids() if key >= BATCH_ID_RANDOM_RANGE}
+            own_ids |= shared_ids
+            lost_entries = [entry for entry in other.spending if entry.batch_id not in own_ids]
             is_current = other == local or (merged == local and other.counter < local.counter)
             if is_current and not lost_entries:
                 return
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
             self._state.put_document(replace(merged, counter=max(local.counter, other.counter) + 1))
-            self._adopt_later_lost_spending(set(merged.spending) - set(local.spending), shared_ids)
+            new_entries = set(spending) - set(local.spending)
+            self._adopt_later_lost_spending(new_entries, own_ids)
             if lost_entries:
-                self._record_lost_spending(lost_entries, shared_ids)
+                self._record_lost_spending(
+                    lost_entries, shared_ids & {x.batch_id for x in other.spending}
+                )
+            self.mark_batches_released(own_ids & {entry.batch_id for entry in new_entries})
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
-            self._discard_enrollment(local.spending, merged.spending, paid_segment_ids)
+            self._discard_enrollment(local.spending, spending, other.paid_segment_ids or ())
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)
 
@@ -286,12 +310,10 @@ class Accountant:
         lost, batches = self._get_lost_spending(), self._state.get_all(Batch)
         lost.spending = merge_spending(lost.spending, _assign_batch(lost_entries, batch_id=1))
         lost_ids = {entry.batch_id for entry in lost_entries}
-        mark_ambiguous_undos(self._state, lost_ids)
-        stored_ids = {batch.batch_id for batch in batches}
-        alias_id = max(stored_ids | self.list_charged_batch_ids()) + 1
-        if alias_id <= MAX_BATCH_COUNT:
-            lost.alias_ids |= dict.fromkeys(lost_ids & stored_ids, alias_id)
         self._state.put_document(lost)
+        if lost_ids & self._list_stored_ids():  # A backup with the other batch must see a lost ID.
+            entries = _assign_batch(lost.spending, generate_batch_id(0))
+            self._store_spending(merge_spending(self.get_checkpoint().spending, entries))
         for batch in batches:
             if batch.batch_id in shared_ids and batch.batch_id not in lost.inheriting_ids:
                 continue
@@ -306,23 +328,19 @@ class Accountant:
         """Inherit what a backup that holds the lost batches has spent on them since."""
         lost, spending = self._get_lost_spending(), self.get_checkpoint().spending
         lost_ids = self._list_lost_ids() & shared_ids
-        # That backup also spends under an aliased ID, so only the alias shows this history's part.
-        own_ids = {lost.alias_ids.get(key, key) for key in lost.successor_ids}
-        own_spending = _assign_batch((x for x in spending if x.batch_id in own_ids), batch_id=1)
-        known = merge_spending(lost.spending, own_spending)
         later = _assign_batch((x for x in new_entries if x.batch_id in lost_ids), batch_id=1)
-        if merge_spending(known, later) == known:
-            return  # The successors' own spending explains it.
+        if merge_spending(lost.spending, later) == lost.spending:
+            return
         lost.spending = merge_spending(lost.spending, later)
         self._state.put_document(lost)
         inherited = [x for key in lost.successor_ids for x in _assign_batch(lost.spending, key)]
         self._store_spending(merge_spending(spending, inherited))
 
+    def _list_stored_ids(self) -> set[int]:
+        return {batch.batch_id for batch in self._state.get_all(Batch)}
+
     def _list_lost_ids(self) -> set[int]:
-        stored_ids = {batch.batch_id for batch in self._state.get_all(Batch)}
-        return (self.list_charged_batch_ids() - stored_ids) | set(
-            self._get_lost_spending().alias_ids
-        )
+        return self.list_charged_batch_ids() - self._list_stored_ids()
 
     def _summarize_successors(self, spending: Iterable[Spending]) -> list[Spending]:
         successor_ids = self._get_lost_spending().successor_ids
@@ -341,13 +359,7 @@ class Accountant:
         if successors := merge_spending((), self._summarize_successors(spending)):
             repeated = [x for key in self._list_lost_ids() for x in _assign_batch(successors, key)]
             spending = merge_spending(spending, repeated)
-        alias_ids = self._get_lost_spending().alias_ids
-        aliased = [
-            replace(entry, batch_id=alias_ids[entry.batch_id])
-            for entry in spending
-            if entry.batch_id in alias_ids
-        ]
-        self._advance_checkpoint(spending=merge_spending(spending, aliased))
+        self._advance_checkpoint(spending=spending)
 
     def _advance_checkpoint(self, **changes: object) -> None:
         previous = self.get_checkpoint()

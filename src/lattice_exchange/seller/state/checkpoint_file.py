@@ -15,7 +15,6 @@ from lattice_exchange.protocol.seller_messages import Checkpoint
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Segment
 
 
 class _SellerCheckpoint(msgspec.Struct, frozen=True):
@@ -23,12 +22,10 @@ class _SellerCheckpoint(msgspec.Struct, frozen=True):
 
     Attributes:
         decision_count: That of `Settings`, which is ahead of the checkpoint's while offline.
-        paid_segment_ids: The segments whose answers `checkpoint.spending` includes.
     """
 
     checkpoint: Checkpoint
     decision_count: int
-    paid_segment_ids: tuple[str, ...] = ()
     format_version: int = 1
 
 
@@ -66,13 +63,9 @@ class CheckpointFile:
 
     def _build_content(self) -> _SellerCheckpoint:
         decision_count = self._state.get_settings().decision_count
-        segment_ids = (segment.paid_segment_id for segment in self._state.get_all(Segment))
-        paid_ids = tuple(segment_id for segment_id in segment_ids if segment_id is not None)
-        return _SellerCheckpoint(self._accountant.get_checkpoint(), decision_count, paid_ids)
+        return _SellerCheckpoint(self._accountant.get_checkpoint(), decision_count)
 
     def _adopt_content(self, stored: _SellerCheckpoint) -> None:
-        self._accountant.merge_checkpoint(
-            stored.checkpoint, paid_segment_ids=stored.paid_segment_ids
-        )
+        self._accountant.merge_checkpoint(stored.checkpoint)
         if stored.decision_count > self._state.get_settings().decision_count:
             self._accountant.pause_for_lost_decisions(stored.decision_count)

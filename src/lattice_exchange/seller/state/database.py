@@ -21,10 +21,8 @@ from lattice_exchange.seller.state.documents import (
     Settings,
     StoreVersion,
 )
-from lattice_exchange.seller.state.locks import is_node_running
-from lattice_exchange.seller.state.migration import convert_documents
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 _LOCK_TIMEOUT_SECONDS = 60.0
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
@@ -36,9 +34,13 @@ _TABLES = (
 
 
 class SellerState:
-    """Typed documents in SQLite. A write is on disk when its transaction ends."""
+    """Typed documents in SQLite. A write is on disk when its transaction ends.
 
-    def __init__(self, directory: Path) -> None:
+    Args:
+        format_version: The version that the directory must have. Only a migration passes it.
+    """
+
+    def __init__(self, directory: Path, format_version: int = FORMAT_VERSION) -> None:
         directory.mkdir(parents=True, exist_ok=True, mode=0o700)
         self.directory = directory
         self.schema_file = directory / "schema.msgpack"
@@ -57,7 +59,7 @@ class SellerState:
         self._database.execute("PRAGMA wal_autocheckpoint = 128")
         self._database.execute("PRAGMA cache_size = -256")
         self._write_count = 0
-        self._initialize_database()
+        self._initialize_database(format_version)
 
     def close(self) -> None:
         """Close the database."""
@@ -170,40 +172,23 @@ class SellerState:
         rows = self._database.execute(query, (-1 if limit is None else limit,)).fetchall()
         return [msgspec.msgpack.decode(value, type=SentMessage) for (value,) in reversed(rows)]
 
+    def mark_format_current(self) -> None:
+        """Store `FORMAT_VERSION`. Call this in the transaction that converts the documents."""
+        self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+
     def _require_document(self, kind: type[DocumentT], key: str | int) -> DocumentT:
         document = self.get_document(kind, key)
         if document is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"{kind.__name__.lower()} {key} does not exist")
         return document
 
-    def _initialize_database(self) -> None:
+    def _initialize_database(self, expected_version: int) -> None:
         with self.open_transaction():
             (version,) = self._database.execute("PRAGMA user_version").fetchone()
-            if version == 0:
-                for statement in _TABLES:
-                    self._database.execute(statement)
-                self.put_document(Settings(fingerprint_key=secrets.token_bytes(32)))
-            elif version in (1, 2):
-                self._migrate_documents(version)
-            else:
-                require_format_version(str(self.directory), version, FORMAT_VERSION)
+            if version:
+                require_format_version(str(self.directory), version, expected_version)
                 return
-            self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-
-    def _migrate_documents(self, version: int) -> None:
-        if is_node_running(self.directory):
-            raise LatticeError(
-                ErrorCode.UNSUPPORTED_VERSION,
-                f"a node of an earlier release is using {self.directory}; stop it first",
-            )
-        if version == 2:
-            stored = self.get_store_version()
-            if stored.generation:
-                self.put_document(
-                    StoreVersion(stored.generation, "migrate_v2", stored.pending_step)
-                )
-            return
-        rows = self._database.execute("SELECT kind, value FROM documents ORDER BY key").fetchall()
-        self._database.execute("DELETE FROM documents WHERE kind = 'Commitment'")
-        for key, document in convert_documents(rows):
-            self.put_document(document, key)
+            for statement in _TABLES:
+                self._database.execute(statement)
+            self.put_document(Settings(fingerprint_key=secrets.token_bytes(32)))
+            self.mark_format_current()

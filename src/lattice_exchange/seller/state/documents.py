@@ -1,5 +1,6 @@
 """What a node stores in its database. None of it is a record or derived from a single record."""
 
+import secrets
 from typing import Literal
 
 import msgspec
@@ -20,7 +21,8 @@ from lattice_exchange.protocol.training_messages import OpenTraining, PilotCopy
 SegmentState = Literal["offered", "challenged", "verified", "ended"]
 PENDING_STATES: tuple[SegmentState, ...] = ("offered", "challenged")
 LIVE_STATES: tuple[SegmentState, ...] = (*PENDING_STATES, "verified")
-StoreStep = Literal["migrate", "migrate_v2", "prove", "overwrite"]
+StoreStep = Literal["prove", "overwrite"]
+BATCH_ID_RANDOM_RANGE = 10**9
 
 
 class Settings(msgspec.Struct):
@@ -28,7 +30,7 @@ class Settings(msgspec.Struct):
 
     Attributes:
         fingerprint_key: The secret key of record and patient fingerprints.
-        erasure_count: Increases with each erasure and each correction of labels.
+        erasure_count: Increases with each change to the records, other than an append.
         decision_count: Increases with each erasure, correction, retirement and change of policy
             or ceiling.
         pause_reason: Why the node paused itself.
@@ -38,6 +40,7 @@ class Settings(msgspec.Struct):
         first_release_batch_ids: Those that release 0.1.0 had sketched and left without a listing.
         is_policy_pending: The exchange has not acknowledged the approvals in `policy`.
         reference_class_counts: See `Welcome`. Empty until the exchange has sent them.
+        is_erasure_pending: The exchange has not acknowledged the latest erasure.
     """
 
     fingerprint_key: bytes
@@ -55,6 +58,7 @@ class Settings(msgspec.Struct):
     first_release_batch_ids: frozenset[int] = frozenset()
     is_policy_pending: bool = False
     reference_class_counts: tuple[int, ...] = ()
+    is_erasure_pending: bool = False
 
 
 class StoreVersion(msgspec.Struct):
@@ -63,12 +67,10 @@ class StoreVersion(msgspec.Struct):
     Attributes:
         generation: Names the directory of the current `RecordIndex`.
         pending_step: What the next holder of the writer lock must do first.
-        interrupted_step: The step of format 2 that follows `migrate_v2`.
     """
 
     generation: int = 0
     pending_step: StoreStep | None = None
-    interrupted_step: StoreStep | None = None
 
 
 class NoisySize(msgspec.Struct, frozen=True):
@@ -124,6 +126,12 @@ class Batch(msgspec.Struct):
     def row_range(self) -> slice:
         """The batch's rows in the record store."""
         return slice(self.start_index, self.stop_index)
+
+
+def generate_batch_id(previous_id: int) -> int:
+    """Return an ID that sorts after `previous_id`, and that no lost or discarded batch had."""
+    position = previous_id // BATCH_ID_RANDOM_RANGE + 1
+    return position * BATCH_ID_RANDOM_RANGE + secrets.randbelow(BATCH_ID_RANDOM_RANGE)
 
 
 class SketchScope(msgspec.Struct, frozen=True):
@@ -278,43 +286,21 @@ class LostSpending(msgspec.Struct):
 
     Attributes:
         inheriting_ids: The batches whose whole spending is inherited.
-        alias_ids: For each ID that both a stored and a lost batch had, an unused one. The
-            checkpoint repeats the spending under it, for a backup that holds the lost batch.
         successor_ids: The batches that have ever inherited, and so may hold a lost batch's records.
     """
 
     spending: tuple[Spending, ...]
     inheriting_ids: frozenset[int] = frozenset()
-    alias_ids: dict[int, int] = {}
     successor_ids: frozenset[int] = frozenset()
 
 
 class UnreportedBatches(msgspec.Struct):
     """The charged batches that no checkpoint has shown to the exchange.
 
-    If the exchange knows one of these IDs, a history that this disk has lost used it.
+    They may hold the records of a batch that only the exchange's checkpoint knows.
     """
 
     batch_ids: frozenset[int] = frozenset()
-
-
-class UndoneBatch(msgspec.Struct):
-    """A batch that `erase` took for uncommitted, which a restored disk cannot know.
-
-    Attributes:
-        generation: That of the `StoreVersion` before the undo, which frees `batch_id`.
-        is_ambiguous: A merged checkpoint has shown a lost `commit` under `batch_id`.
-    """
-
-    generation: int
-    batch_id: int
-    source: str
-    is_ambiguous: bool = False
-
-    @property
-    def key(self) -> str:
-        """The document's key, which sorts in the order of the undos."""
-        return f"{self.generation:010d}-{self.batch_id:05d}"
 
 
 class StoredStatement(msgspec.Struct):

@@ -102,6 +102,17 @@ def is_publication_pending(state: SellerState) -> bool:
     )
 
 
+def acknowledge_erasure(state: SellerState, decision_count: int) -> None:
+    """Clear `is_erasure_pending` if it can be, once the exchange has stored `decision_count`."""
+    with state.open_transaction():
+        settings = state.get_settings()
+        if not settings.is_erasure_pending or settings.decision_count != decision_count:
+            return
+        if not (state.get_store_version().pending_step or is_publication_pending(state)):
+            settings.is_erasure_pending = False
+            state.put_document(settings)
+
+
 def is_publication_deferred(state: SellerState) -> bool:
     """Return whether the exchange lists all that it can before the clinic's `resume`."""
     listing, offered = state.get_listing(), list_offered_references(state)

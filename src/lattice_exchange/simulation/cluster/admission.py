@@ -13,7 +13,7 @@ from lattice_exchange.protocol.api_operator import Quota, SellerStatus, Settings
 from lattice_exchange.protocol.errors import LatticeError, prefix_errors
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.records.ingestion import check_file
+from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.simulation.cluster.options import (
     LOCAL_FREE_DELIVERIES_PER_DAY,
@@ -70,8 +70,10 @@ def add_rejection_cause(state: ClusterState, status: SellerStatus) -> SellerStat
         node_status = clinic.get_status()
         reason = node_status.enrollment_problem or status.reason
         if node_status.record_count == 0 and config.initial_data_file is not None:
+            source = SourceFile(Path(config.initial_data_file))
+            options = IngestionOptions(uses_feature_hashes=config.uses_feature_hashes)
             try:
-                check_file(clinic.state, SourceFile(Path(config.initial_data_file)))
+                ingest_file(clinic.state, source, options, is_dry_run=True)
             except LatticeError as error:
                 reason = str(error)
     return msgspec.structs.replace(status, reason=reason)

@@ -71,6 +71,7 @@ def provision_seller(
     `settings` holds further fields of `SellerConfig`.
     """
     tls = keys.authority.issue_files(directory / "keys", "seller", seller_id)
+    settings = {"uses_feature_hashes": True, **settings}
     config = SellerConfig(seller_id, tuple(gateway_urls), str(directory / "data"), tls, **settings)
     write_config(directory / CONFIG_FILE_NAME, config)
     return directory / CONFIG_FILE_NAME

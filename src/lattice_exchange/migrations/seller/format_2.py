@@ -1,50 +1,50 @@
-"""Converts the files of format 2, and separates what it merged without evidence."""
+"""Reads the files of format 2 as an index of format 3, and separates its unsupported merges."""
 
 import hashlib
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from lattice_exchange.migrations.seller.format_3 import DROPPED_ROW, PATIENT_DTYPE, InferredIndex
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
-from lattice_exchange.seller.records.matching import are_rows_near
-from lattice_exchange.seller.records.record_index import (
-    DROPPED_ROW,
-    METADATA_DTYPE,
-    NO_PATIENT,
-    PATIENT_DTYPE,
-    SPELLING_DTYPE,
-    Entries,
-    RecordIndex,
-    build_empty_index,
+from lattice_exchange.seller.records.keys import (
     combine_keys,
     find_first_indices,
     look_up,
     rank_within_groups,
 )
+from lattice_exchange.seller.records.matching import are_rows_near
+from lattice_exchange.seller.records.record_index import Entries
 from lattice_exchange.seller.records.record_store import RecordStore, Rows
 from lattice_exchange.seller.records.segment_store import SegmentStore
 from lattice_exchange.seller.records.tokens import add_outlier_limits
-from lattice_exchange.seller.state.documents import LIVE_STATES, Segment, StoreVersion
+from lattice_exchange.seller.state.documents import LIVE_STATES, Segment
+
+# Between the table rows of a record and of its rounded copy, as a share of their norm.
+_MAX_COPY_DISTANCE = 0.25
 
 
-def convert_index(store: RecordStore) -> None:
-    """Write the index in the current format, and complete the segments. It may be repeated."""
-    state, version = store.state, store.state.get_store_version()
-    index = _read_index(store)
+def read_index(store: RecordStore, directory: Path) -> InferredIndex:
+    """Return the index in `directory`."""
+    metadata, identities, patients = (
+        np.load(directory / f"{name}.npy") for name in ("metadata", "identities", "patients")
+    )
+    index = InferredIndex(metadata, identities, _extend_entries(patients, PATIENT_DTYPE))
+    try:
+        scaling = np.load(directory / "token_scaling.npy")
+    except (ValueError, EOFError):  # A full disk truncated it. `assign-ids` restores the tokens.
+        index.identities["tokens"] = 0
+    else:
+        if scaling.size:
+            index.token_scalings = add_outlier_limits(scaling, np.inf)[None]
     repair_index(index, store.map_rows())
-    generation = store.write_index(index)
-    with state.open_transaction():
-        complete_segments(store)
-        state.put_document(StoreVersion(generation, version.interrupted_step or "overwrite"))
+    return index
 
 
-def repair_index(index: RecordIndex, rows: Rows) -> None:
-    """Mark what an earlier format does not know, and keep erasures from following its merges."""
-    index.metadata["is_unconfirmed"] = index.metadata["patient"] != NO_PATIENT
-    erased_ids = index.patients["patient"][index.patients["is_erased"]]
-    index.spellings = np.zeros(len(erased_ids), SPELLING_DTYPE)
-    index.spellings["normalized"] = index.spellings["key"] = erased_ids
+def repair_index(index: InferredIndex, rows: Rows) -> None:
+    """Keep erasures from following the merges that format 1 or 2 made without evidence."""
     _separate_records(index, rows)
     _separate_owners(index)
 
@@ -67,21 +67,6 @@ def complete_segments(store: RecordStore) -> None:
         state.put_document(segment, number)
 
 
-def _read_index(store: RecordStore) -> RecordIndex:
-    index = build_empty_index()
-    index.metadata = _extend_entries(store.map_index_array("metadata"), METADATA_DTYPE)
-    index.patients = _extend_entries(store.map_index_array("patients"), PATIENT_DTYPE)
-    index.identities = store.map_index_array("identities")
-    try:
-        scaling = store.map_index_array("token_scaling")
-    except (ValueError, EOFError):  # A full disk truncated it. Table rows still match the records.
-        index.identities["tokens"] = 0
-    else:
-        if scaling.size:
-            index.token_scalings = add_outlier_limits(scaling, np.inf)[None]
-    return index
-
-
 def _extend_entries(entries: Entries, dtype: np.dtype[Any]) -> Entries:
     extended = np.zeros(len(entries), dtype)
     for name in entries.dtype.names or ():
@@ -89,13 +74,17 @@ def _extend_entries(entries: Entries, dtype: np.dtype[Any]) -> Entries:
     return extended
 
 
-def _separate_records(index: RecordIndex, rows: Rows) -> None:
+def _separate_records(index: InferredIndex, rows: Rows) -> None:
     """Give stored records that shared a token, but are no copies, their own fingerprints."""
     identities = index.identities
     fingerprints, row_indices = identities["fingerprint"], identities["row_index"]
     indices = np.flatnonzero(row_indices >= 0)
     first_indices = indices[find_first_indices(fingerprints[indices], fingerprints[indices])]
-    indices = indices[~are_rows_near(rows, row_indices[indices], rows, row_indices[first_indices])]
+    indices = indices[
+        ~are_rows_near(
+            rows, row_indices[indices], rows, row_indices[first_indices], _MAX_COPY_DISTANCE
+        )
+    ]
     if len(merged := fingerprints[indices]):
         fingerprints[indices] += fingerprint_records(
             rows[row_indices[indices]].astype(np.float32), b""
@@ -105,7 +94,7 @@ def _separate_records(index: RecordIndex, rows: Rows) -> None:
         index.identities = identities[~(is_dropped & np.isin(fingerprints, merged))]
 
 
-def _separate_owners(index: RecordIndex) -> None:
+def _separate_owners(index: InferredIndex) -> None:
     """Give linked IDs one owner, except where several were replaced by the same ID."""
     patients, identities = index.patients, index.identities
     ids, units = patients["patient"], patients["unit"]

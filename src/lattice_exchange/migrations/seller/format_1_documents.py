@@ -1,7 +1,4 @@
-"""Converts the documents of format 1. `records.migration` converts the files afterwards."""
-
-from collections.abc import Iterator, Sequence
-from typing import TypeVar
+"""Converts the documents of format 1."""
 
 import msgspec
 
@@ -9,23 +6,21 @@ from lattice_exchange.audit.parameters import COUNT_RHO_SHARE
 from lattice_exchange.privacy.accounting import add_curves
 from lattice_exchange.privacy.budget import PrivacyBudget
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
-from lattice_exchange.protocol.seller_messages import Checkpoint, ListingState
+from lattice_exchange.protocol.seller_messages import ListingState
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     Batch,
     Listing,
     NoisySize,
     Segment,
     SegmentState,
-    Settings,
     SketchScope,
-    StoreVersion,
 )
 from lattice_exchange.seller.state.sketch_costs import compute_sketch_costs
 
-T = TypeVar("T")
 
-
-class CommitmentV1(msgspec.Struct):
+class Commitment(msgspec.Struct):
     """A commitment to the whole table. Its enrollment and each reissue gave it an ID."""
 
     sequence_number: int
@@ -39,52 +34,42 @@ class CommitmentV1(msgspec.Struct):
     pending_request: str | None
 
 
-def convert_documents(
-    rows: Sequence[tuple[str, bytes]],
-) -> Iterator[tuple[str | int, msgspec.Struct]]:
-    """Yield the key and value of each new or changed document, given each kind and encoding."""
-
-    def decode_all(kind: str, document_type: type[T]) -> list[T]:
-        values = (value for name, value in rows if name == kind)
-        return [msgspec.msgpack.decode(value, type=document_type) for value in values]
-
-    (settings,) = decode_all("Settings", Settings)
-    commitments = decode_all("Commitment", CommitmentV1)
+def convert_documents(state: SellerState) -> None:
+    """Turn the listed commitment into a segment, with no release."""
+    settings, commitments = state.get_settings(), state.get_all(Commitment)
     kept = _select_kept_commitment(commitments)
     listing = Listing(is_offered=kept is not None or settings.is_enrollment_requested)
     kept_segment = None
     for commitment in commitments:
         segment = _convert_commitment(commitment, is_kept=commitment is kept)
-        yield segment.sequence_number, segment
+        state.put_document(segment, segment.sequence_number)
+        state.delete_document(Commitment, commitment.sequence_number)
         if commitment is kept:
             kept_segment = segment
         if segment.state == "verified" and segment.reference is not None:
             listed_id = commitment.commitment_ids[-1]
             listing.published = ListingState(listed_id, (segment.reference,))
             listing.reissued_id = listed_id if commitment.pending_request == "reissue" else None
-    checkpoints = decode_all("Checkpoint", Checkpoint)
-    budget = PrivacyBudget(settings.ceiling_epsilon, checkpoints[0].spending if checkpoints else ())
-    for batch in decode_all("Batch", Batch):
-        yield batch.batch_id, _convert_batch(batch, budget, kept_segment)
-    yield "", listing
+    budget = Accountant(state).get_budget()
+    for batch in state.get_all(Batch):
+        state.put_document(_convert_batch(batch, budget, kept_segment), batch.batch_id)
+    state.put_document(listing)
     # They need another sketch, for which the smaller share of later releases may not suffice.
     sketched_ids = frozenset(
         x.batch_id for x in budget.spending if x.purpose == "sketch" and x.release_count
     )
     listed_ids = kept_segment.unit_counts if kept_segment and kept_segment.segment_id else {}
     settings.first_release_batch_ids = sketched_ids.difference(listed_ids)
-    yield "", settings
-    if settings.schema_hash is not None:
-        yield "", StoreVersion(pending_step="migrate")
+    state.put_document(settings)
 
 
-def _select_kept_commitment(commitments: list[CommitmentV1]) -> CommitmentV1 | None:
+def _select_kept_commitment(commitments: list[Commitment]) -> Commitment | None:
     """Return the listed commitment, or else the pending one. Both cover the same records."""
     by_state = {commitment.state: commitment for commitment in commitments}
     return by_state.get("listed") or by_state.get("challenged") or by_state.get("offered")
 
 
-def _convert_commitment(commitment: CommitmentV1, *, is_kept: bool) -> Segment:
+def _convert_commitment(commitment: Commitment, *, is_kept: bool) -> Segment:
     states: dict[str, SegmentState] = {"offered": "offered", "challenged": "challenged"}
     batch_ids = tuple(commitment.unit_counts)
     rho = round(commitment.moment_rho / float(1 - COUNT_RHO_SHARE), 6)

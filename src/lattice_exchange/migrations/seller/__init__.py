@@ -1,0 +1,1 @@
+"""Converts the data directory of a seller's node."""

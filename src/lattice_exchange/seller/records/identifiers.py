@@ -1,0 +1,95 @@
+"""Hashes the clinic's IDs, and finds the record or patient that each one names.
+
+The node stores no ID as text. It names a stored record or patient by a reference to its key, which
+every command accepts instead of an ID.
+"""
+
+import re
+import secrets
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lattice_exchange.datasets.labels import normalize_label
+from lattice_exchange.datasets.table import MISSING_CATEGORY
+from lattice_exchange.protocol.arrays import BoolArray, IntArray
+from lattice_exchange.seller.records.fingerprints import fingerprint_texts
+from lattice_exchange.seller.records.keys import Keys, find_first_indices, find_members, look_up
+from lattice_exchange.seller.records.record_index import (
+    ID_DTYPE,
+    UNKNOWN_SPELLING,
+    Entries,
+    IdRole,
+    RecordIndex,
+)
+from lattice_exchange.seller.state.documents import Batch
+
+_REFERENCE_PREFIX = "lattice-key:"
+_REFERENCE_PATTERN = re.compile(_REFERENCE_PREFIX + "([0-9a-f]{16})")
+
+
+def hash_ids(identifiers: NDArray[Any], hash_key: bytes) -> Entries:
+    """Return the `ID_DTYPE` entry that each ID would have if it were new. A missing one is zero."""
+    distinct_ids, inverse = np.unique(identifiers, return_inverse=True)
+    texts, ids = list(map(str, distinct_ids.tolist())), np.zeros(len(distinct_ids), ID_DTYPE)
+    ids["exact"] = ids["normalized"] = ids["key"] = fingerprint_texts(texts, hash_key)
+    if distinct_ids.dtype.kind != "i":  # An integer has one spelling.
+        ids["normalized"] = fingerprint_texts(map(normalize_label, texts), hash_key)
+        ids[np.isin(distinct_ids, ["", MISSING_CATEGORY])] = 0
+        for index in np.flatnonzero(np.strings.startswith(distinct_ids, _REFERENCE_PREFIX)):
+            if match := _REFERENCE_PATTERN.fullmatch(texts[index]):
+                ids[index] = (int(match[1], 16), 0, int(match[1], 16))
+    return ids[inverse]
+
+
+def generate_keys(count: int) -> Keys:
+    """Return random keys. They are even, so that none equals the hash of an ID."""
+    return np.frombuffer(secrets.token_bytes(8 * count), np.uint64) & ~np.uint64(1)
+
+
+def format_reference(key: int) -> str:
+    """Return the text that names `key` instead of an ID."""
+    return f"{_REFERENCE_PREFIX}{key:016x}"
+
+
+def find_keys(index: RecordIndex, role: IdRole, ids: Entries, *, is_strict: bool = False) -> Keys:
+    """Return the key that each of `ids` names. An unknown ID keeps its own.
+
+    Args:
+        is_strict: An entry with `UNKNOWN_SPELLING` matches only if it is erased.
+    """
+    known = index.get_ids(role)
+    is_spelled = known["exact"] != UNKNOWN_SPELLING
+    unspelled = known[~is_spelled]
+    if is_strict:
+        unspelled = unspelled[find_members(unspelled["key"], index.get_erased_keys(role))]
+    defaults = look_up(ids["normalized"], unspelled["normalized"], unspelled["key"], ids["key"])
+    return look_up(ids["exact"], known["exact"][is_spelled], known["key"][is_spelled], defaults)
+
+
+def record_spellings(index: RecordIndex, role: IdRole, ids: Entries) -> None:
+    """Give each entry with `UNKNOWN_SPELLING` its first spelling in `ids`."""
+    known = index.get_ids(role)
+    indices = np.flatnonzero(known["exact"] == UNKNOWN_SPELLING)
+    ids = ids[~find_members(ids["exact"], known["exact"])]
+    positions = find_first_indices(known["normalized"][indices], ids["normalized"])
+    known["exact"][indices[positions >= 0]] = ids["exact"][positions[positions >= 0]]
+
+
+def find_known_keys(index: RecordIndex, role: IdRole, keys: Keys) -> BoolArray:
+    """Return which of `keys` have a row, or are erased."""
+    is_erased = find_members(keys, index.get_erased_keys(role))
+    return is_erased | find_members(keys, index.get_row_keys(role))
+
+
+def describe_rows(index: RecordIndex, batches: list[Batch], row_indices: IntArray) -> list[str]:
+    """Return the file and the data row from which each of the stored rows was added."""
+    positions = np.searchsorted([batch.stop_index for batch in batches], row_indices, side="right")
+    return [
+        f"{f'data row {number}' if number else 'a row'} of {batches[position].source} "
+        f"(batch {batches[position].batch_id})"
+        for position, number in zip(
+            positions, index.identities["data_row"][row_indices], strict=True
+        )
+    ]
