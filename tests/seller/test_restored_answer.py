@@ -28,6 +28,14 @@ def segment_id(node, gateway):
     return verdict.segment_id
 
 
+def raise_spending(checkpoint):
+    spending = tuple(
+        replace(entry, divergences=add_curves(entry.divergences, compute_gaussian_curve(0.01)))
+        for entry in checkpoint.spending
+    )
+    return replace(checkpoint, spending=spending)
+
+
 def get_sketch_spending(state):
     return (
         Accountant(state).get_budget().get_spending(list_batch_ids(state)[0], "sketch").divergences
@@ -51,11 +59,16 @@ def test_answer_in_a_snapshot_before_its_verdict_is_counted_once(
         assert clinic.plan_commit().sketch_rho == 0.03
 
 
-def test_answer_is_added_to_equal_spending_on_another_segment(node, segment_id):
+@pytest.mark.parametrize("exchange_names_segment", [False, True])
+def test_answer_is_added_to_equal_spending_on_another_segment(
+    node, gateway, segment_id, exchange_names_segment
+):
     checkpoint_file = node.directory / "data.checkpoint.json"
     checkpoint_file.write_text(checkpoint_file.read_text().replace(segment_id, "0" * 64))
 
     with node.open_clinic() as clinic:
+        if exchange_names_segment:
+            Accountant(clinic.state).merge_remote_checkpoint(raise_spending(gateway.checkpoint))
         end_segment(clinic.state, 1)
 
         expected_cost = add_curves(get_sketch_spending(clinic.state), ANSWER_COST)
@@ -67,13 +80,8 @@ def test_answer_is_added_to_equal_spending_on_another_segment(node, segment_id):
 def test_answer_is_added_to_larger_spending_that_does_not_name_its_segment(
     node, gateway, segment_id
 ):
-    spending = tuple(
-        replace(entry, divergences=add_curves(entry.divergences, compute_gaussian_curve(0.01)))
-        for entry in gateway.checkpoint.spending
-    )
-
     with node.open_clinic() as clinic:
-        checkpoint = replace(gateway.checkpoint, spending=spending, paid_segment_ids=())
+        checkpoint = replace(raise_spending(gateway.checkpoint), paid_segment_ids=())
         Accountant(clinic.state).merge_remote_checkpoint(checkpoint)
         end_segment(clinic.state, 1)
 

@@ -8,6 +8,7 @@ sending.
 import logging
 from collections.abc import Collection, Iterable, Mapping
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from lattice_exchange.privacy.accounting import DEFAULT_DELTA, ORDERS, Curve
@@ -210,10 +211,7 @@ class Accountant:
                 spending=spending,
                 answered_round_count=max(local.answered_round_count, other.answered_round_count),
                 decision_count=max(local.decision_count, other.decision_count),
-                # A maximum over two histories is the sum of neither one's answers.
-                paid_segment_ids=next(
-                    (x.paid_segment_ids for x in (local, other) if x.spending == spending), ()
-                ),
+                paid_segment_ids=local.paid_segment_ids,
             )
             shared_ids = self.list_charged_batch_ids() - unreported_ids
             # An ID without a random part may name another batch in the history of `other`.
@@ -224,7 +222,14 @@ class Accountant:
             if is_current and not lost_entries:
                 return
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
-            self._state.put_document(replace(merged, counter=max(local.counter, other.counter) + 1))
+            # Once a history lacks an answer, no later checkpoint can claim that it is included.
+            paid_ids = tuple(
+                x for x in local.paid_segment_ids or () if x in (other.paid_segment_ids or ())
+            )
+            counter = max(local.counter, other.counter) + 1
+            self._state.put_document(
+                replace(merged, counter=counter, paid_segment_ids=paid_ids or UNSET)
+            )
             new_entries = set(spending) - set(local.spending)
             self._adopt_later_lost_spending(new_entries, own_ids)
             if lost_entries:
@@ -234,7 +239,7 @@ class Accountant:
             self.mark_batches_released(own_ids & {entry.batch_id for entry in new_entries})
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
-            self._discard_enrollment(local.spending, spending, other.paid_segment_ids or ())
+            self._discard_enrollment(local.spending, spending, paid_ids)
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)
 
