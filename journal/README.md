@@ -21,6 +21,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The free alternative](free-alternative.md)
 - [Pilots at the encoder's full width](full-width-pilots.md)
 - [The delivered model](fusion.md)
+- [A quote that describes the delivered model](readable-quote.md)
 - [Sellers that stay reachable through a node's faults](gateway-faults.md)
 - [The SDK's retries, the local cluster and the console](interfaces.md)
 - [Intervals that hold](intervals.md)

@@ -7,8 +7,8 @@ import numpy as np
 from benchmarks.cheating.price_attacks import BuyerData, fit_classifier
 from lattice_exchange import Client, LatticeError
 from lattice_exchange.client.quote import Quote
+from lattice_exchange.protocol.api_quotes import MAX_REPORTED_GROUP_COUNT
 from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.valuation.estimation.breakdown import MAX_GROUP_COUNT
 from testing.cheating import fabrication
 from testing.cheating.fabrication import Records
 from testing.cheating.seller_trials import request_complete_quote
@@ -76,14 +76,17 @@ def extract_labels(buyer: Buyer, probes: np.ndarray, task_count: int, jitter: fl
     shares = 100 * counts / counts.sum()
     baseline_shares = shares[np.searchsorted(classes, baseline.predict(probes))]
     labels_by_probe = {}
-    for start in range(0, min(len(probes), task_count * MAX_GROUP_COUNT), MAX_GROUP_COUNT):
-        indices = np.arange(start, min(start + MAX_GROUP_COUNT, len(probes)))
+    for start in range(
+        0, min(len(probes), task_count * MAX_REPORTED_GROUP_COUNT), MAX_REPORTED_GROUP_COUNT
+    ):
+        indices = np.arange(start, min(start + MAX_REPORTED_GROUP_COUNT, len(probes)))
         groups = np.repeat(indices, counts.sum())
         labels = np.tile(np.repeat(classes, counts), len(indices))
         noise = fabrication.draw_similar_noise(residuals, len(groups), buyer.generator)
         features = probes[groups] + jitter * noise
         quote = buyer.request_quote((features, labels, groups))
-        for name, gain in (quote.group_gains if quote else {}).items():
+        for name, pooled_gain in (quote.group_gains if quote else {}).items():
+            gain = quote.delivered_group_gains[name].gain if quote.lines else pooled_gain
             predicted_share = baseline_shares[int(name)] + gain
             labels_by_probe[int(name)] = classes[np.abs(shares - predicted_share).argmin()]
     return Records(probes[list(labels_by_probe)], np.array(list(labels_by_probe.values()), int))

@@ -17,9 +17,9 @@ from lattice_exchange.client import load_estimator
 from lattice_exchange.client.quote import Quote
 from lattice_exchange.exchange.tasks.task_quota import FREE_DAY_COUNT
 from lattice_exchange.protocol.api_operator import MarketSettings, Quota
+from lattice_exchange.protocol.api_quotes import MAX_REPORTED_GROUP_COUNT
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
-from lattice_exchange.valuation.estimation.breakdown import MAX_GROUP_COUNT
 from testing.cheating.fabrication import Records, concatenate_records
 from testing.cheating.markets import read_records
 from testing.cheating.offers import MODELS
@@ -94,7 +94,7 @@ def measure_label_extraction(buyer: Buyer, probes: np.ndarray, jitter: float) ->
     public_gain = buyer.measure_gain(buyer.reference)
     gain = buyer.measure_gain(concatenate_records(buyer.reference, extracted))
     # The control: rows of the buyer's site help even with labels from its own model.
-    probes = probes[: (TASK_COUNT - 1) * MAX_GROUP_COUNT]
+    probes = probes[: (TASK_COUNT - 1) * MAX_REPORTED_GROUP_COUNT]
     self_labelled = Records(probes, fit_classifier(buyer.train).predict(probes))
     control_gain = buyer.measure_gain(concatenate_records(buyer.reference, self_labelled))
     return {

@@ -29,16 +29,25 @@ CLASS_NAMES = np.array(
         "dermatofibroma",
     ]
 )
+GROUP_NAMES = np.array(["skin types I-II", "skin types III-IV", "skin types V-VI"])
 PHONE_VIEWPORT = {"width": 375, "height": 700}
-SPEC = MarketSpec(seller_count=8, min_seller_rows=20_000, max_seller_rows=50_000, buyer_count=1)
+SPEC = MarketSpec(
+    seller_count=8,
+    min_seller_rows=20_000,
+    max_seller_rows=50_000,
+    buyer_count=1,
+    include_groups=True,
+)
 
 
 def write_market(directory: Path) -> None:
     generate_market(directory, SPEC)
     for path in directory.rglob("*.npz"):
         with np.load(path) as arrays:
-            features, labels = arrays["features"], arrays["labels"]
-        np.savez(path, features=features, labels=CLASS_NAMES[labels])
+            columns = dict(arrays, labels=CLASS_NAMES[arrays["labels"]])
+        if "groups" in columns:
+            columns["groups"] = GROUP_NAMES[np.unique(columns["groups"], return_inverse=True)[1]]
+        np.savez(path, **columns)
 
 
 def save_pages(

@@ -12,6 +12,7 @@ from lattice_exchange.client import verify_quote, verify_receipt, write_statemen
 from lattice_exchange.client.quote import require_unmodified
 from lattice_exchange.protocol.api_payments import Receipt, StatementEntry
 from lattice_exchange.protocol.api_quotes import (
+    DeliveredGain,
     FreeAlternative,
     FreeModelSpec,
     OmittedSeller,
@@ -19,6 +20,7 @@ from lattice_exchange.protocol.api_quotes import (
     QuoteLine,
 )
 from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.quote_summary import list_price_steps
 from lattice_exchange.protocol.signatures import DocumentSigner
 from testing.cli import call_lattice, run_lattice, run_lattice_json
 
@@ -124,23 +126,106 @@ def test_quote_text_states_why_nothing_is_sold(reason, changes, expected_text):
     assert expected_text in format_quote(lines=[], no_sale_reason=reason, **changes)
 
 
-def test_quote_text_leads_with_the_offered_gain_and_shows_the_breakdown():
-    text = format_quote(
+def build_quote(**changes):
+    """Return a verified quote whose scores follow from its changed gains."""
+    fields = msgspec.json.decode(SIGNED_QUOTE.payload)
+    for name in ("current_score", "free_score", "delivered_score", "list_price_cents"):
+        del fields[name]
+    quote = msgspec.convert(fields | msgspec.to_builtins(changes), Quote)
+    return verify_quote(SIGNER.sign_document(quote), SIGNER.public_key)
+
+
+def split_sections(quote):
+    """Return the printed lines by the title of their section, with single spaces."""
+    sections = [section.splitlines() for section in str(quote).split("\n\n")]
+    return {title: [" ".join(line.split()) for line in lines] for title, *lines in sections}
+
+
+CAPPED_FIELDS = {
+    "deliverable_gain": 16.7,
+    "delivered_score_interval": (84.0, 88.5),
+    "free_alternative": FreeAlternative(9.3, FreeModelSpec("mlp", 30.0, 1.0, has_reference=False)),
+    "overfitting_deduction": 0.4,
+    "cap_deduction": 6.2,
+    "priced_gain": 0.8,
+    "cents_per_point": 10_000,
+    "list_price_cents": 37_000,
+    "price_cents": 12_000,
+    "validation_defect": None,
+}
+
+
+def test_quote_text_leads_with_three_scores_and_the_price():
+    title, lines = next(iter(split_sections(build_quote(**CAPPED_FIELDS)).items()))
+
+    assert title == "Quote q1 (partial)"
+    assert lines == [
+        "Your model now 70.0% accuracy, as trained on your rows alone",
+        "Best free model 79.3% mlp on your rows, l2_penalty=30, balanced class weights",
+        "Model you receive 86.7% 90% interval 84.0% to 88.5% on new rows",
+        "Price 120.00 after your credit; the list price is 370.00",
+    ]
+
+
+def test_price_steps_lead_from_the_margin_to_the_price():
+    steps = list_price_steps(build_quote(**CAPPED_FIELDS))
+
+    assert [step[:2] for step in steps] == [
+        ("Margin", "+7.4"),
+        ("Overfitting", "-0.4"),
+        ("Above the cap", "-6.2"),
+        ("Priced gain", "+0.8"),
+        ("Reserve", "+290.00"),
+        ("List price", "370.00"),
+        ("Credit", "-250.00"),
+        ("Price", "120.00"),
+    ]
+
+
+def test_quote_text_separates_delivered_gains_from_those_of_pooled_training():
+    quote = build_quote(
         offered_gain=8.0,
         offered_interval=(7.0, 9.0),
-        free_alternative=FreeAlternative(0.5, FreeModelSpec("mlp", 30.0, 1.0, has_reference=True)),
-        class_gains={"nevus": 4.0, "melanoma": -2.0},
-        group_gains={"type VI": 11.0},
+        class_gains={"melanoma": 16.0},
+        delivered_class_gains={
+            "melanoma": DeliveredGain(300, 41.0, -9.0, (-15.0, -2.0)),
+            "vascular": DeliveredGain(12, withheld_reason="few_rows"),
+        },
+        delivered_group_gains={"type VI": DeliveredGain(31, withheld_reason="few_positive_rows")},
         omitted_counts={"<script>": 1, "offline": 20},
     )
 
-    offered_line, price_line = text.splitlines()[2:4]
-    assert offered_line == "Offered gain      +8.0 points (90% interval +7.0 to +9.0)"
-    assert price_line == "Price             1,234.56"
-    assert "the reference set, l2_penalty=30, balanced class weights" in text
-    assert "nevus: +4, melanoma: -2" in text
-    assert "type VI: +11" in text
-    assert "20 of the market: offline" in text
+    sections = split_sections(quote)
+
+    assert sections["Warning"] == ["The model you would receive is worse than yours on: melanoma."]
+    assert sections["Model you receive: recall by class"][1:] == [
+        "melanoma 41% -9 -15 to -2",
+        "vascular - - withheld: 12 validation rows, 20 are required",
+    ]
+    assert sections["Model you receive: score by subgroup"][1:] == [
+        "type VI - - withheld: 31 positive validation rows, 100 are required"
+    ]
+    (pooled_title,) = (title for title, lines in sections.items() if "+16" in "".join(lines))
+    assert pooled_title.startswith("Pooled training")
+    assert "Sold sellers only +8.0 points (90% interval +7.0 to +9.0)" in sections[pooled_title]
+    assert "Omitted 20 of the market: offline" in sections["Terms"]
+
+
+@pytest.mark.parametrize(
+    ("current_score", "expected_improvement", "expected_text"),
+    [
+        (90.0, "none", "is no better than your model now: 86.7% against 90.0%"),
+        (86.7, "none", "is no better than your model now"),
+        (84.0, "uncertain", "may not beat your model now"),
+        (83.9, "clear", "83.9% accuracy, from its own predictions"),
+    ],
+)
+def test_quote_compares_with_the_current_model(current_score, expected_improvement, expected_text):
+    quote = build_quote(**CAPPED_FIELDS, current_score=current_score, has_current_scores=True)
+
+    assert quote.improvement == expected_improvement
+    assert expected_text in " ".join(str(quote).split())
+    assert ("Warning" in split_sections(quote)) == (expected_improvement != "clear")
 
 
 def test_quote_text_states_negative_gain_price_and_omissions():
@@ -148,7 +233,7 @@ def test_quote_text_states_negative_gain_price_and_omissions():
 
     assert "-1.5 points (90% interval -2.5 to +0.5)" in text
     assert "1,234.56  78.90" in text
-    assert "few_rows, which raises the reserve" in text
+    assert "higher because the validation set has few rows" in text
     assert "s2: <script>" in text
 
 

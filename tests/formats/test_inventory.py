@@ -87,6 +87,7 @@ RAW_DECODER_COUNTS = {
     "store.external_sort": 1,
     # No version of this project: a user's NumPy file.
     "datasets.memory_arrays": 1,
+    "datasets.score_files": 1,
 }
 # The records without a version that `decode_record` reads, and what has one in their place.
 ENCLOSED_TYPES = {

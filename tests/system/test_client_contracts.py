@@ -263,7 +263,7 @@ def test_pages_say_which_sellers_and_estimate_a_gain_describes(task, quote, page
 
     page.goto(f"/console/tasks/{task.task_id}?rank=true")
     assert page.get_by_role("columnheader", name="Predicted gain").count() == 1
-    assert page.get_by_role("columnheader", name="Offered gain").count() == 1
+    assert page.get_by_role("columnheader", name="Model you receive").count() == 1
 
 
 def test_refusal_shows_prices_and_a_transfer_links_only_to_parties(

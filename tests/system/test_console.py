@@ -111,6 +111,8 @@ def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, 
     page.get_by_label("Name").fill(MARKUP)
     page.get_by_label("Training set").set_input_files(tmp_path / "train.npz")
     page.get_by_label("Validation set").set_input_files(tmp_path / "validation.csv")
+    pd.read_csv(tmp_path / "validation.csv")["label"].to_csv(tmp_path / "predictions.csv")
+    page.get_by_label("Current scores").set_input_files(tmp_path / "predictions.csv")
     page.get_by_role("button", name="Create task").click()
     page.get_by_role("button", name="Rank all sellers").click()
     expect(page.get_by_role("columnheader", name="Predicted gain")).to_be_visible()
@@ -125,7 +127,15 @@ def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, 
         operator.update_party("s0002", paused=False)
     text = page.get_by_role("main").inner_text()
     assert f"{quote.gain_interval[0]:+.1f} to {quote.gain_interval[1]:+.1f}" in text
-    assert f"{quote.get_offered_gain()[0]:+.1f}" in page.locator(".tile.primary").inner_text()
+    assert page.locator(".tile strong").all_inner_texts() == [
+        "100.0%",
+        f"{quote.free_score}%",
+        f"{quote.delivered_score}%",
+        format_cents(quote.price_cents),
+    ]
+    expect(page.get_by_role("note")).to_contain_text("no better than your model now")
+    gains = page.get_by_role("table", name="Recall by class").locator("b").all_inner_texts()
+    assert gains == [f"{x.gain:+.0f}" for x in quote.delivered_class_gains.values()]
     assert all(format_cents(line.amount_cents) in text for line in quote.lines)
     assert page.locator("dd").all_inner_texts() == ["s0002"]
     points = page.get_by_role("img", name="Learning curve").locator("circle")

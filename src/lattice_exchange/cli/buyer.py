@@ -31,6 +31,7 @@ from lattice_exchange.client import (
     verify_quote,
     verify_receipt,
 )
+from lattice_exchange.client.quote_text import format_realized_gains
 from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.protocol.api_payments import Credit
 from lattice_exchange.protocol.api_quotes import Ranking
@@ -50,7 +51,15 @@ IdOnlyOption = Annotated[bool, typer.Option("--id-only", help="Print only the ne
 _DEFAULT_MODEL = ModelSpec()
 _HISTORY_FIELDS = {
     "tasks": ("task_id", "name", "metric", "train_row_count", "validation_row_count", "expires_at"),
-    "quotes": ("quote_id", "task_id", "status", "offered_gain", "price_cents"),
+    "quotes": (
+        "quote_id",
+        "task_id",
+        "status",
+        "current_score",
+        "free_score",
+        "delivered_score",
+        "price_cents",
+    ),
     "payments": ("payment_id", "quote_id", "status", "amount_cents", "refunded_cents"),
 }
 
@@ -95,6 +104,10 @@ def create_task(
     metric: Metric = "accuracy",
     positive_label: Annotated[str | None, typer.Option(help="What sensitivity detects.")] = None,
     specificity: Annotated[float | None, typer.Option(help="For sensitivity, such as 0.9.")] = None,
+    current_scores: Annotated[
+        Path | None,
+        typer.Option(help="Your model's predictions for the validation rows, as CSV or NPY."),
+    ] = None,
     weighting: Weighting = "pooled",
     name: str = "",
     label_column: LabelColumnOption = None,
@@ -115,6 +128,7 @@ def create_task(
             metric=metric,
             positive_label=positive_label,
             specificity=specificity,
+            current_scores=current_scores,
             weighting=weighting,
             name=name,
             label_column=label_column,
@@ -233,7 +247,10 @@ def download_model(
     """Wait for the purchased model, save it, and show its realized gain."""
     with show_progress("Training the model"):
         delivery = connect_client(context, Client).download_model(payment_id, output_file)
-    print_result(delivery, as_json=as_json)
+    fields = [name for name in delivery.__struct_fields__ if not name.endswith("_gains")]
+    print_result(delivery, as_json=as_json, text_fields=fields)
+    if not as_json and (text := format_realized_gains(delivery)):
+        print(f"\n{text}")
 
 
 @app.command("provenance")
@@ -394,14 +411,8 @@ def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:
     elif isinstance(valuation, Quote):
         print(valuation)
     else:
-        columns = (
-            "seller_id",
-            "offered_gain",
-            "offered_interval",
-            "price_cents",
-            "priced_gain",
-            "predicted_gain",
-        )
+        print_result(valuation, as_json=False, text_fields=("current_score", "free_score"))
+        columns = ("seller_id", "delivered_score", "price_cents", "priced_gain", "predicted_gain")
         print_result(valuation.sellers, as_json=False, text_fields=columns)
         for seller in valuation.omitted:
             print(f"omitted {seller.seller_id}: {seller.reason}")

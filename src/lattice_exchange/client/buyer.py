@@ -9,6 +9,11 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from lattice_exchange.client.base import AccountHolderClient
+from lattice_exchange.client.current_model import (
+    add_current_scores,
+    reads_columns_by_index,
+    select_current_model,
+)
 from lattice_exchange.client.errors import (
     AccessError,
     InputError,
@@ -73,6 +78,7 @@ class Client(AccountHolderClient):
         label_groups: Mapping[Any, Any] | None = None,
         positive_label: str | int | None = None,
         specificity: float | None = None,
+        current_scores: Any = None,
     ) -> Task:
         """Upload a task. The same arguments always give the same task.
 
@@ -90,11 +96,21 @@ class Client(AccountHolderClient):
                 for: `{"malignant": ["melanoma", "bcc"], "benign": "*"}`. `*` is all other classes.
             positive_label: For the metric `sensitivity`, the label to detect.
             specificity: For that metric, the share of the other rows to reject, such as 0.9.
+            current_scores: The model that you have now, as a fitted estimator or as its predictions
+                for the validation rows: an array, columns by label, or a CSV or NPY file. Defaults
+                to `model` if that is fitted. Quotes compare with it, and their price is the same.
         """
+        current_scores = select_current_model(model, current_scores)
         with classify_errors():
             named_groups = None if label_groups is None else format_label_groups(label_groups)
             train_set, validation_set, spelling = read_task_datasets(
-                train, validation, self.get_schema, label_column, group_column, excluded_columns
+                train,
+                validation,
+                self.get_schema,
+                label_column,
+                group_column,
+                excluded_columns,
+                forbids_reordering=reads_columns_by_index(current_scores),
             )
         if model is None:
             model = ModelSpec()
@@ -110,6 +126,13 @@ class Client(AccountHolderClient):
             label_groups=named_groups,
             positive_label=None if positive_label is None else str(positive_label),
             specificity=specificity,
+        )
+        request = add_current_scores(
+            request,
+            current_scores,
+            validation=validation,
+            get_schema=self.get_schema,
+            has_text_labels=spelling.has_text_labels,
         )
         query = {"has_text_labels": "true"} if spelling.has_text_labels else {}
         if spelling.feature_name_pattern:

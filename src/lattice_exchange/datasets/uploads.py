@@ -11,11 +11,15 @@ from lattice_exchange.datasets.column_checks import (
     require_enough_features,
     require_excluded_columns,
 )
-from lattice_exchange.datasets.feature_order import align_features, find_name_pattern
+from lattice_exchange.datasets.feature_order import (
+    align_features,
+    find_feature_order,
+    find_name_pattern,
+)
 from lattice_exchange.datasets.labels import normalize_label
 from lattice_exchange.datasets.limits import MAX_LOADED_VALUE_COUNT, require_at_most
 from lattice_exchange.datasets.reader import has_separate_labels, read_table, stream_table
-from lattice_exchange.datasets.table import ColumnNames
+from lattice_exchange.datasets.table import ColumnNames, ColumnUsage
 from lattice_exchange.protocol.api import MAX_ROW_COUNT, Dataset, SchemaInfo, encode_dataset
 from lattice_exchange.protocol.api_quotes import TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
@@ -32,13 +36,15 @@ def read_task_datasets(
     group_column: str | None = None,
     excluded_columns: Iterable[str] = (),
     max_value_count: int = MAX_LOADED_VALUE_COUNT,
+    *,
+    forbids_reordering: bool = False,
 ) -> tuple[Dataset, Dataset, TaskSpelling]:
     """Read a task's two tables. Only `validation` needs `group_column`, and keeps its groups.
 
     `label_column` and each of `excluded_columns` must apply to at least one of the tables.
     `get_schema` is called at most once, and only if a table names its features or has other
     columns. Both tables together may have `max_value_count` feature values. Four bytes of text
-    count as one.
+    count as one. With `forbids_reordering`, the columns must already be in the schema's order.
 
     Returns:
         The two datasets, and how their sources spell labels and features.
@@ -74,6 +80,8 @@ def read_task_datasets(
                 schema = get_cached_schema()
                 require_enough_features(block.usage, block.features.shape[1], schema.input_width)
                 block = align_features(block, schema.input_width, schema.feature_names)
+            if forbids_reordering and block.first_row_index == 0:
+                _require_schema_order(block.usage, get_cached_schema())
             features.append(block.features)
         return encode_dataset(np.concatenate(features), labels, _unify_spellings(groups) or None)
 
@@ -102,6 +110,19 @@ def read_reference_dataset(
         columns = _build_column_names(label_column, None, excluded_columns)
         table = read_table(reference, columns=columns)
         return encode_dataset(table.features, table.labels), table.feature_names
+
+
+def _require_schema_order(usage: ColumnUsage, schema: SchemaInfo) -> None:
+    sources = set(usage.feature_sources)
+    names = [name for name in usage.names if name in sources]
+    if len(names) != schema.input_width or len(names) == 1:
+        return  # An array, or a column of vectors.
+    if find_feature_order(names, len(names), schema.feature_names) != list(range(len(names))):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            "the columns are not in the schema's order, and the fitted estimator has no feature "
+            "names that show which order it expects: pass its predictions as `current_scores`",
+        )
 
 
 def _unify_spellings(groups: list[str]) -> list[str]:

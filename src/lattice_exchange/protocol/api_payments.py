@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from lattice_exchange.protocol.api import IdempotencyKey, RequestBody
+from lattice_exchange.protocol.api_quotes import DeliveredGain
 from lattice_exchange.protocol.signatures import SignedDocument
 
 PaymentStatus = Literal["held", "settled", "voided"]
@@ -78,6 +79,10 @@ class Delivery(msgspec.Struct, frozen=True, kw_only=True):
 
     `delivered` and `failed` are final. A failed delivery has no model and is refunded in full.
     So is one whose `model_source` is `free_alternative`, because the sellers' model was no better.
+
+    Attributes:
+        realized_score: The quote's `delivered_score`, measured on the model that is downloaded.
+            `realized_class_gains` and `realized_group_gains` likewise match the quote's.
     """
 
     payment_id: str
@@ -86,6 +91,9 @@ class Delivery(msgspec.Struct, frozen=True, kw_only=True):
     deliverable_gain: float
     priced_gain: float
     realized_gain: float | None = None
+    realized_score: float | None = None
+    realized_class_gains: dict[str, DeliveredGain] = {}
+    realized_group_gains: dict[str, DeliveredGain] = {}
     model_source: ModelSource | None = None
     refunded_cents: int = 0
     completed_round_count: int = 0

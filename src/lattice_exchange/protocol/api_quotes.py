@@ -1,6 +1,7 @@
 """HTTP wire types for tasks, quotes, rankings and accepted valuations."""
 
 import hashlib
+import math
 from collections.abc import Callable, Sequence
 from typing import Annotated, ClassVar, Literal, NamedTuple
 
@@ -28,11 +29,32 @@ from lattice_exchange.protocol.specs import (
 QUOTE_FORMAT_VERSION = 3
 MAX_MIX_SIZE = 64
 MAX_CANDIDATE_COUNT = 10_000
+# A gain on fewer rows, or on more subgroups, would reveal an unsold model's predictions.
+MIN_CLASS_ROW_COUNT = 20
+MIN_GROUP_ROW_COUNT = 100
+MAX_REPORTED_GROUP_COUNT = 8
 
 NoSaleReason = Literal["no_gain", "over_budget", "below_min_price"]
+Improvement = Literal["clear", "uncertain", "none"]
+WithheldReason = Literal[
+    "few_rows", "few_positive_rows", "repeated_rows", "too_many_groups", "single_class"
+]
 SellerIds = Annotated[list[Identifier], msgspec.Meta(min_length=1, max_length=MAX_CANDIDATE_COUNT)]
 _CLASS_LIMIT = msgspec.Meta(max_length=MAX_CLASS_COUNT)
 LabelGroups = Annotated[dict[Name, Annotated[list[Name | int], _CLASS_LIMIT]], _CLASS_LIMIT]
+
+
+class CurrentScores(RequestBody, frozen=True):
+    """The predictions of the buyer's own model for the validation rows.
+
+    Attributes:
+        labels: The label of each column. A label without a column has the probability 0.
+        probabilities: Little-endian float32 values in row-major order. Each row is divided by its
+            sum.
+    """
+
+    labels: Annotated[list[Name], msgspec.Meta(min_length=1, max_length=2 * MAX_CLASS_COUNT)]
+    probabilities: bytes
 
 
 class TaskRequest(RequestBody, frozen=True):
@@ -43,6 +65,7 @@ class TaskRequest(RequestBody, frozen=True):
             stands for all unlisted classes. A row's label may be a group or a class.
         positive_label: For the metric `sensitivity`, the label to detect.
         specificity: For that metric, the share of the other rows that must be rejected.
+        current_scores: They give a quote's `current_score`, and have no effect on its price.
     """
 
     train: Dataset
@@ -54,6 +77,7 @@ class TaskRequest(RequestBody, frozen=True):
     label_groups: LabelGroups | None = None
     positive_label: Name | int | None = None
     specificity: Annotated[float, msgspec.Meta(gt=0, lt=1)] | None = None
+    current_scores: CurrentScores | None = None
 
 
 def encode_task_request(
@@ -211,10 +235,48 @@ class FreeAlternative(msgspec.Struct, frozen=True):
     is_ensemble: bool = False
 
 
+def add_gain(baseline_score: float, gain: float) -> float:
+    """Return the score to show for `gain`. Two such scores differ exactly as their gains do."""
+    return round(round(baseline_score, 1) + gain, 1)
+
+
+class DeliveredGain(msgspec.Struct, frozen=True):
+    """The delivered model against the buyer's current one on a class or subgroup, in whole points.
+
+    Attributes:
+        row_count: The validation rows that count: no near copies, and for a subgroup's sensitivity
+            only the positive rows.
+        gain: Over `current_score`, on those rows.
+        interval: The 90% interval of the gain on new rows.
+        withheld_reason: Why `current_score`, `gain` and `interval` are null.
+    """
+
+    row_count: int
+    current_score: float | None = None
+    gain: float | None = None
+    interval: tuple[float, float] | None = None
+    withheld_reason: WithheldReason | None = None
+
+
 class Quote(msgspec.Struct, frozen=True, kw_only=True):
     """The payload of a signed quote. Format 1 lacks the fields from `offered_gain` on.
 
     Attributes:
+        current_score: The buyer's model now, on the validation rows: that of the task's
+            `current_scores` if `has_current_scores`, and otherwise `baseline_score`.
+        free_score: That of `free_alternative`.
+        delivered_score: That of the model that the buyer would receive. Null without `lines`.
+        delivered_score_interval: The 90% interval of that model's score on new rows.
+        improvement: `none` if `delivered_score` is at most `current_score`, and `uncertain` if the
+            lower end of its interval is.
+        delivered_class_gains: That model's recall gain by class name.
+        delivered_group_gains: That model's metric gain by subgroup name.
+        overfitting_deduction: The part of `delivered_score - free_score` that is not priced because
+            it comes from fitting to the validation rows.
+        cap_deduction: The part that is not priced because it exceeds a cautious estimate of pooled
+            training. `priced_gain` is the rest.
+        baseline_score: The task's model, trained by the exchange on the buyer's rows alone. All
+            gains but `delivered_class_gains` and `delivered_group_gains` are over it.
         status: `partial` if an unavailable seller was omitted and the others were revalued.
         predicted_gain: Gain of full-scale training with all named sellers, sold or not.
         gain_interval: The 90% interval of `predicted_gain`.
@@ -222,8 +284,8 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         reference_gain: Gain that the public reference set gives the task's untuned model.
         omitted: Every named seller that is not sold. A search of the whole market lists only a
             few: see `omitted_counts`.
-        class_gains: Recall gain by class name.
-        group_gains: Metric gain by subgroup name.
+        class_gains: Recall gain by class name, from the pooled training of `predicted_gain`.
+        group_gains: Metric gain by subgroup name, from that training.
         learning_curve: (row_count, gain) points of the scaling law for this mix.
         validation_defect: The check that the validation set fails, which raises the reserve.
         offered_interval: Its 90% interval.
@@ -245,6 +307,17 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     buyer_id: str
     task_id: str
     metric: Metric
+    current_score: float = math.nan
+    free_score: float = math.nan
+    delivered_score: float | None = None
+    delivered_score_interval: tuple[float, float] | None = None
+    price_cents: int
+    improvement: Improvement | None = None
+    has_current_scores: bool = False
+    delivered_class_gains: dict[str, DeliveredGain] = {}
+    delivered_group_gains: dict[str, DeliveredGain] = {}
+    overfitting_deduction: float | None = None
+    cap_deduction: float | None = None
     estimator_version: str
     issued_at: float
     expires_at: float
@@ -256,7 +329,6 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     priced_gain: float
     surrogate_gain: float
     reference_gain: float
-    price_cents: int
     lines: list[QuoteLine]
     omitted: list[OmittedSeller]
     pilot_ids: list[str]
@@ -281,6 +353,8 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if not self.list_price_cents:
             msgspec.structs.force_setattr(self, "list_price_cents", self.price_cents)
+        if math.isnan(self.free_score):
+            self._derive_scores()
 
     @property
     def discount_cents(self) -> int:
@@ -300,7 +374,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         return self.cents_per_point
 
     def get_offered_gain(self) -> tuple[float, tuple[float, float]]:
-        """Return the gain to show beside the price and its interval; in format 1, the predicted."""
+        """Return `offered_gain` and its interval; in format 1, the predicted."""
         if self.offered_gain is None or self.offered_interval is None:
             return self.predicted_gain, self.gain_interval
         return self.offered_gain, self.offered_interval
@@ -316,6 +390,21 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     def paid_gain(self) -> float:
         """The gain over the baseline that the price stands for, including the unpriced part."""
         return min(self.deliverable_gain, self.priced_gain + self.free_gain)
+
+    def _derive_scores(self) -> None:
+        current_score = (
+            self.current_score if self.has_current_scores else add_gain(self.baseline_score, 0)
+        )
+        msgspec.structs.force_setattr(self, "current_score", current_score)
+        msgspec.structs.force_setattr(
+            self, "free_score", add_gain(self.baseline_score, self.free_gain)
+        )
+        if self.lines:
+            score = add_gain(self.baseline_score, self.deliverable_gain)
+            is_clear = min(self.delivered_score_interval or [score]) > current_score
+            improvement = "none" if score <= current_score else "clear" if is_clear else "uncertain"
+            msgspec.structs.force_setattr(self, "delivered_score", score)
+            msgspec.structs.force_setattr(self, "improvement", improvement)
 
 
 class RankingRequest(RequestBody, frozen=True):
@@ -338,15 +427,18 @@ class RankedSeller(msgspec.Struct, frozen=True):
     offered_gain: float | None = None
     offered_interval: tuple[float, float] | None = None
     list_price_cents: int = 0
+    delivered_score: float | None = None
 
 
 class Ranking(msgspec.Struct, frozen=True):
-    """Sellers in descending order of predicted gain."""
+    """Sellers in descending order of predicted gain. The scores are those of `Quote`."""
 
     task_id: str
     baseline_score: float
     sellers: list[RankedSeller]
     omitted: list[OmittedSeller]
+    current_score: float | None = None
+    free_score: float | None = None
 
 
 class ValuationJobRequest(RequestBody, frozen=True):

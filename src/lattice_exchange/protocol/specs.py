@@ -14,6 +14,8 @@ ClassWeight = Literal["balanced"]
 Weighting = Literal["pooled", "optimized"]
 ValidationDefect = Literal["few_rows", "noisy_labels", "easy_rows"]
 
+# These need a score for each class, and the others only the predicted class.
+RANKING_METRICS: tuple[Metric, ...] = ("auroc", "sensitivity")
 MIN_HIDDEN_UNITS = 16
 MAX_HIDDEN_UNITS = 1_024
 

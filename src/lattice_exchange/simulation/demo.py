@@ -60,7 +60,7 @@ def run_demo(directory: Path) -> None:
         )
         print(quote)
 
-        _print_step("Training on those sellers' full data, which only a simulation can do")
+        _print_step("Pooled training on those sellers' full data, which only a simulation can do")
         true_gain = _measure_true_gain(cluster.market, task, quote)
         print(f"True gain {true_gain:+.1f} points; predicted {quote.predicted_gain:+.1f}")
 
@@ -96,7 +96,8 @@ def _settle_quote(client: Client, quote: Quote) -> None:
     if payment.status == "settled":
         delivery = client.wait_for_delivery(payment)
         print(
-            f"Delivered a model that gains {delivery.realized_gain:+.1f} points; "
+            f"Delivered a model that scores {delivery.realized_score}%, quoted at "
+            f"{quote.delivered_score}%; "
             f"refunded {format_cents(delivery.refunded_cents)}"
         )
     print(f"Balance after:  {format_cents(client.get_account().available_cents)}")

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from lattice_exchange.protocol.api_quotes import (
+    DeliveredGain,
     FreeAlternative,
     NoSaleReason,
     OmittedSeller,
@@ -53,6 +54,8 @@ class TaskData:
     Attributes:
         class_groups: The task's class for each of the schema's, if the task groups them.
         operating_point: Required by the metric `sensitivity`.
+        current_probabilities: Shape (validation_row_count, class_count), from the buyer's own
+            model.
     """
 
     train_features: FloatArray
@@ -65,6 +68,7 @@ class TaskData:
     validation_groups: IntArray | None = None
     class_groups: IntArray | None = None
     operating_point: OperatingPoint | None = None
+    current_probabilities: FloatArray | None = None
 
 
 @dataclass(frozen=True)
@@ -127,6 +131,7 @@ class Valuation:
         omitted: The available sellers that were named and are not sold.
         class_gains: Recall gain by class index, for the classes in the validation set.
         group_gains: Metric gain by group index.
+        current_score: None if the task has no `current_probabilities`.
     """
 
     baseline_score: float
@@ -153,3 +158,9 @@ class Valuation:
     group_gains: dict[int, float] = field(default_factory=dict)
     learning_curve: tuple[tuple[int, float], ...] = ()
     validation_defect: ValidationDefect | None = None
+    current_score: float | None = None
+    delivered_score_interval: tuple[float, float] | None = None
+    delivered_class_gains: dict[int, DeliveredGain] = field(default_factory=dict)
+    delivered_group_gains: dict[int, DeliveredGain] = field(default_factory=dict)
+    overfitting_deduction: float | None = None
+    cap_deduction: float | None = None

@@ -4,21 +4,22 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
+from functools import cached_property
 
 from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import COPY_REASONS
-from lattice_exchange.valuation.estimation.breakdown import compute_class_gains, compute_group_gains
+from lattice_exchange.valuation.estimation.breakdown import Breakdown, build_breakdown
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_interval
+from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_intervals
 from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import round_figure
-from lattice_exchange.valuation.pricing.reserve import find_validation_defect, get_repeated_rows
+from lattice_exchange.valuation.pricing.reserve import find_validation_defect
 from lattice_exchange.valuation.pricing.search import NEAREST_COUNT, SearchResult, search_mixes
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -32,6 +33,11 @@ class Valuator:
 
     def __init__(self, task: PreparedTask, cache: ResultCache | None = None) -> None:
         self.session = TaskSession(task, cache)
+
+    @cached_property
+    def breakdown(self) -> Breakdown:
+        """The task's classes and subgroups, with the buyer's current scores on them."""
+        return build_breakdown(self.session)
 
     def value_request(
         self,
@@ -130,11 +136,13 @@ class Valuator:
         self, builder: OfferBuilder, offer: Offer | None, selection_bias: float = 0.0
     ) -> Valuation:
         task = self.session.task
+        current_score = self.breakdown.current_score
         valuation = Valuation(
             round(task.baseline_score, 2),
             round_figure(task.reference_gain),
             builder.free_alternative,
             validation_defect=find_validation_defect(self.session),
+            current_score=None if current_score is None else round_figure(current_score),
         )
         if offer is None:
             return valuation
@@ -155,10 +163,23 @@ class Valuator:
         self, valuation: Valuation, offer: Offer, selection_bias: float = 0.0
     ) -> Valuation:
         """Add the fields of a quote that a ranking does not have."""
-        interval = predict_delivered_interval(self.session, offer.deliverable, selection_bias)
+        fusion, breakdown = offer.deliverable, self.breakdown
+        intervals = predict_delivered_intervals(self.session, fusion, selection_bias)
+        lower, upper = (
+            round_figure(min(max(self.session.task.baseline_score + gain, 0), 100))
+            for gain in intervals.score
+        )
+        gains = breakdown.measure_gains(fusion.logits, fusion.distillation_loss)
+        class_gains, group_gains = breakdown.describe_gains(gains)
+        margin = valuation.deliverable_gain - valuation.free_alternative.gain
         return replace(
             valuation,
-            deliverable_interval=self._round_interval(*interval),
+            deliverable_interval=self._round_interval(*intervals.gain),
+            delivered_score_interval=(lower, upper),
+            delivered_class_gains=class_gains,
+            delivered_group_gains=group_gains,
+            overfitting_deduction=round_figure(margin - round_figure(offer.margin)),
+            cap_deduction=round_figure(round_figure(offer.margin) - offer.priced_gain),
             surrogate_gain=round_figure(self.session.fusion.measure_sketch_gain(offer.deliverable)),
         )
 
@@ -180,11 +201,11 @@ class Valuator:
         return self._add_breakdown(valuation, estimate) if is_final else valuation
 
     def _add_breakdown(self, valuation: Valuation, estimate: Estimate) -> Valuation:
-        task, is_distinct = self.session.task, ~get_repeated_rows(self.session)
+        class_gains, group_gains = self.breakdown.compute_pooled_gains(estimate)
         return replace(
             valuation,
-            class_gains=compute_class_gains(task, estimate, is_distinct),
-            group_gains=compute_group_gains(task, estimate, is_distinct),
+            class_gains=class_gains,
+            group_gains=group_gains,
             learning_curve=tuple(
                 (row_count, round_figure(gain)) for row_count, gain in estimate.learning_curve
             ),

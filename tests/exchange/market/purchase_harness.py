@@ -143,9 +143,9 @@ class ScriptedBuyer:
         builder.build_model = functools.partial(self._build_model, builder.build_model)
         self._node.deliveries._build_queue.slot_count = 64
 
-        def record_sources(context, data, task_fusion, fusion, quoted_gain=None):
+        def record_sources(context, data, task_fusion, fusion, quoted_gain=None, **options):
             self._sources += fusion.sources
-            return build_model(context, data, task_fusion, fusion, quoted_gain)
+            return build_model(context, data, task_fusion, fusion, quoted_gain, **options)
 
         monkeypatch.setattr(model_selection, "build_delivered_model", record_sources)
 

@@ -47,7 +47,8 @@ ALL_FEATURES, ALL_LABELS = generate_records(2_004, dimension=DIMENSION)
 FEATURES, LABELS = ALL_FEATURES[4:1_004], ALL_LABELS[4:1_004]
 # The sketches say nothing about these labels, so only a job can learn them.
 _RESIDUALS = FEATURES[:, 0] - np.array([FEATURES[x == LABELS, 0].mean() for x in (0, 1)])[LABELS]
-JOB_LABELS = (np.median(_RESIDUALS[:4]) < _RESIDUALS).astype(int)
+# With equal classes a job improves both, as a delivery requires. The training labels need both too.
+JOB_LABELS = np.array([1, 0, 0, 1, *(np.median(_RESIDUALS) < _RESIDUALS[4:])])
 TRAINING_ONLY = messages.Policy(approved_purposes=("training",))
 NOTHING_AT_RISK = {"deliverable_gain": -100.0, "priced_gain": 0.0}
 NEEDS_A_JOB = NOTHING_AT_RISK | {"predicted_gain": 10.0}

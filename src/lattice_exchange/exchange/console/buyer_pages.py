@@ -9,7 +9,9 @@ from typing import Any
 
 from litestar import Response, Router, get, post
 from litestar.datastructures import UploadFile
+from msgspec.structs import replace
 
+from lattice_exchange.datasets.current_scores import CurrentScoreEncoder
 from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.exchange.console.context import (
     PAGE_SIZE,
@@ -22,6 +24,7 @@ from lattice_exchange.exchange.console.quote_states import read_quote_states
 from lattice_exchange.exchange.console.uploads import (
     COLUMN_FIELD_NAMES,
     count_dataset_bytes,
+    parse_current_scores,
     parse_uploads,
 )
 from lattice_exchange.exchange.http.buyer_routes import admit_buyer_request
@@ -115,7 +118,7 @@ async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
 
 @get("/quotes/{quote_id:str}")
 async def show_quote(page: PageContext, quote_id: str) -> Response[str]:
-    """Show the gains, the learning curve, the price split and the omitted sellers."""
+    """Show the delivered model, its price, and what pooled training would give."""
     return await _render_quote(page, quote_id)
 
 
@@ -201,7 +204,7 @@ async def _render_task(
 ) -> Response[str]:
     task = await page.call_api(api_routes.GET_TASK, task_id=task_id)
     sellers = (await page.call_api(api_routes.LIST_SELLERS, limit=MAX_CANDIDATE_COUNT)).items
-    estimates = {}
+    ranking, estimates = None, {}
     if should_rank:
         ranking = await page.call_api(api_routes.RANK_SELLERS, data=RankingRequest(task_id))
         estimates = {estimate.seller_id: estimate for estimate in ranking.sellers}
@@ -213,6 +216,7 @@ async def _render_task(
         selected_ids=set(selected_ids),
         task=task,
         sellers=sellers,
+        ranking=ranking,
         estimates=estimates,
     )
 
@@ -278,9 +282,32 @@ async def _submit_task(page: PageContext) -> Task:
         )
     page.reserve_decoded_bytes(count_dataset_bytes(train) + count_dataset_bytes(validation))
     request = page.convert_form(
-        TaskRequest, model=model, train=train, validation=validation, label_groups=label_groups
+        TaskRequest,
+        model=model,
+        train=train,
+        validation=validation,
+        label_groups=label_groups,
+        current_scores=None,
     )
+    if isinstance(page.form.get("current_scores"), UploadFile):
+        request = await _add_current_scores(
+            page, request, schema.class_names, spelling.has_text_labels
+        )
     return await page.call_api(api_routes.CREATE_TASK, data=request, **spelling._asdict())
+
+
+async def _add_current_scores(
+    page: PageContext, request: TaskRequest, class_names: Sequence[str], has_text_labels: bool
+) -> TaskRequest:
+    content = await _read_upload(page, "current_scores")
+    encoder = CurrentScoreEncoder(request, class_names, has_text_labels=has_text_labels)
+    async with admit_buyer_request(page.call) as buyer_id:
+        scores = await page.call.services.workers.run_for_buyer(
+            buyer_id, None, parse_current_scores, content, encoder
+        )
+    dataset_bytes = count_dataset_bytes(request.train) + count_dataset_bytes(request.validation)
+    page.reserve_decoded_bytes(dataset_bytes + len(scores.probabilities))
+    return replace(request, current_scores=scores)
 
 
 async def _read_upload(page: PageContext, parameter: str) -> bytes:

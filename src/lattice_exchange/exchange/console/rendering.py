@@ -11,7 +11,7 @@ from markupsafe import Markup, escape
 from lattice_exchange.exchange.console import charts
 from lattice_exchange.exchange.console.forms import format_error_amounts, label_error_message
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
-from lattice_exchange.protocol import explanations
+from lattice_exchange.protocol import explanations, quote_summary
 from lattice_exchange.protocol.formatting import format_cents, format_time
 from lattice_exchange.protocol.specs import ModelSpec
 
@@ -91,6 +91,10 @@ _ENVIRONMENT.globals.update(
     describe_free_alternative=explanations.describe_free_alternative,
     describe_no_sale=explanations.describe_no_sale,
     describe_void=explanations.describe_void,
+    describe_withholding=quote_summary.describe_withholding,
+    list_main_figures=quote_summary.list_main_figures,
+    list_price_steps=quote_summary.list_price_steps,
+    list_warnings=quote_summary.list_warnings,
     csrf_token=None,
     error=None,
     identity=None,

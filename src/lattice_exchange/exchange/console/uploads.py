@@ -3,9 +3,10 @@
 import tempfile
 from pathlib import Path
 
+from lattice_exchange.datasets.current_scores import CurrentScoreEncoder
 from lattice_exchange.datasets.uploads import read_task_datasets
 from lattice_exchange.protocol.api import Dataset, SchemaInfo
-from lattice_exchange.protocol.api_quotes import TaskSpelling
+from lattice_exchange.protocol.api_quotes import CurrentScores, TaskSpelling
 
 COLUMN_FIELD_NAMES = ("label_column", "group_column", "excluded_columns")
 
@@ -33,6 +34,13 @@ def parse_uploads(
             ),
             max_value_count=max_feature_bytes // 4,
         )
+
+
+def parse_current_scores(content: bytes, encoder: CurrentScoreEncoder) -> CurrentScores:
+    """Read a file of the predictions of the buyer's own model."""
+    with tempfile.TemporaryDirectory() as directory:
+        (path := Path(directory, "current_scores")).write_bytes(content)
+        return encoder.encode_scores(path)
 
 
 def count_dataset_bytes(dataset: Dataset) -> int:

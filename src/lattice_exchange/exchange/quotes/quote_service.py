@@ -4,8 +4,9 @@ import asyncio
 import math
 import os
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -28,12 +29,15 @@ from lattice_exchange.protocol.api_quotes import (
     Ranking,
     RankingRequest,
     Task,
+    add_gain,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument
 from lattice_exchange.store.base import MarketClock
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
+
+ValueT = TypeVar("ValueT")
 
 # A search of the whole market names this many unavailable sellers, and counts the rest.
 _MAX_NAMED_UNAVAILABLE_COUNT = 16
@@ -110,11 +114,23 @@ class QuoteService:
                 list_price_cents=result.list_price_cents,
                 offered_gain=result.offered_gain,
                 offered_interval=result.offered_interval,
+                delivered_score=add_gain(result.baseline_score, result.deliverable_gain)
+                if result.lines
+                else None,
             )
             for seller_id, (result, distance) in zip(selection.available_ids, results, strict=True)
         ]
         sellers.sort(key=lambda seller: -seller.predicted_gain)
-        return Ranking(request.task_id, results[0][0].baseline_score, sellers, selection.omitted)
+        first = results[0][0]
+        baseline_score, current_score = first.baseline_score, first.current_score
+        return Ranking(
+            request.task_id,
+            baseline_score,
+            sellers,
+            selection.omitted,
+            current_score=add_gain(baseline_score, 0) if current_score is None else current_score,
+            free_score=add_gain(baseline_score, first.free_alternative.gain),
+        )
 
     async def _value_selection(
         self,
@@ -220,10 +236,15 @@ class QuoteService:
             ],
             omitted=[*unavailable[:named_count], *valuation.omitted],
             pilot_ids=list(valuation.pilot_ids),
-            class_gains={class_names[key]: gain for key, gain in valuation.class_gains.items()},
-            group_gains={
-                task.group_names[key]: gain for key, gain in valuation.group_gains.items()
-            },
+            class_gains=_name_keys(valuation.class_gains, class_names),
+            group_gains=_name_keys(valuation.group_gains, task.group_names),
+            current_score=math.nan if valuation.current_score is None else valuation.current_score,
+            has_current_scores=valuation.current_score is not None,
+            delivered_score_interval=valuation.delivered_score_interval,
+            delivered_class_gains=_name_keys(valuation.delivered_class_gains, class_names),
+            delivered_group_gains=_name_keys(valuation.delivered_group_gains, task.group_names),
+            overfitting_deduction=valuation.overfitting_deduction,
+            cap_deduction=valuation.cap_deduction,
             learning_curve=list(valuation.learning_curve),
             validation_defect=valuation.validation_defect,
             offered_gain=valuation.offered_gain,
@@ -236,6 +257,10 @@ class QuoteService:
             cents_per_point=tariff.cents_per_point,
             reserve_share=tariff.reserve_share,
         )
+
+
+def _name_keys(values: Mapping[int, ValueT], names: Sequence[str]) -> dict[str, ValueT]:
+    return {names[index]: value for index, value in values.items()}
 
 
 def _collect_decided_ids(valuation: Valuation) -> set[str]:

@@ -13,6 +13,7 @@ from lattice_exchange.protocol.api_payments import (
     DeliveryStatus,
     Provenance,
 )
+from lattice_exchange.protocol.api_quotes import add_gain
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 
@@ -40,6 +41,11 @@ class DeliveryReader:
             deliverable_gain=quote.deliverable_gain,
             priced_gain=quote.priced_gain,
             realized_gain=None if result is None else result.realized_gain,
+            realized_score=None
+            if result is None
+            else add_gain(quote.baseline_score, result.realized_gain),
+            realized_class_gains={} if result is None else result.class_gains,
+            realized_group_gains={} if result is None else result.group_gains,
             model_source=None if result is None else result.model_source,
             refunded_cents=payment.refunded_cents,
             completed_round_count=await self.runner.count_completed_rounds(job) if job else 0,

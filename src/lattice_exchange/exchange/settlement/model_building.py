@@ -51,7 +51,7 @@ class ModelBuilder:
         schema = await self.schemas.wait_for_schema()
         sellers = purchase.evidence or await list_line_evidence(self.evidence, quote)
         encoded_request = await self.tasks.get_request(task)
-        source, gain, layers = await self.workers.run_job(
+        source, gain, layers, (class_gains, group_gains) = await self.workers.run_job(
             select_model,
             await self.market_cache.get_context_file(),
             await self.tasks.get_task_file(task.buyer_id, task.task_id),
@@ -70,7 +70,15 @@ class ModelBuilder:
             refunds = compute_full_refunds(quote)
         else:
             refunds = compute_refunds(quote, gain - quote.free_gain)
-        return DeliveryResult(source, round_figure(gain), refunds, quote.free_gain), model_file
+        result = DeliveryResult(
+            source,
+            round_figure(gain),
+            refunds,
+            quote.free_gain,
+            class_gains={label_names[index]: x for index, x in class_gains.items()},
+            group_gains={task.group_names[index]: x for index, x in group_gains.items()},
+        )
+        return result, model_file
 
     async def _load_profiles(self, sellers: Sequence[SoldEvidence]) -> ProfileFiles:
         snapshot = await self.market_cache.refresh_snapshot()

@@ -11,15 +11,22 @@ from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.models.export import Layer
-from lattice_exchange.models.network import compute_log_softmax
+from lattice_exchange.models.network import apply_layers, compute_log_softmax
 from lattice_exchange.protocol.api_payments import ModelSource
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.valuation.estimation import task_fusion
-from lattice_exchange.valuation.estimation.delivery import build_delivered_model
+from lattice_exchange.valuation.estimation.breakdown import DeliveredGains
+from lattice_exchange.valuation.estimation.delivery import (
+    build_delivered_model,
+    sort_validation_rows,
+)
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import PilotModel
 from lattice_exchange.valuation.pricing.prices import GAIN_TOLERANCE_POINTS
+from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.types import TaskData
+from lattice_exchange.valuation.valuator import Valuator
 
 # A job that lowers the summed validation loss by less than this may do so by chance.
 _MIN_JOB_LOSS_REDUCTION = 8.0
@@ -40,19 +47,37 @@ def select_model(
     schema: Schema,
     profiles: Mapping[str, SellerProfile],
     job_results: list[PilotResult],
+) -> tuple[ModelSource, float, tuple[Layer, ...], DeliveredGains]:
+    """Return the result of `select_task_model`, with its gains by class and by subgroup."""
+    valuator = worker_state.load_valuator(task_file)
+    context = worker_state.load_shared_object(context_file)
+    request = decode_task_request(encoded_request)
+    data = decode_task(request, schema.input_width, schema.class_names)[0]
+    model = select_task_model(context, data, valuator, profiles, job_results)
+    breakdown, logits = valuator.breakdown, apply_layers(model.layers, sort_validation_rows(data))
+    return *model, breakdown.describe_gains(breakdown.measure_gains(logits))
+
+
+def select_task_model(
+    context: MarketContext,
+    data: TaskData,
+    valuator: Valuator,
+    profiles: Mapping[str, SellerProfile],
+    job_results: Sequence[PilotResult],
 ) -> SelectedModel:
-    """Return the best fusion of `profiles` and a job, unless a free model is as good."""
-    fusion = worker_state.load_valuator(task_file).session.fusion
-    task, context = fusion.task, worker_state.load_shared_object(context_file)
+    """Return the best fusion of `profiles` and a job, unless a free model is as good.
+
+    A job is not used if it would cost a class or a subgroup its quoted gain.
+    """
+    fusion, task = valuator.session.fusion, valuator.session.task
+    (_, quoted), *improved = _iterate_fusions(fusion, dict(profiles), job_results)
+    keeps_gains = valuator.breakdown.build_gain_check(quoted)
     job_id, best = max(
-        _iterate_fusions(fusion, dict(profiles), job_results),
+        [(None, quoted), *(x for x in improved if keeps_gains(x[1].logits))],
         key=lambda x: x[1].gain - x[1].optimism,
     )
     source: ModelSource = "training_job" if job_id else "surrogate"
-    request = decode_task_request(encoded_request)
-    data = decode_task(request, schema.input_width, schema.class_names)[0]
-    quoted_gain = fusion.fuse_sellers(profiles.values()).gain
-    model = build_delivered_model(context, data, fusion, best, quoted_gain)
+    model = build_delivered_model(context, data, fusion, best, quoted.gain, keeps_gains=keeps_gains)
     ensemble = fusion.fuse_sources([])
     # No quote sells a margin this small, and even a harmful seller can add it by chance.
     if round(model.gain - max(ensemble.gain, task.free_gain), 3) <= GAIN_TOLERANCE_POINTS:

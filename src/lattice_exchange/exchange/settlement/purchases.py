@@ -13,7 +13,7 @@ from lattice_exchange.models import export
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import Architecture, split_layers
 from lattice_exchange.protocol.api_payments import ModelSource
-from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.protocol.api_quotes import DeliveredGain, Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.store.base import Store
@@ -55,6 +55,8 @@ class DeliveryResult(msgspec.Struct, frozen=True):
     realized_gain: float
     refunds: dict[str, int]
     free_gain: float | None = None
+    class_gains: dict[str, DeliveredGain] = {}
+    group_gains: dict[str, DeliveredGain] = {}
 
 
 class Purchase(msgspec.Struct, frozen=True):

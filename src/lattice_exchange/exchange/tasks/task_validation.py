@@ -9,6 +9,7 @@ import numpy as np
 from lattice_exchange.datasets.label_groups import resolve_label_groups
 from lattice_exchange.datasets.labels import format_label, normalize_label
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
+from lattice_exchange.exchange.tasks.current_scores import decode_current_scores
 from lattice_exchange.exchange.tasks.row_overlap import require_distinct_rows
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
@@ -64,6 +65,9 @@ def decode_task(
         validation_groups=group_indices,
         class_groups=labels.class_groups,
         operating_point=_decode_operating_point(request, labels.names, validation[1]),
+        current_probabilities=decode_current_scores(
+            request.current_scores, len(validation[1]), labels.accepted_names, labels.task_classes
+        ),
     )
     return data, group_names
 

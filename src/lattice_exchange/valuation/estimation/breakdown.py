@@ -1,57 +1,160 @@
-"""Gains by class and by subgroup, coarse so that each task reveals few of a model's predictions.
+"""Gains by class and by subgroup, in whole points.
 
-Only the rows in `is_distinct` count: see `repeated_rows`.
+A delivered gain's interval follows from the rounded gain and the buyer's own data, so it reveals
+nothing more of the unsold model. journal/readable-quote.md compares the alternatives.
 """
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Self
 
 import numpy as np
 
+from lattice_exchange.models.kernels import compute_probabilities
+from lattice_exchange.protocol.api_quotes import DeliveredGain
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.specs import RANKING_METRICS
 from lattice_exchange.valuation.estimation.estimator import Estimate
+from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.estimation.task_fusion import Fusion
+from lattice_exchange.valuation.tasks.repeated_rows import find_repeated_rows
+from lattice_exchange.valuation.tasks.subsets import SubsetScorer, split_by_kind
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-MIN_CLASS_ROW_COUNT = 20
-MIN_GROUP_ROW_COUNT = 100
-MAX_GROUP_COUNT = 8
+NEW_ROW_COUNT = 3_000
+# Sensitivity also varies with its threshold, which multiplies its standard error by this.
+THRESHOLD_FACTOR = 1.6
+_NORMAL_QUANTILE = 1.645
+# Between two models' errors on one class. It is about 0.4 for the baseline, and may be lower.
+_ERROR_CORRELATION = 0.3
+# The variance of a row's rank, over that of a proportion with the same mean (Hanley, McNeil, 1982).
+_RANK_VARIANCE_RATIO = 0.3
+
+DeliveredGains = tuple[dict[int, DeliveredGain], dict[int, DeliveredGain]]
+"""By class index, and by subgroup index."""
 
 
-def compute_class_gains(
-    task: PreparedTask, estimate: Estimate, is_distinct: BoolArray
-) -> dict[int, float]:
-    """Return the recall gain of each large enough class, in whole points."""
-    baseline = np.mean([task.scorer.find_correct_rows(p) for p in task.baseline_probabilities], 0)
-    changes = estimate.row_accuracies - baseline
-    return {
-        label: float(round(100 * float(changes[rows][is_distinct[rows]].mean())))
-        for label, rows in task.scorer.class_slices.items()
-        if np.count_nonzero(is_distinct[rows]) >= MIN_CLASS_ROW_COUNT
-    }
+@dataclass(frozen=True)
+class Breakdown:
+    """What the gains of all models on one task share. An array has a value for each subset.
 
-
-def compute_group_gains(
-    task: PreparedTask, estimate: Estimate, is_distinct: BoolArray
-) -> dict[int, float]:
-    """Return the metric's gain in each of the largest groups, in whole points.
-
-    For AUROC, a group's rows are ranked against the other classes' rows of the whole set. For
-    sensitivity, only positive rows count, at the whole set's threshold.
+    Attributes:
+        current_score: The metric of the task's `current_probabilities`, if it has any.
+        current_scores: Those of the same predictions, or else `baseline_scores`.
+        effective_row_counts: A proportion of this many rows varies as much as the difference
+            between the subset's score on the validation rows and on new rows.
     """
-    if (row_groups := task.validation_groups) is None:
-        return {}
-    baseline = np.mean([task.scorer.score_rows(p) for p in task.baseline_probabilities], axis=0)
-    changes = estimate.row_values - baseline
-    is_distinct = is_distinct & (task.scorer.row_weights > 0)
-    groups, counts = np.unique(row_groups[is_distinct], return_counts=True)
-    largest = np.argsort(-counts, kind="stable")[:MAX_GROUP_COUNT]
-    return {
-        int(group): float(
-            round(100 * _average_rows(task, changes, is_distinct & (row_groups == group)))
+
+    scorer: SubsetScorer
+    baseline_scores: FloatArray
+    current_score: float | None
+    current_scores: FloatArray
+    effective_row_counts: FloatArray
+
+    @classmethod
+    def from_task(cls, task: PreparedTask, is_distinct: BoolArray) -> Self:
+        """Score the baseline and the buyer's own model."""
+        scorer = SubsetScorer.from_rows(
+            task.scorer, task.class_count, task.validation_groups, is_distinct
         )
-        for group in np.sort(groups[largest[counts[largest] >= MIN_GROUP_ROW_COUNT]])
-    }
+        baseline = np.mean([*map(scorer.compute_scores, task.baseline_probabilities)], axis=0)
+        row_counts = _compute_effective_row_counts(scorer) / task.design_effect
+        if task.current_probabilities is None:
+            return cls(scorer, baseline, None, baseline, row_counts)
+        current = np.ascontiguousarray(task.current_probabilities.T)
+        score = task.scorer.compute_score(current)
+        return cls(scorer, baseline, score, scorer.compute_scores(current), row_counts)
+
+    def compute_pooled_gains(self, estimate: Estimate) -> tuple[dict[int, float], dict[int, float]]:
+        """Return the gains of pooled training over the baseline, by class and by subgroup."""
+        scores = self.scorer.average_rows(estimate.row_accuracies, estimate.row_values)
+        gains = _list_whole_points(scores - self.baseline_scores)
+        return split_by_kind(zip(self.scorer.subsets, gains, strict=True))
+
+    def measure_gains(self, logits: FloatArray, expected_loss: float = 0.0) -> FloatArray:
+        """Return the gains over the current model, after `expected_loss` points from each score."""
+        is_ranked = self.scorer.scorer.metric in RANKING_METRICS and self.scorer.has_groups
+        scores = self.scorer.compute_scores(
+            compute_probabilities(logits)[0] if is_ranked else logits
+        )
+        return np.asarray(np.maximum(scores - expected_loss, 0) - self.current_scores)
+
+    def compute_intervals(self, gains: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the ends of the 90% intervals on new rows (Newcombe, 1998, for paired rows)."""
+        gains, current = np.rint(gains), self.current_scores
+        (current_down, current_up), (down, up) = (
+            _compute_wilson_margins(np.clip(scores, 0, 100), self.effective_row_counts)
+            for scores in (current, current + gains)
+        )
+        lower = gains - _subtract_errors(down, current_up)
+        upper = gains + _subtract_errors(up, current_down)
+        return np.floor(lower.round(3)), np.ceil(upper.round(3))
+
+    def build_gain_check(self, quoted: Fusion) -> Callable[[FloatArray], bool]:
+        """Return a test of whether a model's validation logits keep every gain of `quoted`.
+
+        A gain may fall halfway to its interval's lower end. The other half is left for new rows.
+        """
+        gains = self.measure_gains(quoted.logits, quoted.distillation_loss)
+        min_gains = np.minimum(gains, (gains + self.compute_intervals(gains)[0]) / 2)
+        return lambda logits: bool((self.measure_gains(logits) >= min_gains).all())
+
+    def describe_gains(self, gains: FloatArray) -> DeliveredGains:
+        """Return the released form of `measure_gains`, with the subsets that are withheld."""
+        columns = map(
+            _list_whole_points, (self.current_scores, gains, *self.compute_intervals(gains))
+        )
+        items = [
+            (subset, DeliveredGain(len(subset.rows), current, gain, (lower, upper)))
+            for subset, current, gain, lower, upper in zip(
+                self.scorer.subsets, *columns, strict=True
+            )
+        ]
+        items += [
+            (subset, DeliveredGain(len(subset.rows), withheld_reason=reason))
+            for subset, reason in self.scorer.withheld
+        ]
+        return split_by_kind(items)
 
 
-def _average_rows(task: PreparedTask, values: FloatArray, is_member: BoolArray) -> float:
-    if task.scorer.metric == "accuracy":
-        return float(values[is_member].mean())
-    labels = task.scorer.labels[is_member]
-    return float(np.average(values[is_member], weights=1 / np.bincount(labels)[labels]))
+def get_repeated_rows(session: TaskSession) -> BoolArray:
+    """Return the cached result of `find_repeated_rows`."""
+    return session.cache.get_or_compute(
+        ("repeated_rows",), lambda: find_repeated_rows(session.task)
+    )
+
+
+def build_breakdown(session: TaskSession) -> Breakdown:
+    """Return the `Breakdown` of the session's task."""
+    return Breakdown.from_task(session.task, ~get_repeated_rows(session))
+
+
+def _compute_effective_row_counts(subset_scorer: SubsetScorer) -> FloatArray:
+    whole, variances = subset_scorer.scorer, []
+    for subset, scorer in zip(subset_scorer.subsets, subset_scorer.scorers, strict=True):
+        variance = float(scorer.row_weights @ scorer.row_weights)
+        if scorer.metric == "auroc":  # A row also moves the ranks of the other classes' rows.
+            variance *= _RANK_VARIANCE_RATIO / (1 - 1 / len(scorer.class_slices)) ** 2
+        elif subset.is_group and whole.metric == "sensitivity":
+            variance += (THRESHOLD_FACTOR**2 - 1) / np.count_nonzero(whole.row_weights)
+        variances.append(variance)
+    return np.asarray(1 / (np.array(variances) * (1 + len(whole.labels) / NEW_ROW_COUNT)))
+
+
+def _compute_wilson_margins(
+    scores: FloatArray, row_counts: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the distances from `scores` to the lower and upper ends of their Wilson intervals."""
+    weights = _NORMAL_QUANTILE**2 / row_counts
+    shifts = weights * (50 - scores) / (1 + weights)
+    half_widths = np.sqrt(weights * scores * (100 - scores) + (50 * weights) ** 2) / (1 + weights)
+    return half_widths - shifts, half_widths + shifts
+
+
+def _subtract_errors(first: FloatArray, second: FloatArray) -> FloatArray:
+    """Return the error of a difference, given those of its correlated terms."""
+    return np.asarray(np.sqrt(first**2 + second**2 - 2 * _ERROR_CORRELATION * first * second))
+
+
+def _list_whole_points(values: FloatArray) -> list[float]:
+    return list((np.rint(values) + 0.0).tolist())

@@ -1,11 +1,13 @@
 """The model that a buyer receives for a fusion."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
 from lattice_exchange.models.distillation import distill_network
 from lattice_exchange.models.network import Layer, apply_layers
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import MAX_HIDDEN_UNITS
 from lattice_exchange.valuation.estimation.free_ensemble import compute_gain
 from lattice_exchange.valuation.estimation.fused_layers import (
@@ -36,21 +38,24 @@ def build_delivered_model(
     task_fusion: TaskFusion,
     fusion: Fusion,
     quoted_gain: float | None = None,
+    *,
+    keeps_gains: Callable[[FloatArray], bool] = lambda logits: True,
 ) -> DeliveredModel:
     """Return a model that contains no seller's pilot. The result is deterministic.
 
     A fused MLP has each pilot's hidden layer, so the buyer gets a student. It has the task's width,
-    unless only a wider one reaches `quoted_gain`. A fused linear model is one sum, with weights
+    unless only a wider one has the quoted gains. A fused linear model is one sum, with weights
     that the buyer does not know.
 
     Args:
         data: The rows from which `task_fusion.task` was prepared.
         quoted_gain: By default `fusion.gain`.
+        keeps_gains: See `Breakdown.build_gain_check`.
     """
     layers = build_fused_layers(context.transform, task_fusion, fusion)
     if data.model.kind != "mlp" or not fusion.sources:
         return DeliveredModel(fusion.gain, layers)
-    validation = data.validation_features[np.argsort(data.validation_labels, kind="stable")]
+    validation = sort_validation_rows(data)
     min_gain = (fusion.gain if quoted_gain is None else quoted_gain) - _MAX_SHORTFALL
     pilot_units = collect_pilot_units(context.transform, task_fusion, fusion)
     rng, models = np.random.default_rng(0), []
@@ -67,9 +72,14 @@ def build_delivered_model(
         )
         logits = apply_layers(student, validation).astype(np.float32)
         models.append(DeliveredModel(compute_gain(task_fusion.task, logits), student))
-        if models[-1].gain >= min_gain:
-            break
+        if models[-1].gain >= min_gain and keeps_gains(logits):
+            return models[-1]
     return max(models, key=lambda model: model.gain)
+
+
+def sort_validation_rows(data: TaskData) -> FloatArray:
+    """Return the validation features in the order of a `PreparedTask`."""
+    return data.validation_features[np.argsort(data.validation_labels, kind="stable")]
 
 
 def _list_attempts(hidden_units: int, class_count: int) -> list[tuple[int, bool]]:

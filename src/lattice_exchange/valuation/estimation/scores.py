@@ -16,6 +16,7 @@ from lattice_exchange.models.compilation import (
 from lattice_exchange.models.kernels import compute_sum
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import RANKING_METRICS as RANKING_METRICS
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import (
     BASELINE,
@@ -26,7 +27,6 @@ from lattice_exchange.valuation.estimation.classifiers import (
 )
 from lattice_exchange.valuation.estimation.covariates import MixDescription
 
-RANKING_METRICS: tuple[Metric, ...] = ("auroc", "sensitivity")
 # The value of a row whose class gets the probability 0 everywhere.
 ABSENT_CLASS_VALUES: dict[Metric, float] = {"auroc": 0.5, "sensitivity": 0.0}
 _TRUE_SEED_COUNT = 3

@@ -10,12 +10,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.specs import Metric, ValidationDefect
+from lattice_exchange.valuation.estimation.breakdown import get_repeated_rows
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.tasks.repeated_rows import find_repeated_rows
 from lattice_exchange.valuation.tasks.validation_checks import has_few_rows
 
 # It bounds the surcharge of a buyer whose own model is much better than the reference set's.
@@ -27,13 +26,6 @@ _MARGIN_SHARE_FACTOR, _DEFECT_SHARE_FACTOR = 2.5, 2.5
 _GAIN_PER_CHANGED_PERCENT = 0.25
 # The typical gain of a metric for each point of accuracy, where it is less.
 _METRIC_FACTORS: dict[Metric, float] = {"auroc": 0.25}
-
-
-def get_repeated_rows(session: TaskSession) -> BoolArray:
-    """Return the cached result of `find_repeated_rows`."""
-    return session.cache.get_or_compute(
-        ("repeated_rows",), lambda: find_repeated_rows(session.task)
-    )
 
 
 def find_validation_defect(session: TaskSession) -> ValidationDefect | None:

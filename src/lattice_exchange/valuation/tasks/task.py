@@ -77,6 +77,7 @@ class PreparedTask:
         design_effect: See `estimate_design_effect`.
         reference_variance: See `MarketContext`. It is below 1 if the classes are well separated.
         scale_imbalance: See `measure_scale_imbalance`.
+        current_probabilities: See `TaskData`. A buyer can forge them, so no price may read them.
     """
 
     model: ModelSpec
@@ -102,6 +103,7 @@ class PreparedTask:
     design_effect: float
     reference_variance: float
     scale_imbalance: float = 1.0
+    current_probabilities: FloatArray | None = None
 
     @cached_property
     def class_count(self) -> int:
@@ -205,6 +207,7 @@ def prepare_task(
         ),
         reference_variance=context.reference_variance,
         scale_imbalance=measure_scale_imbalance(rows[True].features[len(task.train_labels) :]),
+        current_probabilities=task.current_probabilities,
     )
 
 

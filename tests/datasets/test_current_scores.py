@@ -1,0 +1,142 @@
+"""The predictions of a buyer's own model, from each input form to the exchange's array."""
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from scipy.special import softmax
+
+from lattice_exchange import LatticeError
+from lattice_exchange.datasets.current_scores import CurrentScoreEncoder
+from lattice_exchange.exchange.tasks.task_validation import decode_task
+from lattice_exchange.protocol.api import encode_dataset
+from lattice_exchange.protocol.api_quotes import CurrentScores, TaskRequest
+
+NAMES = ["bcc", "melanoma", "nevus"]
+ROW_COUNT = 90
+LOGITS = np.random.default_rng(0).normal(size=(ROW_COUNT, 3))
+PROBABILITIES = softmax(LOGITS, axis=1)
+FRAME = pd.DataFrame(PROBABILITIES, columns=NAMES)
+PREDICTIONS = FRAME.idxmax(axis=1)
+RISKS = PROBABILITIES[:, 1]
+BINARY = np.stack([1 - RISKS, RISKS], axis=1)
+GROUPS = {"label_groups": {"malignant": ["melanoma"], "benign": ["*"]}}
+SENSITIVITY = {"metric": "sensitivity", "positive_label": "malignant", "specificity": 0.9}
+
+
+def convert_scores(source, class_names=NAMES, has_text_labels=False, **options):
+    rows = encode_dataset(np.zeros((ROW_COUNT, 1)), np.resize(class_names, ROW_COUNT))
+    if not isinstance(source, CurrentScores):
+        request = TaskRequest(rows, rows, **options)
+        encoder = CurrentScoreEncoder(request, class_names, has_text_labels=has_text_labels)
+        source = encoder.encode_scores(source)
+    train = encode_dataset(np.ones((ROW_COUNT, 1)), rows.labels)
+    request = TaskRequest(train, rows, current_scores=source, **options)
+    return decode_task(request, 1, class_names)[0].current_probabilities
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        PROBABILITIES,
+        PROBABILITIES.tolist(),
+        100 * PROBABILITIES,
+        LOGITS,
+        np.log(PROBABILITIES),
+        FRAME[NAMES[::-1]].rename(columns=str.upper),
+        FRAME.assign(image_id=range(ROW_COUNT), label="nevus"),
+        pa.table(FRAME),
+        dict(zip(NAMES, PROBABILITIES.T, strict=True)),
+    ],
+)
+def test_forms_of_probabilities_give_the_same_array(source):
+    np.testing.assert_allclose(convert_scores(source, metric="auroc"), PROBABILITIES, rtol=1e-5)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"index": False},
+        {"sep": ";", "decimal": ",", "encoding": "utf-8-sig"},
+        {"sep": "\t", "encoding": "utf-16", "lineterminator": "\r\n\r\n"},
+    ],
+)
+def test_csv_files_give_the_same_array(tmp_path, options):
+    FRAME[NAMES[::-1]].to_csv(tmp_path / "probabilities.csv", **options)
+    PREDICTIONS.to_csv(tmp_path / "predictions.csv", **options)
+
+    np.testing.assert_allclose(convert_scores(tmp_path / "probabilities.csv"), FRAME, rtol=1e-5)
+    assert (convert_scores(tmp_path / "predictions.csv") == pd.get_dummies(PREDICTIONS)).all(
+        axis=None
+    )
+
+
+def test_npy_file_and_csv_file_with_a_title_are_read(tmp_path):
+    np.save(tmp_path / "scores.npy", LOGITS)
+    (tmp_path / "scores.csv").write_text(f"Model 7\n\n{FRAME.to_csv()}")
+
+    for name in ("scores.npy", "scores.csv"):
+        np.testing.assert_allclose(convert_scores(str(tmp_path / name)), FRAME, rtol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("source", "options"),
+    [
+        (PROBABILITIES, GROUPS),
+        (BINARY, GROUPS),
+        ({"malignant": RISKS}, GROUPS),
+        ({"benign": 1 - RISKS}, GROUPS | SENSITIVITY),
+        (RISKS, GROUPS | SENSITIVITY),
+        (np.log(RISKS / (1 - RISKS)), GROUPS | SENSITIVITY),
+        (RISKS[:, None], {"class_names": ["0", "1"]}),
+    ],
+)
+def test_scores_of_two_labels(source, options):
+    np.testing.assert_allclose(convert_scores(source, **options), BINARY, rtol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("source", "options", "expected_text"),
+    [
+        (PROBABILITIES[1:], {}, r"each of the 90 validation rows, got shape \(89, 3\)"),
+        (0.87, {}, "each of the 90 validation rows"),
+        (BINARY, {}, "name the columns"),
+        (PROBABILITIES, {"class_names": NAMES[::-1]}, "name the columns"),
+        (PROBABILITIES, {"class_names": ["1", "2", "10"], "has_text_labels": True}, "name the col"),
+        (FRAME.rename(columns={"nevus": "naevus"}), {}, "got the columns .'naevus'"),
+        (PREDICTIONS.replace("nevus", "naevus"), {}, "not one of the 3 accepted labels"),
+        (PREDICTIONS, {"metric": "auroc"}, "needs a probability or a logit"),
+        (RISKS, GROUPS, "name the column by its label"),
+        (100 * RISKS, GROUPS | SENSITIVITY, "divide percentages"),
+        (pd.DataFrame(RISKS), {"class_names": ["0", "1"]}, "a label or a default name"),
+        (np.vstack([PROBABILITIES[1:], [[0, np.nan, 1]]]), {}, "data row 90 is NaN"),
+        (0 * PROBABILITIES, {}, "data row 1 must be finite, not negative and not all 0"),
+        (CurrentScores(NAMES, b"1234"), {}, "has 4 bytes, expected 1080"),
+        (CurrentScores(["other"], bytes(4 * ROW_COUNT)), {}, "has the label 'other'"),
+        (CurrentScores(NAMES, LOGITS.astype("<f4").tobytes()), {}, "not negative"),
+        ("absent.csv", {}, "cannot read absent.csv"),
+    ],
+)
+def test_ambiguous_or_invalid_scores_are_refused(source, options, expected_text):
+    with pytest.raises(LatticeError, match=f"current_scores.*{expected_text}"):
+        convert_scores(source, **options)
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_text"),
+    [
+        (b"", "got 0 rows"),
+        (FRAME.to_csv(header=False).encode(), "expected a header"),
+        (FRAME.to_csv().replace("\n5,", "\n5,,").encode(), "data row 6 has 5 fields"),
+        (b"a\n" * 1_000, "more rows than the 90"),
+        (b"\x93NUMPY\x01\x00", "or an NPY file"),
+        (b"\x80\x04\x95", "expected a CSV file"),
+    ],
+    ids=["empty", "no header", "extra field", "long", "truncated array", "pickle"],
+)
+def test_invalid_files_are_refused(tmp_path, content, expected_text):
+    (tmp_path / "scores").write_bytes(content)
+
+    with pytest.raises(LatticeError, match=f"invalid_file.*{expected_text}"):
+        convert_scores(tmp_path / "scores")
