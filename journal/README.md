@@ -27,6 +27,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Intervals that hold](intervals.md)
 - [Inputs that broke similar software](known-failures.md)
 - [How the ledger commits](ledger-commit.md)
+- [One clock for the market](market-clock.md)
 - [The MLP surrogate](mlp-surrogate.md)
 - [Compiled MLP training, and the cost of a new task](mlp-training.md)
 - [MongoDB 7.0 or 8.0](mongodb-version.md)
@@ -45,6 +46,8 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Keeping quotes and tasks away from the ledger](quote-traffic.md)
 - [Quotes that wait for no election](quotes-without-primary.md)
 - [Recognizing records and patients across exports](record-identity.md), and its replacement by [declared identity](declared-identity.md)
+- [Recognizing records and patients across exports](record-identity.md)
+- [Readiness, fatal jobs and statements](readiness.md)
 - [Review of the new releases, surfaces and defaults](release-review.md)
 - [Repeated and later purchases](repeat-purchases.md)
 - [Credit instead of lineages](credit.md)
@@ -61,6 +64,8 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The stores against their libraries' documentation](store-assumptions.md)
 - [What a quote costs the replicas](store-reads.md)
 - [The logistic surrogate's solver](surrogate-solver.md)
+- [Spellings of a transfer's key](transfer-keys.md)
+- [Stating doubt, and consent in the ledger](unconfirmed-sellers.md)
 - [Making the default market hard](synthetic-markets.md)
 - [Quote throughput](throughput.md)
 - [The cost of a valuation](valuation-cost.md)
