@@ -6,6 +6,7 @@ import json
 import signal
 from collections import Counter
 from contextlib import aclosing, closing
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -79,8 +80,9 @@ def run_locally(
     )
     kinds = local_run.list_local_kinds(REPLICA_FAULTS | NODE_AND_SELLER_FAULTS)
     faults = itertools.islice(iterate_faults(kinds, seed), len(kinds))
+    workload = replace(local_run.LOCAL_WORKLOAD, seed=seed)
     with LocalCluster(market.root, run_directory / "state", options) as cluster:
-        asyncio.run(local_run.record_history(cluster, WorkloadOptions(seed), faults))
+        asyncio.run(local_run.record_history(cluster, workload, faults))
     check_run(cluster.state_directory)
 
 

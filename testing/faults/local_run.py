@@ -14,13 +14,27 @@ from testing.faults.injector import Injector
 from testing.faults.planted_bugs import BUGS
 from testing.faults.roles import assign_roles
 from testing.faults.schedule import HOST_ACTIONS, Fault, Step
-from testing.faults.workload import Workload, WorkloadOptions
+from testing.faults.workload import LOGISTIC_MODEL, Workload, WorkloadOptions
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 # These only end a run that hangs.
 RECOVERY_TIMEOUT_SECONDS = 300.0
 HANG_TIMEOUT_SECONDS = 1_800.0
 GAP_SECONDS = 1.0
+# Rates that a few cores sustain, although they also run the replicas.
+LOCAL_WORKLOAD = WorkloadOptions(
+    purchase_rate=4.0,
+    quote_rate=2.0,
+    read_rate=20.0,
+    transfer_rate=8.0,
+    reissue_interval_seconds=2.0,
+    suspension_interval_seconds=2.0,
+    job_rate=0.5,
+    download_share=1.0,
+    pause_interval_seconds=4.0,
+    removal_interval_seconds=6.0,
+    models=(LOGISTIC_MODEL,),
+)
 
 
 def list_local_kinds(steps_by_kind: Mapping[str, Sequence[Step]]) -> list[str]:

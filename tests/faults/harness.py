@@ -2,31 +2,23 @@
 
 import asyncio
 import itertools
+from dataclasses import replace
 
 from lattice_exchange.simulation.cluster import LocalCluster
 from testing.cli import run_lattice_json
 from testing.faults.checker import check_history
 from testing.faults.history import HISTORY_FILE_NAME, read_history
-from testing.faults.local_run import build_cluster_options, list_local_kinds, record_history
+from testing.faults.local_run import (
+    LOCAL_WORKLOAD,
+    build_cluster_options,
+    list_local_kinds,
+    record_history,
+)
 from testing.faults.schedule import iterate_faults
-from testing.faults.workload import LOGISTIC_MODEL, WorkloadOptions
 from testing.markets import generate_test_market
 
 SEED = 1
-WORKLOAD = WorkloadOptions(
-    seed=SEED,
-    purchase_rate=4.0,
-    quote_rate=2.0,
-    read_rate=20.0,
-    transfer_rate=8.0,
-    reissue_interval_seconds=2.0,
-    suspension_interval_seconds=2.0,
-    job_rate=0.5,
-    download_share=1.0,
-    pause_interval_seconds=4.0,
-    removal_interval_seconds=6.0,
-    models=(LOGISTIC_MODEL,),
-)
+WORKLOAD = replace(LOCAL_WORKLOAD, seed=SEED)
 
 
 def create_fault_cluster(directory, *, node_count, **options):
