@@ -26,8 +26,17 @@ The tokens stay, but a mistake of theirs now costs a refusal, or misses a copy w
 A table of 8,000 synthetic rows with reversed features was quoted 9.4 points. After `replace-features`, its second sketch had rho 0.03 instead of 0.25, and it was
 quoted 18.6, at a total epsilon of 8.5 (one run).
 
+On Fashion-MNIST embeddings (ResNet-18, 128 principal components, one key), all 70,000 distinct records were added without a refusal. With 5,000 of them stored:
+
+| 8-bit export of the 5,000 | Under their IDs | Under new IDs |
+| --- | --- | --- |
+| A scale for each column | Skipped | Refused, 2,017 matches |
+| A scale for each row | Skipped | Refused, 623 matches |
+| One scale | Refused as other features | **Stored again**, no match |
+
 ## What failed
 
+- The model test passed its ten seeds. Nine of 90 further ones found that discarding a batch with inherited spending left its patients' later records on no budget.
 - Random batch IDs seemed to remove all of the restore logic for shared IDs. A backup of an earlier release still has sequential ones, so an ID
   without a random part remains ambiguous.
 - Without aliases, a successor's own spending hid what another backup had spent on a lost batch: 0.30 was charged for 0.45. Now any increase on a lost batch

@@ -24,6 +24,7 @@ class Model:
     """A file is a dictionary of `Record` by record ID. `links` maps an ID to its synonym."""
 
     stored: dict = field(default_factory=dict)
+    erased: dict = field(default_factory=dict)
     batches: dict = field(default_factory=dict)
     links: dict = field(default_factory=dict)
     erased_ids: set = field(default_factory=set)
@@ -45,6 +46,12 @@ class Model:
     def add_file(self, file, batch_number, distinct_ids):
         file = self.resolve_file(file)
         require_condition(all(self.stored.get(key, x) == x for key, x in file.items()))
+        rows = self.resolve_file(self.erased) | self.stored
+        patients = self.erased_ids | {rows[key].patient for x in self.batches.values() for key in x}
+        for key in file.keys() & self.erased.keys():
+            require_condition(
+                file[key].patient in patients or rows[key].patient not in self.erased_ids
+            )
         skipped = self.stored.keys() | self.erased_ids
         new = {key: x for key, x in file.items() if not {key, x.patient} & skipped}
         require_condition(new)
@@ -77,7 +84,7 @@ class Model:
     def erase_ids(self, names):
         self.erased_ids |= set(map(self.resolve_id, names))
         self.erased_ids |= {key for key, x in self.stored.items() if x.patient in self.erased_ids}
-        self.stored = {key: x for key, x in self.stored.items() if key not in self.erased_ids}
+        self.erased |= {key: self.stored.pop(key) for key in self.erased_ids & self.stored.keys()}
 
     def discard_batch(self, batch_number):
         removed = self.batches.pop(batch_number) - self.erased_ids

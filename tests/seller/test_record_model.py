@@ -193,6 +193,8 @@ class History:
         number = self.batch_ids.index(batch_id)
         if self.random.random() < 0.3:
             self.erase_names(self.model.batches[number], batch_ids=[batch_id])
+            if batch_id not in list_batch_ids(self.state):  # It had released nothing.
+                self.model.discard_batch(number)
         elif batch_id in Accountant(self.state).list_released_batch_ids():
             with pytest.raises(LatticeError, match="was committed"):
                 discard_batch(self.state, batch_id)
@@ -260,7 +262,7 @@ class History:
                 assert self.released_rhos[key] <= charged_rho + 1e-9
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", [*range(8), 104, 145])
 def test_node_agrees_with_the_model(tmp_path, seed):
     weights = {
         History.add_export: 6,

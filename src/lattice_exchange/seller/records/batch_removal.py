@@ -65,9 +65,7 @@ def remove_rows(state: SellerState, index: RecordIndex, batch_ids: set[int]) -> 
         keys = index.get_ids(role)["key"]
         is_linked = find_members(keys, keys[rank_within_groups(keys) > 0])
         index.set_ids(role, index.get_ids(role)[is_linked | find_known_keys(index, role, keys)])
-    patients = index.metadata["patient"]
-    is_orphaned = np.isin(index.metadata["budget_batch_id"], list(batch_ids))
-    merge_budgets(state, index.metadata, patients, patients[is_orphaned & (patients != NO_PATIENT)])
+    merge_budgets(state, index.metadata, index.metadata["patient"], batch_ids)
 
 
 def delete_batches(state: SellerState, batch_ids: set[int]) -> None:

@@ -1,5 +1,7 @@
 """Keeps each patient in one budget, which covers everything that their records have spent."""
 
+from collections.abc import Collection
+
 import numpy as np
 
 from lattice_exchange.privacy.accounting import get_rho
@@ -19,7 +21,7 @@ _RHO_TOLERANCE = 1e-12
 
 
 def merge_budgets(
-    state: SellerState, metadata: Entries, old_patients: Keys, changed_patients: Keys | None = None
+    state: SellerState, metadata: Entries, old_patients: Keys, removed_ids: Collection[int] = ()
 ) -> list[str]:
     """Charge each changed patient to the earliest budget batch of their records.
 
@@ -28,14 +30,14 @@ def merge_budgets(
     Args:
         metadata: Has the new patients, and receives the new budget batches.
         old_patients: Each row's patient in earlier releases.
-        changed_patients: Defaults to those who have gained a row.
+        removed_ids: Batches that can no longer pay, so that their patients count as changed.
 
     Returns:
         Warnings for the clinic.
     """
-    if changed_patients is None:
-        changed_patients = metadata["patient"][metadata["patient"] != old_patients]
-    rows = np.flatnonzero(find_members(metadata["patient"], changed_patients))
+    is_orphaned = np.isin(metadata["budget_batch_id"], list(removed_ids))
+    is_changed = is_orphaned | (metadata["patient"] != old_patients)
+    rows = np.flatnonzero(find_members(metadata["patient"], metadata["patient"][is_changed]))
     if not len(rows):
         return []
     batches, old_patients = state.get_all(Batch), old_patients[rows]
@@ -44,8 +46,8 @@ def merge_budgets(
     was_released = np.array([batch.buffered_delta > 0 for batch in batches])[positions]
     source_ids = np.array([batch.batch_id for batch in batches])[positions]
     old_ids = np.where(was_released, metadata["budget_batch_id"][rows], source_ids)
-    budget_ids = np.full(len(patients), old_ids.max())
-    np.minimum.at(budget_ids, units, old_ids)
+    budget_ids = np.full(len(patients), source_ids.max())
+    np.minimum.at(budget_ids, units, np.where(is_orphaned[rows], source_ids, old_ids))
 
     old_keys = np.where(old_patients == NO_PATIENT, rows.astype(np.uint64), old_patients)
     pairs = combine_keys(patients[units], old_keys)[was_released]
