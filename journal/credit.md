@@ -68,4 +68,6 @@ task quota bound how often, and a [minimum price](../docs/payments.md#a-clinics-
 - **Credit counts from the settlement,** so a quote from during a delivery is still valid after it, unless there was a refund.
 - **The migration derives credit from the payments** and raises the ledger's version last. Each write requires an unchanged head, so a crash, a paused node or a running
   node of the earlier release only causes a repetition. Stored task requests keep `builds_on`, because their bytes are the task's ID.
+- **Cost.** With credit, an uncached valuation of four named sellers took 133 ms of CPU instead of 119, and a search 158 instead of 154. The ledger benchmark
+  must now release each payment before its buyer's next one, so it does three commits instead of two: 228 payments a second instead of 457, in one run each.
 - **The fault workload raises the tariff every second.** Otherwise nearly every payment after the first few would be of zero cents, and test no escrow.

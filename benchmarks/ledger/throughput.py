@@ -1,4 +1,4 @@
-"""Payments a second (hold, then settle) from one or several processes on a fresh store."""
+"""Payments a second (hold, settle, release) from one or several processes on a fresh store."""
 
 import argparse
 import asyncio
