@@ -68,7 +68,11 @@ def replay_timeline(
             write_export(export_file, timeline, week, timeline.corrections[week])
             run_command("correct-records", export_file)
         new_indices = np.arange(spec.count_rows(week - 1), spec.count_rows(week))
-        run_command("add", write_export(export_file, timeline, week, new_indices))
+        write_export(export_file, timeline, week, new_indices)
+        # A site has some equal rows, and a timeline gives each to another patient.
+        distinct_file = config_file.with_name("distinct.csv")
+        distinct_file.write_text("record_id\n" + "".join(f"r{index}\n" for index in new_indices))
+        run_command("add", export_file, "--distinct-ids", distinct_file)
 
     snapshots, purchase_counts, quoted_id = [], Counter[str](), None
     for week in range(spec.week_count + 1):

@@ -235,6 +235,13 @@ def test_returning_patient_stays_on_their_first_budget_after_an_erasure(state):
     assert list_budget_numbers(state) == [1, 1, 1, 2]
 
 
+def test_only_the_first_file_of_a_local_market_may_repeat_features_under_new_ids(state):
+    assert add_selection(state, [0, 0], PLAIN_FILE, record_id=["a", "b"]).record_count == 2
+
+    with pytest.raises(LatticeError, match="data row 2 resembles data row 1"):
+        add_selection(state, [1, 1], PLAIN_FILE, record_id=["c", "d"])
+
+
 def test_local_market_identifies_plain_rows_by_their_exact_features(state):
     features = np.concatenate([FEATURES[[0, 0, 1, 2]], FEATURES[[2]].round(4), np.zeros((1, 16))])
     first = add_selection(state, [0, 0, 1, 2, 2, 9], PLAIN_FILE, features=features, record_id=None)

@@ -159,9 +159,9 @@ def _require_declared_identities(
     match.require_stored_features()
     match.require_stored_labels()
     features = similarity.find_similar_features(match, match.is_new)
-    if not match.has_record_id.all():  # Similar rows of one plain file are distinct records.
+    if options.uses_feature_hashes:  # Its first file and its plain files may have similar rows.
         is_unknown = ~find_known_keys(index, "record_id", features.other_keys)
-        features.other_keys[~match.has_record_id & is_unknown] = 0
+        features.other_keys[is_unknown & (~match.has_record_id | (len(index.metadata) == 0))] = 0
     conflicts = [
         similarity.find_similar_spellings(match, "record_id", match.is_new),
         features,
