@@ -39,15 +39,23 @@ _FULL_REAL_MARKETS = {
 _FULL_MARKET_LATENTS = ("modes", "factors", "parts", "manifolds", "boundary")
 _LEAN_MARKET_COUNTS = {"resnet18": 4, "dinov2": 4, "resnet50": 3}
 _PLANKTON_LEAN_MARKETS = ("plankton-resnet50-lean1", "plankton-resnet50-lean2")
-# The embeddings from which randomized layouts are cut, with strong and with mild cameras.
+# Randomized layouts of these image sets and encoders have strong cameras, and all others mild ones.
 _STRONG_EMBEDDINGS = (
     *("blood-resnet18", "fashion-resnet18", "gtsrb-resnet18", "mednist-resnet18"),
     *("cifar10-dinov2", "plankton-dinov2", "ham10000-dinov2", "scenes-dinov2"),
     *("faces-resnet18", "ham10000-resnet18", "malaria-resnet18"),
 )
-_MILD_EMBEDDINGS = ("cifar100-resnet18", "plankton-resnet18", "tiny_imagenet-resnet18")
-# `boundary` samples by rejection, which may not terminate with dozens of classes.
-_MANY_CLASS_SOURCES = {*LATENTS, "cifar100", "gtsrb", "plankton", "tiny_imagenet"} - {"boundary"}
+_OTHER_RANDOMIZED_REAL_MARKETS = {
+    "blood-resnet18": "attenuated2 cameras4 constant_buyer1 penalties2",
+    "cifar10-dinov2": "attenuated0 penalties0",
+    "cifar100-resnet18": "noisy0 weighted2",
+    "fashion-resnet18": "cameras4 narrow_mlp2 scales2",
+    "gtsrb-resnet18": "few_rows2 missing_classes1 noisy0 outliers2 separated0",
+    "mednist-resnet18": "cameras3 cameras4 confounded0 weighted0",
+    "plankton-dinov2": "narrow_mlp0 noisy0 scales0",
+    "plankton-resnet18": "attenuated2 constant_buyer1 noisy0 penalties2",
+    "tiny_imagenet-resnet18": "narrow_mlp2 noisy0",
+}
 
 
 def list_market_names(*, include_sealed: bool = False) -> list[str]:
@@ -130,32 +138,26 @@ def _list_fixed_markets() -> list[str]:
 
 
 def _list_randomized_markets() -> list[str]:
-    names = _format_names(_STRONG_EMBEDDINGS, "cameras", 5, sealed_count=3)
-    names += _format_names(FAMILY_NAMES, "cameras", 1, sealed_count=2)
-    names += _format_names((*_MILD_EMBEDDINGS, "plankton-dinov2", "gtsrb-resnet18"), "noisy", 2)
-    names += _format_names(LATENTS, "wide", 2, sealed_count=1)
-    names += _format_names(FAMILY_NAMES, "tall", 1, sealed_count=1)
+    names = [
+        f"{prefix}-{layout}"
+        for prefix, layouts in _OTHER_RANDOMIZED_REAL_MARKETS.items()
+        for layout in layouts.split()
+    ]
+    for prefix in _STRONG_EMBEDDINGS:
+        names += _format_names([prefix], "cameras", 2 if is_sealed(get_source(prefix)) else 3)
+    names += _format_names(filter(is_sealed, FAMILY_NAMES), "cameras", 2)
+    names += _format_names(LATENTS, "wide", 1)
+    names += _format_names(FAMILY_NAMES, "tall", 1)
     names.append("manifolds-wide_tall0")
     for layout_index, layout in enumerate(SMALL_LAYOUTS):
-        for prefix_index, prefix in enumerate(
-            (*FAMILY_NAMES, *_STRONG_EMBEDDINGS, *_MILD_EMBEDDINGS)
-        ):
-            source, rotation = get_source(prefix), layout_index + prefix_index
-            if layout == "many_classes" and source not in _MANY_CLASS_SOURCES:
+        for family_index, family in enumerate(FAMILY_NAMES):
+            # Built-in families have fixed classes, and `boundary` may never draw one of dozens.
+            if layout == "many_classes" and family in (*FAMILIES, "boundary"):
                 continue
-            if not is_real(prefix) and not is_sealed(source):
-                names.append(f"{prefix}-{layout}0")
-            elif rotation % 4 == 0:
-                names.append(f"{prefix}-{layout}{rotation % 3}")
+            if not is_sealed(family) or (layout_index + family_index) % 4 == 0:
+                names.append(f"{family}-{layout}0")
     return names
 
 
-def _format_names(
-    prefixes: Iterable[str], layout: str, count: int, sealed_count: int = 0
-) -> list[str]:
-    """Return `count` markets for each prefix, or `sealed_count` if its source is sealed."""
-    return [
-        f"{prefix}-{layout}{index}"
-        for prefix in prefixes
-        for index in range(sealed_count if is_sealed(get_source(prefix)) else count)
-    ]
+def _format_names(prefixes: Iterable[str], layout: str, count: int) -> list[str]:
+    return [f"{prefix}-{layout}{index}" for prefix in prefixes for index in range(count)]

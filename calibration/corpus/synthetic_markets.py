@@ -170,8 +170,9 @@ def _build_table(
 ) -> Table:
     # The order of two rows' features identifies the generator, whatever the rounding.
     order = np.greater(*sample[:2, :_FINGERPRINT_FEATURE_COUNT])
+    order_text = np.array2string(order, max_line_width=75, threshold=len(order))
     shape = (len(labels), sample.shape[1])
-    content = f"{name} {shape} {order} {labels[:_FINGERPRINT_LABEL_COUNT].tolist()}"
+    content = f"{name} {shape} {order_text} {labels[:_FINGERPRINT_LABEL_COUNT].tolist()}"
     error_rate = 1 - site.class_probabilities @ np.diag(site.label_errors.transitions)
     fingerprint = hashlib.sha256(content.encode()).hexdigest()
     return Table(fingerprint, labels, load_features, float(error_rate))
