@@ -24,10 +24,11 @@ def check_deliveries(
     No fault is a reason for the status `failed`. A revoked buyer may never have seen its delivery.
     """
     revoked_ids = {party.party_id for party in history.parties if party.status == "revoked"}
-    deliveries, downloads = defaultdict(set), defaultdict(list)
+    deliveries, downloads = defaultdict(list), defaultdict(list)
     for call in history.list_calls("get_delivery", outcome="success"):
-        if call.delivery.status in ("delivered", "failed"):
-            deliveries[call.subject].add(call.delivery)
+        is_final = call.delivery.status in ("delivered", "failed")
+        if is_final and call.delivery not in deliveries[call.subject]:
+            deliveries[call.subject].append(call.delivery)
     for call in history.list_calls("get_model", outcome="success"):
         downloads[call.subject].append(call)
     for payment in history.payments:
