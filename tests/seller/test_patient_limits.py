@@ -8,8 +8,12 @@ import pytest
 
 from lattice_exchange.models.clipping import TrainingRows, sum_clipped_gradients
 from lattice_exchange.models.network import Architecture, InputRows
+from lattice_exchange.privacy.accounting import compute_gaussian_curve
+from lattice_exchange.protocol.seller_messages import Checkpoint, Spending
 from lattice_exchange.seller.records.commit_plan import plan_commit, request_commit
+from lattice_exchange.seller.records.feature_replacement import replace_features
 from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.sketch_selection import find_sketch_rows
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.records.unit_sampler import (
@@ -17,7 +21,9 @@ from lattice_exchange.seller.records.unit_sampler import (
     draw_size_histogram,
     select_rows_per_unit,
 )
+from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.documents import Batch, TrainingSession
+from lattice_exchange.seller.state.segments import cancel_commit
 from tests.audit.harness import estimate_row_count
 from tests.seller.harness import (
     FEATURES,
@@ -26,8 +32,12 @@ from tests.seller.harness import (
     add_selection,
     build_open_request,
     build_round_request,
+    correct_by_sheet,
     create_state,
     erase_selection,
+    list_batch_ids,
+    release_counts,
+    write_selection,
 )
 
 
@@ -96,6 +106,42 @@ def test_committed_records_keep_their_slots_after_an_erasure(state):
     add_patients(state, [3, 4, 5], [1, 0, 1], ["A", "B", "B"])
 
     assert commit_selection(state).tolist() == [True, True, True, False, False, True]
+
+
+@pytest.mark.parametrize("change", ["none", "erasure", "features", "labels"])
+def test_selection_stays_final_after_its_segment_ends(state, change):
+    indices = np.arange(80)
+    labels, patients = indices // 40, indices % 10
+    for rows in np.split(indices, 2):
+        add_patients(state, rows, labels[rows], patients[rows])
+    selected = np.flatnonzero(commit_selection(state))
+    release_counts(state)
+
+    if change == "erasure":
+        erase_selection(state, selected)
+    elif change == "features":
+        source = write_selection(state, indices, features=FEATURES[100:180], labels=labels)
+        replace_features(state, source, SimilarityOptions())
+    elif change == "labels":
+        correct_by_sheet(state, record_id=selected, label=0 * selected)
+    cancel_commit(state, list_batch_ids(state), None)
+
+    assert labels[selected].tolist() == [1] * 20
+    np.testing.assert_array_equal(np.flatnonzero(commit_selection(state)), selected)
+
+
+def test_offline_commit_after_a_restore_cannot_reuse_the_slots_of_a_lost_sketch(state):
+    indices = np.arange(40)
+    labels, patients = indices // 20, indices % 10
+    batch_id = add_patients(state, indices[:20], labels[:20], patients[:20]).batch_id
+    lost_spending = Spending(batch_id, "sketch", compute_gaussian_curve(0.28), 1)
+    add_patients(state, indices[20:], labels[20:], patients[20:])
+    assert labels[commit_selection(state)].all()
+
+    Accountant(state).merge_remote_checkpoint(Checkpoint(7, 1, (lost_spending,)))
+
+    assert "commit` again" in state.get_settings().enrollment_problem
+    assert np.flatnonzero(commit_selection(state)).tolist() == list(range(20))
 
 
 @pytest.mark.parametrize("rows_per_unit", [1, 2, 4, 64])

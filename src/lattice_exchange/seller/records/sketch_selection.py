@@ -22,13 +22,13 @@ _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def update_selections(store: RecordStore) -> None:
-    """Select again for the uncommitted batches, and discard each `noisy_size` that this outdates.
+    """Select again where that is still possible, and discard each outdated `noisy_size`.
 
     Call this in a transaction.
     """
     state, metadata = store.state, store.map_metadata()
     batches = state.get_all(Batch)
-    open_batches = [batch for batch in batches if not batch.is_committed]
+    open_batches = [x for x in batches if not (x.is_committed or x.is_selection_final)]
     if not open_batches:
         return
     was_selected = _read_selections(store, batches)

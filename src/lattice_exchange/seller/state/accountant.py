@@ -48,6 +48,10 @@ _CANCELLED_COMMIT_PROBLEM = (
     "a restore has lost a batch, whose spending the new batches inherit; run `lattice seller "
     "commit` again, or first `discard-batch` and `add --never-released`"
 )
+_OUTDATED_SELECTION_PROBLEM = (
+    "a restore has lost a sketch, which may have read other records of the same patients; run "
+    "`lattice seller commit` again"
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -231,6 +235,7 @@ class Accountant:
                 replace(merged, counter=counter, paid_segment_ids=paid_ids or UNSET)
             )
             new_entries = set(spending) - set(local.spending)
+            self._reopen_selections({x.batch_id for x in new_entries if x.purpose == "sketch"})
             self._adopt_later_lost_spending(new_entries, own_ids)
             if lost_entries:
                 self._record_lost_spending(
@@ -270,6 +275,21 @@ class Accountant:
                 self._raise_buffered_costs(
                     [entry for entry in known_spending if entry.batch_id != batch_id]
                 )
+
+    def _reopen_selections(self, sketched_ids: set[int]) -> None:
+        """Cancel a `commit` that may have given the slots of `sketched_ids` to other batches."""
+        unread_ids = {
+            batch.batch_id
+            for batch in self._state.get_all(Batch)
+            if batch.is_committed and batch.max_records_per_patient and not batch.buffered_delta
+        }
+        if unread_ids & sketched_ids and unread_ids - sketched_ids:
+            self._cancel_queued_commit(sorted(unread_ids), _OUTDATED_SELECTION_PROBLEM)
+
+    def _cancel_queued_commit(self, batch_ids: list[int], problem: str) -> None:
+        cancel_commit(self._state, batch_ids, problem)
+        with self._state.edit_settings() as settings:
+            settings.is_enrollment_requested = False
 
     def _discard_enrollment(
         self,
@@ -323,9 +343,7 @@ class Accountant:
             if batch.batch_id in shared_ids and batch.batch_id not in lost.inheriting_ids:
                 continue
             if batch.is_committed:  # Its plan assumed a whole budget, and its size is unreleased.
-                cancel_commit(self._state, [batch.batch_id], _CANCELLED_COMMIT_PROBLEM)
-                with self._state.edit_settings() as settings:
-                    settings.is_enrollment_requested = False
+                self._cancel_queued_commit([batch.batch_id], _CANCELLED_COMMIT_PROBLEM)
             self.inherit_lost_spending(batch.batch_id)
         self._state.put_document(UnreportedBatches(self._get_unreported_ids() - lost_ids))
 

@@ -105,6 +105,7 @@ class Batch(msgspec.Struct):
         buffered_delta: The reserved delta that those releases have taken from one such record.
         magnitude: A typical row's distance from zero, rounded to a power of the root of 2.
         mean_excess: See `compute_mean_excess`. Both are 0 if they were not measured.
+        is_selection_final: A sketch has read its `SketchSelection`, which outlives that segment.
     """
 
     batch_id: int
@@ -121,6 +122,7 @@ class Batch(msgspec.Struct):
     buffered_delta: float = 0.0
     magnitude: float = 0.0
     mean_excess: float = 0.0
+    is_selection_final: bool = False
 
     @property
     def row_range(self) -> slice:

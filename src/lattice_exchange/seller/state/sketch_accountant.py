@@ -91,6 +91,7 @@ class SketchAccountant:
             costs = self._compute_costs(batch.batch_id, scope.rho)
             batch.buffered_cost = add_curves(batch.buffered_cost, costs.counts)
             batch.buffered_delta += COUNT_DELTA
+            batch.is_selection_final = batch.max_records_per_patient is not None
             self._state.put_document(batch, batch.batch_id)
         self._charge_scope(scope, dict.fromkeys(scope.source_batch_ids, ZERO_CURVE), 1)
 
