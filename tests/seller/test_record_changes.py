@@ -103,7 +103,9 @@ def test_record_never_moves_to_a_budget_that_has_spent_less(state):
         (b"patient_id,same_as\nA,4.10001E+11", "lost digits"),
         (b"A,C", "must name its columns"),
         (b"patient_id,same_as\n", "no data rows"),
-        (b"patient_id,same_as\nA,\xfc", "UTF-8"),
+        (b"PK\x03\x04\x14\x00", "save it as CSV"),
+        (b"patient_id,same_as\nnew,b", "leading zeros"),
+        (b"record_id,same_as\n002,new", "leading zeros"),
     ],
 )
 def test_invalid_link_changes_nothing(state, tmp_path, content, expected_message):
@@ -128,6 +130,62 @@ def test_correction_undoes_a_wrong_link(state, distinct_ids):
 
     erase_selection(state, patient_ids=["A"])
     assert list_stored_indices(state) == [1]
+
+
+@pytest.mark.parametrize("distinct_ids", [["A"], ["B"], ["A", "B"]])
+def test_undoing_a_wrong_link_returns_released_patients_to_their_budgets(state, distinct_ids):
+    add_selection(state, [0, 1], patients=["A", "C"])
+    add_selection(state, [2, 3], patients=["A", "B"])
+    release_counts(state)
+    link_patients(state, ["A"], ["B"])
+    add_selection(state, [4], patients=["B"])
+    release_counts(state)
+    assert list_budget_numbers(state) == [0, 1, 0, 0, 0]
+
+    options = declare_distinct(state, patient_id=distinct_ids)
+    correct_by_sheet(state, **options, record_id=range(5), patient_id=list("ACABB"))
+
+    assert list_budget_numbers(state) == [1, 1, 1, 2, 2]
+
+
+@pytest.mark.parametrize("patients", ["CCCC", "CDCD", "CDEE"])
+def test_only_whole_released_units_regain_their_budgets(state, patients):
+    add_selection(state, np.arange(4), patients=list("AABB"))
+    release_counts(state)
+    link_patients(state, ["A"], ["B"])
+
+    correct_by_sheet(state, record_id=range(4), patient_id=list(patients))
+
+    assert list_budget_numbers(state) == [patient == "E" for patient in patients]
+
+
+def test_link_accepts_another_spelling_that_is_linked_or_declared_distinct(state):
+    add_selection(state, [0, 1], patients=["007", "008"])
+
+    link_patients(state, ["7"], ["007"])
+    path = write_sheet(state, patient_id=["8"], same_as=["7"])
+    link_ids(state, path, distinct_ids_file=write_sheet(state, patient_id=["8"]))
+
+    erase_selection(state, patient_ids=["8"])
+    assert list_stored_indices(state) == [1]
+
+
+@pytest.mark.parametrize("fields", [{"record_ids": ["0"]}, {"batch_numbers": [1]}])
+def test_erased_record_under_a_new_patient_id_gives_no_second_budget(state, fields):
+    add_selection(state, [0], patients=["A"])
+    release_counts(state)
+    add_selection(state, [1, 2], patients=["A", "B"])
+    erase_selection(state, **fields)
+
+    with pytest.raises(LatticeError, match="erased record of another patient"):
+        add_selection(state, [0, 3], patients=["new", "new"])
+    with pytest.raises(LatticeError, match="erased record of another patient"):
+        correct_by_sheet(state, record_id=[0, 1], patient_id=["new", "new"])
+    assert add_selection(state, [0, 4], patients=["new", "C"]).erased_count == 1
+    link_patients(state, ["new"], ["A"])
+    add_selection(state, [0, 3], patients=["new", "new"])
+
+    assert list_budget_numbers(state) == [1, 1, 2, 3, 1]
 
 
 def test_export_corrects_only_the_records_that_it_has(state):

@@ -183,13 +183,17 @@ def link_listed_ids(
         Path,
         typer.Argument(help="A CSV file with the columns record_id or patient_id, and same_as."),
     ],
+    distinct_ids_file: DistinctIdsOption = None,
     is_dry_run: DryRunOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
     """State that two IDs name one record, or one patient."""
     with _open_clinic(config) as clinic:
-        _print_report(link_ids(clinic.state, file, is_dry_run=is_dry_run), as_json)
+        report = link_ids(
+            clinic.state, file, distinct_ids_file=distinct_ids_file, is_dry_run=is_dry_run
+        )
+        _print_report(report, as_json)
 
 
 @app.command("correct-records")

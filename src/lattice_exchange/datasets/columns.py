@@ -41,7 +41,7 @@ def list_included_indices(names: Sequence[str], columns: ColumnNames) -> list[in
 
 def is_label_name(name: str, columns: ColumnNames) -> bool:
     """Return whether a column called `name` could be the label column."""
-    return bool(_match_role([normalize_name(name)], "label", columns))
+    return bool(match_role([normalize_name(name)], "label", columns))
 
 
 def find_role_indices(names: Sequence[str], columns: ColumnNames) -> dict[Role, int]:
@@ -49,7 +49,7 @@ def find_role_indices(names: Sequence[str], columns: ColumnNames) -> dict[Role, 
     keys = [normalize_name(name) for name in names]
     indices: dict[Role, int] = {}
     for role in _USUAL_NAMES:
-        match = _match_role(keys, role, columns)
+        match = match_role(keys, role, columns)
         if role in columns.optional_roles:
             match = [index for index in match if index not in indices.values()]
         match = [index for index in match if names[index] == getattr(columns, role)] or match
@@ -115,7 +115,7 @@ def list_ignored_indices(
     return [index for index in list_included_indices(names, columns) if index not in used_indices]
 
 
-def _match_role(keys: Sequence[str], role: Role, columns: ColumnNames) -> list[int]:
+def match_role(keys: Sequence[str], role: Role, columns: ColumnNames) -> list[int]:
     """Return the indices of the best names for `role`. "SubjectID" matches after "subject_id"."""
     if getattr(columns, role) is None or role in columns.optional_roles:
         excluded_keys = set(map(normalize_name, columns.excluded))

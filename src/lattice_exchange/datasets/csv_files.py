@@ -3,11 +3,12 @@
 import codecs
 import collections
 import functools
+import io
 import itertools
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 import numpy as np
 import pyarrow as pa
@@ -47,6 +48,8 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
     """Yield the rows below the header, which is the first row that names a label column."""
     text_bytes = _measure_text(path)
     encoding, sample = _read_sample(path)
+    if "\0" in sample:
+        raise build_file_error("the file is not NPZ, NPY, Parquet or CSV text: it has a NUL byte")
     layout = find_layout(sample, columns)
     converter = BatchConverter(layout.names, columns, layout.decimal_separator)
     # Blocks are measured after transcoding to UTF-8.
@@ -70,6 +73,16 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
             yield block
             totals.add_rows(block.features)
     totals.require_no_totals_row(row_count)
+
+
+def open_text(path: Path) -> TextIO:
+    """Open `path` with the compression and the encoding that `read_csv_blocks` would use."""
+    _measure_text(path)
+    encoding, sample = _read_sample(path)
+    if "\0" in sample:
+        raise UnicodeError("the file has a NUL byte")
+    encoding = "utf-8-sig" if encoding == "utf8" else encoding
+    return io.TextIOWrapper(_open_stream(path), encoding, newline="")
 
 
 class _TotalsRowCheck:
@@ -206,8 +219,6 @@ def _read_sample(path: Path) -> tuple[str, str]:
         encoding = next(marked, None) or ("utf8" if _is_utf8(blocks) else "cp1252")
     # The sample can end inside a character. The parser refuses invalid text in any data row.
     sample = content.decode(encoding, "replace").removeprefix("\N{BYTE ORDER MARK}")
-    if "\0" in sample:
-        raise build_file_error("the file is not NPZ, NPY, Parquet or CSV text: it has a NUL byte")
     return encoding, sample
 
 

@@ -61,7 +61,7 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
     max_number_count = 0
     for delimiter in DELIMITERS:
         line_counts, rows = _parse_rows(sample, delimiter)
-        number_counts = list(map(_count_numbers, rows))
+        number_counts = list(map(count_numbers, rows))
         max_number_count = max([max_number_count, *number_counts])
         if 2 * max(number_counts, default=0) < max_number_count:
             continue  # An earlier delimiter separates the features, and this one only splits text.
@@ -110,7 +110,7 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
     raise build_file_error(problems[0])
 
 
-def _count_numbers(cells: list[str]) -> int:
+def count_numbers(cells: list[str]) -> int:
     """Return the number of numeric `cells`, in which a vector counts as its elements."""
     return sum(
         len(cell.replace(",", " ").split())
@@ -142,7 +142,7 @@ def _parse_rows(sample: str, delimiter: str) -> tuple[list[int], Rows]:
 def _is_numbered_header(cells: list[str], next_rows: Rows, columns: ColumnNames) -> bool:
     """Return whether the numbers in `cells` name columns, as a data frame's default names do."""
     numbers = [float(cell) for cell in cells if _COLUMN_NUMBER_PATTERN.fullmatch(cell)]
-    if len(set(numbers)) != _count_numbers(cells):
+    if len(set(numbers)) != count_numbers(cells):
         return False
     is_series = numbers == sorted(numbers) or max(numbers) - min(numbers) == len(numbers) - 1
     # A name that recurs in its column, such as "Y", is a value.
@@ -163,7 +163,7 @@ def is_ambiguous_comment(cells: list[str], layout: Layout) -> bool:
     is_unexpected = (layout.starts_with_free_text and is_date) or (
         layout.starts_with_date and not is_date and value not in _MISSING_DATES
     )
-    return is_unexpected and 2 * _count_numbers([x.strip() for x in cells]) >= layout.number_count
+    return is_unexpected and 2 * count_numbers([x.strip() for x in cells]) >= layout.number_count
 
 
 def _remove_comment_mark(cell: str) -> str:
@@ -178,7 +178,7 @@ def _classify_first_column(
     first_cells = [cells[0] for cells in rows]
     values = set(map(_remove_comment_mark, first_cells)) - _MISSING_DATES
     is_date = bool(values) and all(map(_DATE_CELL_PATTERN.fullmatch, values))
-    if _count_numbers(first_cells) and not is_date:
+    if count_numbers(first_cells) and not is_date:
         return False, False, False
     role_indices = find_role_indices(names, columns)
     is_candidate = 0 in list_feature_indices(names, role_indices, replace(columns, excluded=()))
@@ -191,7 +191,7 @@ def _classify_first_column(
 def _is_title(names: list[str], next_rows: Rows) -> bool:
     """Return whether `names`, which mentions a label name, is text above the real header."""
     usual_field_count = statistics.median(sum(map(bool, cells)) for cells in next_rows)
-    return not _count_numbers(next_rows[0]) or sum(map(bool, names)) < usual_field_count / 2
+    return not count_numbers(next_rows[0]) or sum(map(bool, names)) < usual_field_count / 2
 
 
 def _align_names(names: list[str], rows: Rows, columns: ColumnNames) -> list[str]:

@@ -27,6 +27,7 @@ from lattice_exchange.seller.records.record_index import (
     NO_LABEL,
     NO_PATIENT,
     Entries,
+    RecordIndex,
 )
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
@@ -84,7 +85,7 @@ def _fill_index(index: InferredIndex, entries: Entries, store: RecordStore) -> N
     for batch_id in np.unique(batch_ids[is_link & (patients != patients[origins])]):
         indices = np.flatnonzero(is_link & (batch_ids == batch_id))
         _link_patients(index, patients[indices], origins[indices], patients[origins[indices]])
-    merge_budgets(store.state, metadata, old_units)
+    merge_budgets(store.state, RecordIndex(metadata), old_units)
 
     stored_ids = patients[is_stored[origins] & (patients != NO_PATIENT)]
     index.patients["is_erased"] = ~np.isin(index.patients["unit"], index.find_units(stored_ids))

@@ -96,6 +96,10 @@ def convert_index(old: InferredIndex, batches: list[Batch]) -> RecordIndex:
     index = RecordIndex(_convert_metadata(old), token_scalings=old.token_scalings)
     index.identities = np.zeros(len(old.metadata), record_index.IDENTITY_DTYPE)
     index.identities[rows[is_stored & is_first]] = identities[is_stored & is_first]
+    # The budgets of a withheld patient were not recorded, so no correction can restore them.
+    is_withheld = index.metadata["budget_batch_id"] == record_index.NO_BUDGET
+    index.withheld_rows = np.zeros(is_withheld.sum(), record_index.WITHHELD_ROW_DTYPE)
+    index.withheld_rows["row_index"] = np.flatnonzero(is_withheld)
     # An erased ID that matched nothing is its own fingerprint.
     has_features = forms["fingerprint"] != forms["record_id"]
     index.former_identities = identities[

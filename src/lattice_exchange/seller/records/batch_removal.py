@@ -65,7 +65,11 @@ def remove_rows(state: SellerState, index: RecordIndex, batch_ids: set[int]) -> 
         keys = index.get_ids(role)["key"]
         is_linked = find_members(keys, keys[rank_within_groups(keys) > 0])
         index.set_ids(role, index.get_ids(role)[is_linked | find_known_keys(index, role, keys)])
-    merge_budgets(state, index.metadata, index.metadata["patient"], batch_ids)
+    withheld = index.withheld_rows
+    withheld = withheld[np.isin(withheld["row_index"], np.flatnonzero(index.metadata["patient"]))]
+    withheld["budget_batch_id"][np.isin(withheld["budget_batch_id"], list(batch_ids))] = NO_BUDGET
+    index.withheld_rows = withheld
+    merge_budgets(state, index, index.metadata["patient"], batch_ids)
 
 
 def delete_batches(state: SellerState, batch_ids: set[int]) -> None:

@@ -5,9 +5,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
-from lattice_exchange.datasets.columns import normalize_name
 from lattice_exchange.datasets.labels import encode_labels
-from lattice_exchange.datasets.sheets import Sheet, has_only_columns
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.delisting import DelistingReporter
 from lattice_exchange.seller.records.identifiers import generate_keys, hash_ids
@@ -97,7 +95,7 @@ def correct_records(
         metadata["label"][match.row_indices[is_relabelled]] = records.labels[is_relabelled]
         metadata["patient"][match.row_indices[is_moved]] = match.patient_keys[is_moved]
         index.add_ids("patient_id", records.ids["patient_id"][is_moved])
-        warnings = merge_budgets(state, metadata, old_patients)
+        warnings = merge_budgets(state, index, old_patients)
         reporter = DelistingReporter(store, metadata["label"])
         if not is_dry_run:
             commit_patients(store, index, old_patients, "update")
@@ -114,21 +112,18 @@ def _read_corrections(
     source: SourceFile, store: RecordStore, index: RecordIndex
 ) -> tuple[FileRecords, IdReader]:
     """Read an export, or a sheet as rows without features, in which an empty cell is no change."""
-    columns, class_names = source.columns, store.schema.class_names
-    chosen = {"record_id": columns.record, "patient_id": columns.patient, "label": columns.label}
-    names = {role: normalize_name(name or role) for role, name in chosen.items()}
-    if not has_only_columns(source.path, [*names.values(), *map(normalize_name, columns.excluded)]):
+    if (sheet := source.read_sheet(store.schema)) is None:
         return read_records(source, store, index), partial(source.read_ids, store.schema)
-    sheet, hash_key = Sheet(source.path, names.values()), store.state.get_settings().fingerprint_key
-    texts = sheet.get_texts(names["label"])
+    hash_key, class_names = store.state.get_settings().fingerprint_key, store.schema.class_names
+    texts = sheet.get_texts("label")
     labels = encode_labels(np.where(texts == "", class_names[0], texts), class_names)
     records = FileRecords(
         np.empty((sheet.row_count, 0), np.int8),
         np.where(texts == "", NO_LABEL, labels).astype(np.int8),
         np.zeros(sheet.row_count, IDENTITY_DTYPE),
-        {role: hash_ids(sheet.get_ids(names[role]), hash_key) for role in ID_ROLES},
+        {role: hash_ids(sheet.get_ids(role), hash_key) for role in ID_ROLES},
     )
-    return records, lambda role: sheet.get_texts(names[role]).tolist()
+    return records, lambda role: sheet.get_texts(role).tolist()
 
 
 def _unlink_patients(index: RecordIndex, distinct_ids: Keys) -> None:

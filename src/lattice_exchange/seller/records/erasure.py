@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
+from lattice_exchange.datasets.table import MISSING_CATEGORY
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.batch_removal import delete_batches, remove_rows
@@ -212,6 +213,12 @@ class _Selection:
     def _read_named_keys(self, source: SourceFile) -> Keys:
         """Return the keys that a file names: by ID or, if either side has none, by features."""
         store, index = self._store, self._index
+        if sheet := source.read_sheet(store.schema):
+            texts = sheet.get_ids("record_id")
+            refuse_rows(
+                texts == MISSING_CATEGORY, "have no record_id. Name patients with --patient"
+            )
+            return self._find_named_keys("record_id", texts.tolist())
         records = read_records(source, store, index, reads_labels=False)
         match = FileMatch(store, index, records, uses_feature_hashes=True)
         refuse_rows(

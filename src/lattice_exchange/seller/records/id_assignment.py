@@ -85,7 +85,7 @@ def assign_ids(
         )
         index.metadata["patient"][match.row_indices[is_moved]] = match.patient_keys[is_moved]
         index.add_ids("patient_id", records.ids["patient_id"][is_moved])
-        warnings = merge_budgets(state, index.metadata, old_patients)
+        warnings = merge_budgets(state, index, old_patients)
         if is_blocked.any():
             warnings.append(
                 f"{describe_selection(is_blocked)} are stored records of erased patients: "

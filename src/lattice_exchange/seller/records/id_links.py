@@ -5,14 +5,20 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from lattice_exchange.datasets.sheets import Sheet
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.seller.records.identifiers import find_keys, find_known_keys, hash_ids
-from lattice_exchange.seller.records.keys import Keys, find_members, look_up, rank_within_groups
+from lattice_exchange.seller.records.keys import (
+    Keys,
+    combine_keys,
+    find_members,
+    look_up,
+    rank_within_groups,
+)
 from lattice_exchange.seller.records.matching import describe_selection, refuse_rows
 from lattice_exchange.seller.records.patient_budgets import commit_patients, merge_budgets
 from lattice_exchange.seller.records.record_index import ID_ROLES, Entries, IdRole, RecordIndex
 from lattice_exchange.seller.records.recovery import open_store_for_writing
+from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.state.database import SellerState
 
 
@@ -29,12 +35,24 @@ class LinkReport(msgspec.Struct, frozen=True):
     warnings: list[str]
 
 
-def link_ids(state: SellerState, path: Path, *, is_dry_run: bool = False) -> LinkReport:
+def link_ids(
+    state: SellerState,
+    path: Path,
+    *,
+    distinct_ids_file: Path | None = None,
+    is_dry_run: bool = False,
+) -> LinkReport:
     """Make the `record_id` or `patient_id` of each row of a sheet a synonym of its `same_as`.
 
+    Args:
+        distinct_ids_file: See `SimilarityOptions`.
+
     Raises:
-        LatticeError: The sheet is invalid, or a link would destroy a record. Nothing changes.
+        LatticeError: The sheet is invalid, may misspell a known ID, or has a link that would
+            destroy a record. Nothing changes.
     """
+    from lattice_exchange.datasets.sheets import Sheet
+
     sheet, hash_key = Sheet(path, (*ID_ROLES, "same_as")), state.get_settings().fingerprint_key
     ids = {role: hash_ids(sheet.get_ids(role), hash_key) for role in ID_ROLES}
     targets = hash_ids(sheet.get_ids("same_as"), hash_key)
@@ -46,9 +64,11 @@ def link_ids(state: SellerState, path: Path, *, is_dry_run: bool = False) -> Lin
     with open_store_for_writing(state) as store:
         index = store.map_index()
         old_patients = index.metadata["patient"].copy()
-        is_unknown = _link_role(index, "record_id", ids["record_id"], targets)
-        is_unknown |= _link_role(index, "patient_id", ids["patient_id"], targets)
-        warnings = merge_budgets(state, index.metadata, old_patients)
+        is_unknown = np.zeros(sheet.row_count, bool)
+        for role in ID_ROLES:
+            distinct_ids = SimilarityOptions(distinct_ids_file).read_distinct_ids(role, hash_key)
+            is_unknown |= _link_role(index, role, ids[role], targets, distinct_ids)
+        warnings = merge_budgets(state, index, old_patients)
         if is_unknown.any():
             warnings.append(f"{describe_selection(is_unknown)} link IDs that have no record yet")
         if not is_dry_run:
@@ -57,7 +77,9 @@ def link_ids(state: SellerState, path: Path, *, is_dry_run: bool = False) -> Lin
     return LinkReport(int(is_record.sum()), int(is_patient.sum()), int(is_moved.sum()), warnings)
 
 
-def _link_role(index: RecordIndex, role: IdRole, ids: Entries, targets: Entries) -> BoolArray:
+def _link_role(
+    index: RecordIndex, role: IdRole, ids: Entries, targets: Entries, distinct_ids: Keys
+) -> BoolArray:
     """Apply the links of the rows that have one of `ids`. Return those that name nothing known."""
     is_link: BoolArray = ids["key"] != 0
     if not is_link.any():
@@ -69,6 +91,22 @@ def _link_role(index: RecordIndex, role: IdRole, ids: Entries, targets: Entries)
     def replace_keys(keys: Keys) -> Keys:
         return look_up(keys, old_keys, new_keys, keys)
 
+    known = index.get_ids(role)
+    is_misspelled = find_members(
+        named["normalized"], np.extract(known["normalized"], known["normalized"])
+    )
+    is_misspelled &= ~find_members(named["exact"], np.append(known["exact"], distinct_ids))
+    is_misspelled &= ~find_members(
+        *(combine_keys(x["normalized"], replace_keys(x["key"])) for x in (named, known))
+    )
+    is_refused = is_link.copy()
+    is_refused[is_link] = is_misspelled.reshape(2, -1).any(axis=0)
+    refuse_rows(
+        is_refused,
+        "have an unknown ID that differs from a known one only in letter case, spacing or number "
+        "format, as when a spreadsheet drops leading zeros. Correct it, or list it in "
+        "--distinct-ids FILE",
+    )
     link_keys = replace_keys(find_keys(index, role, ids))
     stored_keys = replace_keys(index.get_row_keys(role)[index.is_stored])
     is_erased = find_members(link_keys, replace_keys(index.get_erased_keys(role)))

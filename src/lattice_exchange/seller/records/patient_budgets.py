@@ -6,8 +6,22 @@ import numpy as np
 
 from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.privacy.budget import PURPOSES, PrivacyBudget
-from lattice_exchange.seller.records.keys import Keys, combine_keys, find_members
-from lattice_exchange.seller.records.record_index import NO_BUDGET, NO_PATIENT, Entries, RecordIndex
+from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.seller.records.identifiers import generate_keys
+from lattice_exchange.seller.records.keys import (
+    Keys,
+    combine_keys,
+    find_first_indices,
+    find_first_occurrences,
+    find_members,
+)
+from lattice_exchange.seller.records.record_index import (
+    NO_BUDGET,
+    NO_PATIENT,
+    WITHHELD_ROW_DTYPE,
+    Entries,
+    RecordIndex,
+)
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import ChangeKind, commit_index
 from lattice_exchange.seller.records.unit_counts import recount_units
@@ -21,42 +35,50 @@ _RHO_TOLERANCE = 1e-12
 
 
 def merge_budgets(
-    state: SellerState, metadata: Entries, old_patients: Keys, removed_ids: Collection[int] = ()
+    state: SellerState, index: RecordIndex, old_patients: Keys, removed_ids: Collection[int] = ()
 ) -> list[str]:
     """Charge each changed patient to the earliest budget batch of their records.
 
-    A patient for whom no batch covers all earlier releases is withheld from further ones.
+    A patient for whom no batch covers all earlier releases is withheld from further ones, until
+    a correction separates the released units again.
 
     Args:
-        metadata: Has the new patients, and receives the new budget batches.
+        index: Has the new patients, and receives the new budget batches.
         old_patients: Each row's patient in earlier releases.
         removed_ids: Batches that can no longer pay, so that their patients count as changed.
 
     Returns:
         Warnings for the clinic.
     """
+    metadata = index.metadata
     is_orphaned = np.isin(metadata["budget_batch_id"], list(removed_ids))
     is_changed = is_orphaned | (metadata["patient"] != old_patients)
-    rows = np.flatnonzero(find_members(metadata["patient"], metadata["patient"][is_changed]))
+    was_withheld = metadata["budget_batch_id"] == NO_BUDGET
+    changed_keys = np.append(
+        metadata["patient"][is_changed], old_patients[is_changed & was_withheld]
+    )
+    rows = np.flatnonzero(find_members(metadata["patient"], changed_keys))
     if not len(rows):
         return []
-    batches, old_patients = state.get_all(Batch), old_patients[rows]
+    batches = state.get_all(Batch)
     patients, units = np.unique(metadata["patient"][rows], return_inverse=True)
     positions = np.searchsorted([batch.stop_index for batch in batches], rows, side="right")
     was_released = np.array([batch.buffered_delta > 0 for batch in batches])[positions]
+    was_released &= ~was_withheld[rows] | np.isin(rows, index.withheld_rows["row_index"])
+    history = _list_release_history(index, rows, old_patients[rows])
     source_ids = np.array([batch.batch_id for batch in batches])[positions]
-    old_ids = np.where(was_released, metadata["budget_batch_id"][rows], source_ids)
+    old_ids = np.where(was_released, history["budget_batch_id"], source_ids)
     budget_ids = np.full(len(patients), source_ids.max())
     np.minimum.at(budget_ids, units, np.where(is_orphaned[rows], source_ids, old_ids))
 
-    old_keys = np.where(old_patients == NO_PATIENT, rows.astype(np.uint64), old_patients)
-    pairs = combine_keys(patients[units], old_keys)[was_released]
+    pairs = combine_keys(patients[units], history["unit"])[was_released]
     released_units = units[was_released][np.unique(pairs, return_index=True)[1]]
     is_merged = np.bincount(released_units, minlength=len(patients)) > 1
     # The ceiling was promised for one of these patient IDs, and the spending is now a sum.
     is_withheld = np.zeros(len(patients), bool)
-    is_withheld[units[was_released & (old_patients != NO_PATIENT)]] = True
+    is_withheld[units[was_released & (old_patients[rows] != NO_PATIENT)]] = True
     is_withheld &= is_merged
+    is_withheld[units[find_members(history["unit"], _list_divided_units(index))]] = True
     budget, new_ids = Accountant(state).get_budget(), budget_ids[units]
     for old_id, new_id in np.unique(
         np.stack([old_ids, new_ids], 1)[old_ids != new_ids], axis=0
@@ -64,6 +86,9 @@ def merge_budgets(
         if not _covers_spending(budget, new_id, old_id):
             is_withheld[units[(old_ids == old_id) & (new_ids == new_id)]] = True
     metadata["budget_batch_id"][rows] = np.where(is_withheld[units], NO_BUDGET, new_ids)
+    others = index.withheld_rows[~np.isin(index.withheld_rows["row_index"], rows)]
+    is_recorded = was_released & (metadata["budget_batch_id"][rows] == NO_BUDGET)
+    index.withheld_rows = np.concatenate([others, history[is_recorded]])
     warnings = []
     if count := is_merged.sum():
         warnings.append(
@@ -94,6 +119,26 @@ def commit_patients(
                 batch.max_records_per_patient = DEFAULT_MAX_RECORDS_PER_PATIENT
                 state.put_document(batch, batch.batch_id)
         recount_units(state, index.metadata)
+
+
+def _list_release_history(index: RecordIndex, rows: IntArray, old_patients: Keys) -> Entries:
+    """Return the `WITHHELD_ROW_DTYPE` entry that each of `rows` has, or would have if withheld."""
+    history = np.zeros(len(rows), WITHHELD_ROW_DTYPE)
+    history["row_index"], history["budget_batch_id"] = rows, index.metadata["budget_batch_id"][rows]
+    # The random offset tells a unit from later ones of its patient, which spend separately.
+    history["unit"] = np.where(old_patients == NO_PATIENT, history["row_index"], old_patients)
+    history["unit"] += generate_keys(1)
+    positions = find_first_indices(history["row_index"], index.withheld_rows["row_index"])
+    history[positions >= 0] = index.withheld_rows[positions[positions >= 0]]
+    return history
+
+
+def _list_divided_units(index: RecordIndex) -> Keys:
+    """Return the withheld units whose rows, including erased ones, have several patients."""
+    units = index.withheld_rows["unit"]
+    patients = index.metadata["patient"][index.withheld_rows["row_index"]]
+    divided_units: Keys = units[patients != patients[find_first_occurrences(units)]]
+    return divided_units
 
 
 def _covers_spending(budget: PrivacyBudget, batch_id: int, other_id: int) -> bool:

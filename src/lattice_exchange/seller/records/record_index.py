@@ -25,6 +25,7 @@ IDENTITY_DTYPE = np.dtype(
 )
 ID_DTYPE = np.dtype([("exact", "<u8"), ("normalized", "<u8"), ("key", "<u8")])
 ERASED_RECORD_DTYPE = np.dtype([("record", "<u8"), ("patient", "<u8")])
+WITHHELD_ROW_DTYPE = np.dtype([("row_index", "<u8"), ("budget_batch_id", "<i8"), ("unit", "<u8")])
 
 
 @dataclass
@@ -43,6 +44,8 @@ class RecordIndex:
         erased_records: The keys of each record that may not be added, and of its patient.
         erased_patients: The keys of the patients whose records may not be added.
         token_scalings: See `update_token_scalings`. A stored token may have any of them.
+        withheld_rows: For each released row with `NO_BUDGET`, the batch that paid for it and a key
+            of the privacy unit in which it was released, so that a wrong link can be undone.
     """
 
     metadata: Entries = field(default_factory=lambda: np.empty(0, METADATA_DTYPE))
@@ -53,6 +56,7 @@ class RecordIndex:
     erased_records: Entries = field(default_factory=lambda: np.empty(0, ERASED_RECORD_DTYPE))
     erased_patients: Keys = field(default_factory=lambda: np.empty(0, np.uint64))
     token_scalings: NDArray[np.float64] = field(default_factory=lambda: np.empty((0, 3, 0)))
+    withheld_rows: Entries = field(default_factory=lambda: np.empty(0, WITHHELD_ROW_DTYPE))
 
     @property
     def is_stored(self) -> BoolArray:

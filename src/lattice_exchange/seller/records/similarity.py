@@ -11,7 +11,6 @@ from pathlib import Path
 
 import numpy as np
 
-from lattice_exchange.datasets.sheets import Sheet
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
@@ -62,6 +61,8 @@ class SimilarityOptions:
         """Return the exact hashes of the IDs of `role` in `distinct_ids_file`."""
         if self.distinct_ids_file is None:
             return np.empty(0, np.uint64)
+        from lattice_exchange.datasets.sheets import Sheet
+
         ids = hash_ids(Sheet(self.distinct_ids_file, ID_ROLES).get_ids(role), hash_key)
         return np.extract(ids["exact"], ids["exact"])
 
@@ -92,13 +93,21 @@ def find_similar_patients(match: FileMatch, is_checked: BoolArray) -> list[Confl
     index, keys = match.index, match.patient_keys
     is_new = is_checked & (keys != NO_PATIENT) & ~find_known_keys(index, "patient_id", keys)
     erased = index.erased_records
-    erased = erased[find_members(erased["patient"], index.erased_patients)]
     other_keys = look_up(
         match.record_keys, erased["record"], erased["patient"], np.zeros_like(keys)
     )
+    # An ID that stores nothing needs no link, unless a later file could readmit its patient.
+    is_refused = is_new & find_members(other_keys, index.erased_patients)
+    indices = np.flatnonzero((other_keys != NO_PATIENT) & (other_keys != keys))
+    indices = indices[find_known_keys(index, "patient_id", other_keys[indices])]
+    is_refused[indices] |= find_members(keys[indices], keys[is_new & ~match.is_erased])
     return [
         find_similar_spellings(match, "patient_id", is_new),
-        Conflicts("patient_id", other_keys * is_new, "have a record of an erased patient"),
+        Conflicts(
+            "patient_id",
+            other_keys * is_refused,
+            "have a record of an erased patient, or an erased record of another patient",
+        ),
     ]
 
 

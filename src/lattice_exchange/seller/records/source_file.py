@@ -3,12 +3,13 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
 
 from lattice_exchange.audit.parameters import MAX_ROW_COUNT
-from lattice_exchange.datasets.columns import normalize_name
+from lattice_exchange.datasets.columns import format_names, normalize_name
 from lattice_exchange.datasets.feature_order import align_features
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import stream_table
@@ -32,6 +33,9 @@ from lattice_exchange.seller.records.record_index import (
 )
 from lattice_exchange.seller.records.record_store import FullWidthRows, RecordStore, Rows
 from lattice_exchange.seller.records.tokens import TokenHasher, update_token_scalings
+
+if TYPE_CHECKING:
+    from lattice_exchange.datasets.sheets import Sheet
 
 RECORD_ID_COLUMN = "record_id"
 # Repeated and erased records are skipped, so a file may exceed a table's limit.
@@ -66,6 +70,22 @@ class SourceFile:
                     ErrorCode.LIMIT_EXCEEDED, f"a file may have at most {MAX_FILE_ROW_COUNT} rows"
                 )
             yield align_features(block, schema.input_width, schema.feature_names)
+
+    def read_sheet(self, schema: Schema) -> "Sheet | None":
+        """Return the file's IDs and labels if it has no features, or else None."""
+        from lattice_exchange.datasets.sheets import Sheet, is_sheet
+
+        names = (*ID_ROLES, "label")
+        if not is_sheet(self.path, names, self.columns, schema.input_width):
+            return None
+        sheet = Sheet(self.path, names, self.columns)
+        if sheet.other_names:  # A column such as "new_label" or "withdrawn" may change the meaning.
+            raise build_file_error(
+                f"{self.path} has no features, and its columns {format_names(sheet.other_names)} "
+                "have no role: name each with --record-column, --patient-column, --label-column "
+                "or --exclude-column"
+            )
+        return sheet
 
     def read_ids(self, schema: Schema, role: IdRole) -> list[str]:
         """Return each row's ID of `role`, or nothing if the file has no such column."""
