@@ -22,7 +22,12 @@ reading, and each has a test in `tests/store/test_market_clock.py`.
 - With two reports it took the lower one, so one slow replica won. The node's own clock is now the third vote, which can
   only choose a time between the two.
 - A heartbeat that waits in a socket looks like a slow clock, so a paused node would resume with a market clock that was
-  behind by its pause. Each replica's offset is now the largest of five seconds of samples, and of one before them.
+  behind by its pause.
+
+**A wrong guess.** The first remedy for that took the largest offset of the last five seconds. On three saturated cores, the driver's
+streamed replies stayed queued for longer, and the history checker found 21 of 1,656 quotes dated over 2 s before their request.
+A longer window would only move that limit. A streamed reply is now only a lower bound. An offset falls by 1 ms a second, for drift,
+or at once on evidence: a reply dated before the previous one, or the round trip of a new connection.
 
 **Cost.** SQLite has one replica, the host. It used to keep a hold through a step of that clock, and now voids it. That returns the
 escrow and loses nothing. Purges cannot be undone, so they still wait six hours after a forward step.

@@ -39,9 +39,10 @@ def local_clocks(monkeypatch):
     return clocks
 
 
-def report_times(clock, replica_times):
+def report_times(clock, replica_times, *, is_streamed=True):
     for index, wall_time in enumerate(replica_times):
         reply = SimpleNamespace(document={"localTime": datetime.fromtimestamp(wall_time, UTC)})
+        clock.started(SimpleNamespace(connection_id=index, awaited=is_streamed))
         clock.succeeded(SimpleNamespace(connection_id=index, reply=reply))
 
 
@@ -77,7 +78,7 @@ def test_replies_that_waited_during_a_pause_do_not_set_the_clock_back(local_cloc
     for sent_seconds in range(1, 100):
         report_times(clock, [TRUE_TIME + sent_seconds] * 3)
 
-    assert clock.read_time() == TRUE_TIME + 900
+    assert clock.read_time() == pytest.approx(TRUE_TIME + 900, abs=1)
 
 
 def test_clock_follows_the_correction_of_a_majority_that_was_ahead(local_clocks):
@@ -88,3 +89,22 @@ def test_clock_follows_the_correction_of_a_majority_that_was_ahead(local_clocks)
         report_times(clock, [TRUE_TIME + local_clocks.elapsed_seconds] * 3)
 
     assert clock.read_time() == TRUE_TIME + 10
+
+
+def test_lasting_backlog_of_replies_does_not_set_the_clock_back(local_clocks):
+    clock = mongodb_clock.ReplicaClock()
+
+    for local_clocks.elapsed_seconds in range(61):
+        report_times(clock, [TRUE_TIME + local_clocks.elapsed_seconds / 2] * 3)
+
+    assert clock.read_time() == pytest.approx(TRUE_TIME + 60, abs=0.1)
+
+
+def test_clock_follows_a_step_back_during_a_disconnection(local_clocks):
+    clock = mongodb_clock.ReplicaClock()
+    report_times(clock, [TRUE_TIME + 100] * 3)
+
+    local_clocks.elapsed_seconds = 300.0
+    report_times(clock, [TRUE_TIME + 300] * 3, is_streamed=False)
+
+    assert clock.read_time() == TRUE_TIME + 300

@@ -1,9 +1,9 @@
 """The replicas' median time, which the driver's heartbeats report even without a primary."""
 
 import asyncio
+import math
 import statistics
 import time
-from collections import defaultdict, deque
 from contextlib import suppress
 from datetime import UTC
 from typing import NamedTuple
@@ -14,22 +14,25 @@ from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT
 
-_SAMPLE_WINDOW_SECONDS = 5.0
+# NTP slews each of two clocks by at most 500 parts in a million.
+_MAX_DRIFT_RATE = 1e-3
 
 
-class _Sample(NamedTuple):
-    monotonic_time: float
-    offset_seconds: float
+class _Reply(NamedTuple):
+    wall_time: float
+    received_at: float
 
 
 class ReplicaClock(monitoring.ServerHeartbeatListener):
     """Keeps the offset of each replica's wall clock from this machine's monotonic clock.
 
-    A reply's delay only lowers the measured offset, so the largest recent sample is the best one.
+    Streamed replies queue while this process is paused or overloaded, so each gives only a lower
+    bound. An offset falls faster than clocks drift only on evidence that its clock stepped back.
     """
 
     def __init__(self) -> None:
-        self._samples: defaultdict[object, deque[_Sample]] = defaultdict(deque)
+        self._latest_replies: dict[object, _Reply] = {}
+        self._request_times: dict[object, float] = {}
         self._offsets_seconds: dict[object, float] = {}
         self._has_quorum = asyncio.Event()
 
@@ -53,18 +56,23 @@ class ReplicaClock(monitoring.ServerHeartbeatListener):
                 await self._has_quorum.wait()
 
     def started(self, event: monitoring.ServerHeartbeatStartedEvent) -> None:
-        """Ignore the event, which has no time."""
+        """Note the earliest time of the next reply. A streamed one may already have been sent."""
+        self._request_times[event.connection_id] = -math.inf if event.awaited else time.monotonic()
 
     def succeeded(self, event: monitoring.ServerHeartbeatSucceededEvent) -> None:
         """Record the `localTime` of the reply."""
         if (local_time := event.reply.document.get("localTime")) is None:
             return
-        now, samples = time.monotonic(), self._samples[event.connection_id]
-        samples.append(_Sample(now, local_time.replace(tzinfo=UTC).timestamp() - now))
-        # One sample precedes the window. After a pause of this process, all later ones are delayed.
-        while len(samples) > 1 and now - samples[1].monotonic_time > _SAMPLE_WINDOW_SECONDS:
-            samples.popleft()
-        self._offsets_seconds[event.connection_id] = max(item.offset_seconds for item in samples)
+        address, now = event.connection_id, time.monotonic()
+        wall_time = local_time.replace(tzinfo=UTC).timestamp()
+        offset_seconds, previous = wall_time - now, self._latest_replies.get(address)
+        if previous is not None and wall_time >= previous.wall_time:
+            drift_seconds = _MAX_DRIFT_RATE * (now - previous.received_at)
+            max_offset_seconds = wall_time - self._request_times[address]
+            kept_seconds = min(self._offsets_seconds[address] - drift_seconds, max_offset_seconds)
+            offset_seconds = max(offset_seconds, kept_seconds)
+        self._latest_replies[address] = _Reply(wall_time, now)
+        self._offsets_seconds[address] = offset_seconds
         if len(self._offsets_seconds) >= QUORUM_SIZE:
             self._has_quorum.set()
 
