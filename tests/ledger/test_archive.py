@@ -185,6 +185,29 @@ async def test_archive_equals_the_store_after_crashes_and_a_trimmed_log(
         assert select_data(documents) == expected_documents
 
 
+@pytest.mark.parametrize("keeps_deletions", [False, True])
+def test_run_count_is_bounded_if_merges_get_no_time(tmp_path, monkeypatch, keeps_deletions):
+    monkeypatch.setattr(runs, "_MAX_RUN_COUNT", 20)
+    objects, generator = DirectoryObjects(tmp_path, is_durable=False), random.Random(0)
+    compactor = runs.RunCompactor(objects, run_list := [], keeps_deletions=keeps_deletions)
+    expected_rows = {}
+
+    for _ in range(200):
+        keys = map(str, generator.sample(range(500), 10))
+        rows = {
+            key: runs.Row(key, generator.choice([None, generator.randbytes(4)])) for key in keys
+        }
+        run_list += runs.write_run(objects, rows.values())
+        expected_rows |= rows
+        compactor.merge_runs(timeout_seconds=0)
+        assert len(run_list) <= 20
+
+    def select_rows(rows):
+        return {row for row in rows if keeps_deletions or row.value is not None}
+
+    assert select_rows(runs.merge_rows(objects, run_list)) == select_rows(expected_rows.values())
+
+
 async def test_blob_is_copied_once(store, spare_store, tmp_path):
     path, content = tmp_path / "archive", random.Random(0).randbytes(3 * CHUNK_BYTES)
     await put_blob(store, "task/upload", content, expires_at=4e9)

@@ -37,6 +37,7 @@ class ArchiveMonitor:
         self._progress: ArchiveProgress | None = None
         self._is_stalled = False
         self._shared_refresh = CoalescedCall(self.refresh_progress)
+        self._shared_confirmation = CoalescedCall(lambda: self.refresh_progress(allow_stale=False))
         Gauge(
             "lattice_archive_lag_seconds",
             "Upper bound on the age of the oldest write that the archive lacks.",
@@ -48,8 +49,15 @@ class ArchiveMonitor:
         progress = await self._store.get_object(
             PROGRESS_KEY, ArchiveProgress, allow_stale=allow_stale
         )
-        is_new = progress is not None and progress != self._progress
-        if progress and is_new and self._buyer_store_names.issubset(progress.store_names):
+        if progress is None or not self._buyer_store_names.issubset(progress.store_names):
+            return
+        # A lagging replica can return an earlier heartbeat, and the store's clock can step back.
+        known = self._progress
+        if (
+            known is None
+            or progress.journal_sequence > known.journal_sequence
+            or not progress.complete_at <= known.complete_at <= self._store.read_time()
+        ) and progress != known:
             self._progress, self._is_stalled = progress, False
 
     def measure_lag(self) -> float | None:
@@ -75,16 +83,15 @@ class ArchiveMonitor:
             StoreError: The store does not answer either, so it may have lost the entry.
         """
         deadline = time.monotonic() + self._wait_seconds
-        while self._wait_seconds > 0 and not self._has_entry(sequence):
-            if self._is_stalled or time.monotonic() >= deadline:
-                await self.refresh_progress(allow_stale=False)
-                if time.monotonic() >= deadline and not self._has_entry(sequence):
-                    _logger.error("archive_stalled", lag_seconds=self.measure_lag())
-                    self._is_stalled = True
-                if self._is_stalled:
-                    break
-            await self._shared_refresh()
-            if not self._has_entry(sequence):
+        while self._wait_seconds > 0 and not (self._is_stalled or self._has_entry(sequence)):
+            is_overdue = time.monotonic() >= deadline
+            await (self._shared_confirmation() if is_overdue else self._shared_refresh())
+            if self._is_stalled or self._has_entry(sequence):
+                break
+            if is_overdue:
+                _logger.error("archive_stalled", lag_seconds=self.measure_lag())
+                self._is_stalled = True
+            else:
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         return self._has_entry(sequence)
 
@@ -98,6 +105,7 @@ class ArchiveMonitor:
     async def close(self) -> None:
         """Cancel the pending reads."""
         await self._shared_refresh.close()
+        await self._shared_confirmation.close()
 
     def _has_entry(self, sequence: int) -> bool:
         return self._progress is not None and self._progress.journal_sequence >= sequence

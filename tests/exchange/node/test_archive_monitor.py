@@ -57,6 +57,8 @@ async def test_stalled_archiver_is_reported_and_stops_no_payment(store):
 
     assert registry.get_sample_value("lattice_archive_lag_seconds") >= 3600
     assert "s behind" in monitor.find_warning()
+    await publish_progress(store, 8)
+    await monitor.refresh_progress()
     await publish_progress(store, 9)
     assert await monitor.wait_for_entry(9)
 

@@ -21,6 +21,8 @@ _PAGE_BYTES = 1024 * 1024
 _ROW_OVERHEAD_BYTES = 256
 # A run is merged with the newer ones once they are this many times its size.
 _MERGE_SIZE_RATIO = 3
+# A reader holds one page of each run in memory.
+_MAX_RUN_COUNT = 64
 _COMPRESSION_LEVEL = 1
 
 
@@ -137,31 +139,36 @@ class RunCompactor:
         self._keeps_deletions = keeps_deletions
         self._objects = objects
         self._runs = runs
-        self._steps = self._iterate_steps()
+        # The end index and the steps of each unfinished merge. Later ones cover newer runs.
+        self._merges: list[tuple[int, Iterator[None]]] = []
 
     def merge_runs(self, timeout_seconds: float) -> None:
-        """Continue merging until no merge is due, or `timeout_seconds` have passed."""
+        """Continue merging until no merge is due, or `timeout_seconds` have passed.
+
+        The newest runs go first, so that they do not accumulate behind one large merge. Beyond
+        `_MAX_RUN_COUNT` it ignores the timeout, which slows the caller down to its own speed.
+        """
         deadline = time.monotonic() + timeout_seconds
-        while next(self._steps) and time.monotonic() < deadline:
-            pass
+        while self._start_due_merge() or self._merges:
+            for _ in self._merges[-1][1]:
+                if time.monotonic() >= deadline and len(self._runs) <= _MAX_RUN_COUNT:
+                    return
+            self._merges.pop()
 
-    def _iterate_steps(self) -> Iterator[bool]:
-        """Yield True after each merged row, and False while no merge is due."""
-        while True:
-            sizes = [run.byte_count for run in self._runs]
-            for start_index, size in enumerate(sizes):
-                if _MERGE_SIZE_RATIO * size <= sum(sizes[start_index + 1 :]):
-                    yield from self._merge_range(start_index, len(sizes))
-                    break
-            else:
-                yield False
+    def _start_due_merge(self) -> bool:
+        sizes = [run.byte_count for run in self._runs]
+        for start_index in range(self._merges[-1][0] if self._merges else 0, len(sizes)):
+            if _MERGE_SIZE_RATIO * sizes[start_index] <= sum(sizes[start_index + 1 :]):
+                self._merges.append((len(sizes), self._merge_range(start_index, len(sizes))))
+                return True
+        return False
 
-    def _merge_range(self, start_index: int, end_index: int) -> Iterator[bool]:
+    def _merge_range(self, start_index: int, end_index: int) -> Iterator[None]:
         writer = RunWriter(self._objects)
         for row in merge_rows(self._objects, self._runs[start_index:end_index]):
             if row.value is not None or start_index > 0 or self._keeps_deletions:
                 writer.add_row(row)
-            yield True
+            yield
         self._runs[start_index:end_index] = writer.finish_run()
 
 
