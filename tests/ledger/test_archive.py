@@ -1,6 +1,7 @@
 """An archive follows the stores of both engines, and notices when either side loses history."""
 
 import asyncio
+import itertools
 import os
 import random
 import shutil
@@ -10,12 +11,12 @@ from contextlib import asynccontextmanager, nullcontext, suppress
 import msgspec
 import pytest
 
-from lattice_exchange.ledger.recovery import archiver
+from lattice_exchange.ledger.recovery import archiver, loading
 from lattice_exchange.ledger.recovery.history import compare_with_archive, find_archive_progress
 from lattice_exchange.ledger.recovery.restore import complete_store, restore_stores
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.verification import verify_saved_stores, verify_store
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store import mongodb, mongodb_changes, sqlite_changes
 from lattice_exchange.store.administration import open_stores
 from lattice_exchange.store.archive import capture, runs, writer
@@ -28,7 +29,7 @@ from lattice_exchange.store.archive.locations import open_objects
 from lattice_exchange.store.archive.markers import MARKER_PREFIX
 from lattice_exchange.store.archive.objects import DamagedArchiveError, DirectoryObjects
 from lattice_exchange.store.archive.snapshot import load_snapshot
-from lattice_exchange.store.base import MAX_VALUE_BYTES, Put
+from lattice_exchange.store.base import MAX_VALUE_BYTES, Put, StoreError
 from lattice_exchange.store.blobs import CHUNK_BYTES, find_intact_blob, get_blob, put_blob
 from lattice_exchange.store.config import open_store
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES
@@ -206,6 +207,30 @@ def test_run_count_is_bounded_if_merges_get_no_time(tmp_path, monkeypatch, keeps
         return {row for row in rows if keeps_deletions or row.value is not None}
 
     assert select_rows(runs.merge_rows(objects, run_list)) == select_rows(expected_rows.values())
+
+
+@pytest.mark.usefixtures("small_limits")
+@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
+async def test_copies_continue_through_timeouts(ledger, store, spare_store, tmp_path, monkeypatch):
+    def lose_every_other_reply(target, name):
+        call, is_lost = getattr(target, name), itertools.cycle([False, True])
+
+        async def call_unreliably(argument):
+            result = await call(argument)
+            if next(is_lost) and list(argument) != ["ledger/head"]:
+                raise StoreError(ErrorCode.OUTCOME_UNKNOWN, "injected")
+            return result
+
+        monkeypatch.setattr(target, name, call_unreliably)
+
+    monkeypatch.setattr(loading, "_BATCH_SIZE", 2)
+    lose_every_other_reply(store, "export_documents")
+    lose_every_other_reply(spare_store, "import_documents")
+
+    await write_backup(store, tmp_path / "archive")
+    await restore_backup(spare_store, tmp_path / "archive")
+
+    assert await read_data(spare_store) == await read_data(store)
 
 
 async def test_blob_is_copied_once(store, spare_store, tmp_path):

@@ -9,6 +9,7 @@ import msgspec
 from lattice_exchange.store.archive.capture import iterate_document_pairs
 from lattice_exchange.store.archive.runs import LOST_VALUE_CHECKSUM
 from lattice_exchange.store.base import Document, Store, compute_checksum
+from lattice_exchange.store.retries import retry_store_call
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES
 
 _BATCH_BYTES = 4 * 1024 * 1024
@@ -28,7 +29,7 @@ async def load_documents(store: Store, saved: Iterator[Document], resolve: Resol
     try:
         async for pairs in iterate_document_pairs(store, saved):
             while batch := await asyncio.to_thread(_collect_batch, pairs, resolve):
-                writes.append(asyncio.create_task(store.import_documents(batch)))
+                writes.append(asyncio.create_task(retry_store_call(store.import_documents, batch)))
                 if len(writes) >= _MAX_PENDING_BATCH_COUNT:
                     await writes.popleft()
         while writes:

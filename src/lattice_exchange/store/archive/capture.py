@@ -7,7 +7,8 @@ state at that end.
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from functools import partial
 from typing import Protocol, TypeVar
 
 from lattice_exchange.store.archive.objects import ObjectStore
@@ -19,7 +20,8 @@ from lattice_exchange.store.archive.runs import (
     create_row,
     write_run,
 )
-from lattice_exchange.store.base import Document, Store
+from lattice_exchange.store.base import ChangeBatch, Document, Store
+from lattice_exchange.store.retries import retry_store_call
 from lattice_exchange.store.runtime_rows import omit_runtime_document
 
 MAX_BUFFER_BYTES = 16 * 1024 * 1024
@@ -62,23 +64,27 @@ class StoreCapture:
 
     async def read_changes(self) -> None:
         """Add every change that was acknowledged before this call. Raises `ChangeLogGapError`."""
-        is_complete = False
-        while not is_complete:
-            batch = await self._store.read_changes(self.position)
-            if batch.documents:
-                await asyncio.to_thread(self._add_changes, batch.documents)
-            self.position, is_complete = batch.position, batch.is_complete
+        await self._read_batches(self._store.read_changes)
 
     async def scan_store(self, archived_rows: Iterator[Row]) -> None:
         """Compare all documents with `archived_rows`. `position` must precede this call."""
         writer, read_time = RunWriter(self._objects), time.monotonic()
+        read_batch = partial(retry_store_call, self._store.read_changes)
         async for pairs in iterate_document_pairs(self._store, archived_rows):
             await asyncio.to_thread(self._add_differences, writer, pairs)
             if time.monotonic() - read_time > _CHANGE_READ_INTERVAL_SECONDS:
-                await self.read_changes()
+                await self._read_batches(read_batch)
                 read_time = time.monotonic()
-        await self.read_changes()
+        await self._read_batches(read_batch)
         self.runs = writer.finish_run() + self.runs
+
+    async def _read_batches(self, read_batch: Callable[[str], Awaitable[ChangeBatch]]) -> None:
+        is_complete = False
+        while not is_complete:
+            batch = await read_batch(self.position)
+            if batch.documents:
+                await asyncio.to_thread(self._add_changes, batch.documents)
+            self.position, is_complete = batch.position, batch.is_complete
 
     def _add_changes(self, documents: dict[str, Document | None]) -> None:
         self.rows.update((key, self._create_row(key, item)) for key, item in documents.items())
@@ -131,7 +137,7 @@ async def iterate_document_pairs(
 
     documents = await store.export_documents(None)
     while documents:
-        next_read = asyncio.create_task(store.export_documents(documents[-1].key))
+        next_read = asyncio.create_task(retry_store_call(store.export_documents, documents[-1].key))
         try:
             yield join_page(documents)
             documents = await next_read
