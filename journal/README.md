@@ -47,6 +47,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Keeping quotes and tasks away from the ledger](quote-traffic.md)
 - [Quotes that wait for no election](quotes-without-primary.md)
 - [Recognizing records and patients across exports](record-identity.md), and its replacement by [declared identity](declared-identity.md)
+- [A review of declared identity and the patient limits](records-review.md)
 - [Recognizing records and patients across exports](record-identity.md)
 - [Readiness, fatal jobs and statements](readiness.md)
 - [Review of the new releases, surfaces and defaults](release-review.md)

@@ -144,6 +144,42 @@ def test_offline_commit_after_a_restore_cannot_reuse_the_slots_of_a_lost_sketch(
     assert np.flatnonzero(commit_selection(state)).tolist() == list(range(20))
 
 
+@pytest.mark.parametrize("spent_purposes", [(), ("pilot",), ("pilot", "training")])
+def test_erased_batch_pays_for_each_count_of_its_returning_patients(state, spent_purposes):
+    patients, accountant = np.arange(3_000) // 2, Accountant(state)
+    erased_id = add_new_records(state, 3_000, seed=1, patients=patients).batch_id
+    commit_selection(state)
+    later_id = add_new_records(state, 3_000, seed=2, patients=patients).batch_id
+    erase_selection(state, batch_ids=[erased_id])
+    plan_commit(RecordStore(state, SCHEMA))
+
+    def get_remaining_rho(*purposes):
+        return sum(accountant.get_budget().compute_remaining_rho(erased_id, x) for x in purposes)
+
+    for purpose in spent_purposes:
+        cost = compute_gaussian_curve(get_remaining_rho(purpose) - 1e-5)
+        accountant.charge_batches({erased_id: cost}, purpose)
+    earlier_rho = get_remaining_rho("pilot", "training")
+
+    commit_selection(state)
+
+    is_counted = len(spent_purposes) < 2
+    assert earlier_rho - get_remaining_rho("pilot", "training") == pytest.approx(1e-4 * is_counted)
+    unit_count = state.get_batch(later_id).noisy_size.unit_count
+    assert unit_count == pytest.approx(1_500 * is_counted, abs=450)
+
+
+def test_withheld_patient_has_no_training_only_records(state):
+    add_patients(state, np.arange(9), [0] * 9, list("AAABBBCCC"))
+    commit_selection(state)
+    release_counts(state)
+
+    correct_by_sheet(state, record_id=[3, 4, 5], patient_id=list("AAA"))
+
+    plan = plan_commit(RecordStore(state, SCHEMA))
+    assert (plan.left_out_count, plan.training_only_count) == (6, 1)
+
+
 @pytest.mark.parametrize("rows_per_unit", [1, 2, 4, 64])
 def test_sample_represents_every_record_without_bias(rows_per_unit):
     patients = np.array([0, 0, 9, 9, *[5] * 30], np.uint64)

@@ -56,6 +56,14 @@ def test_column_without_a_role_must_be_excluded(state):
     assert list_stored_indices(state) == [0]
 
 
+@pytest.mark.parametrize("columns", [ColumnNames(patient="pid"), ColumnNames(excluded=("pid",))])
+def test_named_column_must_exist(state, columns):
+    source = SourceFile(write_sheet(state, record_id=["8"], label=[1]), columns)
+
+    with pytest.raises(LatticeError, match="'pid'"):
+        correct_records(state, source, SimilarityOptions())
+
+
 def test_list_of_patients_erases_no_record(state):
     with pytest.raises(LatticeError, match="--patient"):
         erase_selection(state, sources=[SourceFile(write_sheet(state, patient_id=["A"]))])

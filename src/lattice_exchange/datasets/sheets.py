@@ -15,7 +15,13 @@ from typing import TextIO
 import numpy as np
 from numpy.typing import NDArray
 
-from lattice_exchange.datasets.columns import list_included_indices, match_role, normalize_name
+from lattice_exchange.datasets.column_checks import require_excluded_columns
+from lattice_exchange.datasets.columns import (
+    describe_missing_column,
+    list_included_indices,
+    match_role,
+    normalize_name,
+)
 from lattice_exchange.datasets.csv_files import open_text
 from lattice_exchange.datasets.csv_layout import DELIMITERS, MAX_LINE_BYTES, count_numbers
 from lattice_exchange.datasets.limits import MAX_ROW_COUNT, require_at_most
@@ -62,6 +68,10 @@ class Sheet:
             raise build_file_error(
                 f"the header of {path} must name its columns, each once: {', '.join(names)}"
             )
+        require_excluded_columns(columns.excluded, header.cells)
+        for name, role in _ROLES.items():
+            if role in columns.list_required_roles() and name not in header.indices:
+                raise build_file_error(describe_missing_column(role, columns))
         self._indices = {name: indices[0] for name, indices in header.indices.items()}
         self._columns: dict[str, list[str]] = {name: [] for name in self._indices}
         self.other_names = [

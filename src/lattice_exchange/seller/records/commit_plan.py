@@ -143,6 +143,14 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
     classes = _count_classes(store, is_listed, is_payable)
     if left_out_count := sum(entry.left_out_count for entry in classes):
         warnings.append(f"{left_out_count} records have no budget for another sketch")
+    if scope is None:
+        is_training_only = _find_training_only_rows(store)
+        buffered_batches = map(store.state.get_batch, plan.sizes)
+        if count := sum(int(is_training_only[x.row_range].sum()) for x in buffered_batches):
+            warnings.append(
+                f"training uses {count} of the training-only records only once their batches are "
+                "listed, and they do not count towards that segment"
+            )
     accountant = SketchAccountant(store.state)
     before, after = accountant.budget, accountant.predict_budget(plan.measured_ids, scope)
     batch_ids = [batch.batch_id for batch in store.state.get_all(Batch) if not batch.is_withdrawn]
@@ -190,15 +198,21 @@ def find_payable_rows(store: RecordStore, plan: EnrollmentPlan) -> BoolArray:
     return is_payable & find_sketch_rows(store)
 
 
+def _find_training_only_rows(store: RecordStore) -> BoolArray:
+    batch_ids = [batch.batch_id for batch in store.state.get_all(Batch) if not batch.is_withdrawn]
+    has_budget: BoolArray = store.select_labels(batch_ids) != NO_LABEL
+    return has_budget & ~find_sketch_rows(store)
+
+
 def _count_classes(
     store: RecordStore, is_listed: BoolArray, is_listable: BoolArray
 ) -> list[ClassStatus]:
     labels, schema = store.map_metadata()["label"], store.schema
     is_masked = find_masked_rows(store)
     is_listed, is_listable = is_listed & ~is_masked, is_listable & ~is_masked
-    is_selected = find_sketch_rows(store)
-    is_unlisted = is_selected & ~is_listed
-    masks = is_listed, is_unlisted & is_listable, is_unlisted & ~is_listable, ~is_selected
+    is_training_only = _find_training_only_rows(store)
+    is_unlisted = ~is_training_only & ~is_listed
+    masks = is_listed, is_unlisted & is_listable, is_unlisted & ~is_listable, is_training_only
     counts = [
         np.bincount(labels[mask & (labels != NO_LABEL)], minlength=schema.class_count)
         for mask in masks

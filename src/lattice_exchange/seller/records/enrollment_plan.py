@@ -148,10 +148,16 @@ def _draw_missing_sizes(store: RecordStore) -> None:
         for batch in batches
         if not batch.is_withdrawn and accountant.is_within_ceiling(batch.batch_id)
     ]
-    unmeasured = [batch for batch in batches if batch.noisy_size is None and not batch.is_erased]
+    erased_ids = frozenset(list_erased_budget_ids(store.state)).intersection(paying_ids)
+    unmeasured = [
+        batch
+        for batch in batches
+        if not batch.is_erased
+        if batch.noisy_size is None
+        or not (batch.is_committed or batch.noisy_size.erased_batch_ids <= erased_ids)
+    ]
     if not unmeasured:
         return
-    erased_ids = set(list_erased_budget_ids(batches)).intersection(paying_ids)
     returned_rows = find_returned_rows(metadata, erased_ids)
     is_payable = (metadata["label"] != NO_LABEL) & np.isin(metadata["budget_batch_id"], paying_ids)
     is_counted = is_payable & find_sketch_rows(store)
@@ -162,5 +168,5 @@ def _draw_missing_sizes(store: RecordStore) -> None:
         if unit_limits[batch.batch_id] > 1:
             unit_count = count_units(patients) + count_batch_rows(returned_rows, batch) + unit_noise
         histogram = draw_size_histogram(patients) if batch.max_records_per_patient else ()
-        batch.noisy_size = NoisySize(record_count, unit_count, histogram)
+        batch.noisy_size = NoisySize(record_count, unit_count, histogram, erased_ids)
         store.state.put_document(batch, batch.batch_id)

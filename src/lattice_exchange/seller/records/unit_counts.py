@@ -33,11 +33,9 @@ def recount_units(state: SellerState, metadata: Entries) -> None:
     """
     accountant, cost = Accountant(state), compute_size_cost(records_per_unit=1)
     budget = accountant.get_unreserved_budget()
-    is_present, batches = metadata["label"] != NO_LABEL, state.get_all(Batch)
-    paying_ids = [
-        key for key in list_erased_budget_ids(batches) if budget.can_afford(key, "pilot", cost)
-    ]
-    costs = dict.fromkeys(paying_ids, cost)
+    is_present = metadata["label"] != NO_LABEL
+    paying_ids, costs = list_erased_budget_ids(state), {}
+    accountant.charge_unit_counts(paying_ids)
     returned_rows = find_returned_rows(metadata, paying_ids)
     for segment in state.list_segments(*LIVE_STATES):
         for batch_id, old_count in segment.unit_counts.items():
@@ -61,13 +59,9 @@ def recount_units(state: SellerState, metadata: Entries) -> None:
 def count_returned_units(state: SellerState, metadata: Entries, erased: Sequence[Batch]) -> None:
     """Add the remaining patients of the newly `erased` batches to the counts of later batches.
 
-    The erased batches' pilot budgets pay. Call this in the transaction that marks them.
+    The erased batches pay. Call this in the transaction that marks them.
     """
-    accountant, cost = Accountant(state), compute_size_cost(records_per_unit=1)
-    budget, batches = accountant.get_unreserved_budget(), state.get_all(Batch)
-    paying_ids = [
-        key for key in list_erased_budget_ids(batches) if budget.can_afford(key, "pilot", cost)
-    ]
+    batches, paying_ids = state.get_all(Batch), list_erased_budget_ids(state)
     first_id = min((batch.batch_id for batch in erased), default=np.inf)
     later_batches = [
         batch
@@ -87,7 +81,7 @@ def count_returned_units(state: SellerState, metadata: Entries, erased: Sequence
         batch.batch_id: count_batch_rows(rows[is_moved], batch) + noise
         for batch, noise in zip(later_batches, noises, strict=True)
     }
-    accountant.charge_batches(dict.fromkeys(paying_ids, cost), "pilot")
+    Accountant(state).charge_unit_counts(paying_ids)
     if sum(counts.values()) <= _NOISE_MARGIN * len(counts) ** 0.5:
         return
     for batch in later_batches:
@@ -101,13 +95,14 @@ def count_returned_units(state: SellerState, metadata: Entries, erased: Sequence
         state.put_document(segment, segment.sequence_number)
 
 
-def list_erased_budget_ids(batches: Sequence[Batch]) -> list[int]:
-    """Return the erased batches that still pay for their patients' records in later batches."""
-    return [
+def list_erased_budget_ids(state: SellerState) -> list[int]:
+    """Return the erased batches that can pay for a count of their patients in later batches."""
+    batch_ids = [
         batch.batch_id
-        for batch in batches
+        for batch in state.get_all(Batch)
         if batch.is_erased and batch.max_records_per_patient and not batch.is_withdrawn
     ]
+    return list(Accountant(state).find_count_purposes(batch_ids))
 
 
 def find_returned_rows(metadata: Entries, erased_ids: Collection[int]) -> IntArray:

@@ -5,6 +5,7 @@ A release takes three steps: `charge_batches` in the transaction that records th
 sending.
 """
 
+import itertools
 import logging
 from collections.abc import Collection, Iterable, Mapping
 
@@ -38,6 +39,7 @@ from lattice_exchange.seller.state.documents import (
 )
 from lattice_exchange.seller.state.segments import abandon_enrollment, cancel_commit
 from lattice_exchange.seller.state.sessions import close_sessions
+from lattice_exchange.seller.state.sketch_costs import compute_size_cost
 
 EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
 RESTORE_PAUSE_REASON = (
@@ -52,6 +54,7 @@ _OUTDATED_SELECTION_PROBLEM = (
     "a restore has lost a sketch, which may have read other records of the same patients; run "
     "`lattice seller commit` again"
 )
+_COUNT_PURPOSES: tuple[Purpose, ...] = ("pilot", "training")
 
 _logger = logging.getLogger(__name__)
 
@@ -151,6 +154,22 @@ class Accountant:
             budget = self.get_budget().charge_batches(costs, purpose, release_count=release_count)
             self._store_spending(budget.spending)
             self.mark_batches_released(costs.keys())
+
+    def find_count_purposes(self, batch_ids: Iterable[int]) -> dict[int, Purpose]:
+        """Return the paying purpose of each batch that can afford a noisy count of its units."""
+        budget, cost = self.get_unreserved_budget(), compute_size_cost(records_per_unit=1)
+        purposes: dict[int, Purpose] = {}
+        for batch_id, purpose in itertools.product(batch_ids, _COUNT_PURPOSES):
+            if budget.can_afford(batch_id, purpose, cost):
+                purposes.setdefault(batch_id, purpose)
+        return purposes
+
+    def charge_unit_counts(self, batch_ids: Collection[int]) -> None:
+        """Charge each batch for one noisy count of its units. See `charge_batches`."""
+        purposes, cost = self.find_count_purposes(batch_ids), compute_size_cost(records_per_unit=1)
+        for purpose in _COUNT_PURPOSES:
+            if costs := {key: cost for key in batch_ids if purposes.get(key, "pilot") == purpose}:
+                self.charge_batches(costs, purpose)
 
     def record_manifest_sequence(self, sequence_number: int) -> None:
         """Mark `sequence_number` as used. Call this in the transaction that charges for it."""

@@ -78,11 +78,13 @@ class NoisySize(msgspec.Struct, frozen=True):
 
     Attributes:
         unit_size_histogram: See `draw_size_histogram`. Empty for a batch without patients.
+        erased_batch_ids: The batches whose returning patients `unit_count` includes. They pay too.
     """
 
     record_count: int
     unit_count: int
     unit_size_histogram: tuple[int, ...] = ()
+    erased_batch_ids: frozenset[int] = frozenset()
 
 
 class SketchSelection(msgspec.Struct):

@@ -76,14 +76,16 @@ class SketchAccountant:
 
     def commit_batches(self, batch_ids: list[int]) -> None:
         """Pay for the noisy sizes of `batch_ids`, on which the node may then act."""
-        totals = {}
+        totals, erased_ids = {}, set[int]()
         for batch in (self._batches[key] for key in batch_ids):
             if not batch.is_committed:
                 batch.buffered_cost = self._predict_total(batch.batch_id, None)
                 batch.is_committed, totals[batch.batch_id] = True, batch.buffered_cost
+                erased_ids.update(batch.noisy_size.erased_batch_ids if batch.noisy_size else ())
                 self._state.put_document(batch, batch.batch_id)
         if totals:
             self._accountant.charge_batches(self._spread_totals(totals), "sketch", release_count=0)
+        self._accountant.charge_unit_counts(erased_ids)
 
     def charge_counts(self, scope: SketchScope) -> None:
         """Pay for a manifest's class counts, which read every record of `scope`."""
