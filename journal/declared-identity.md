@@ -34,6 +34,19 @@ On Fashion-MNIST embeddings (ResNet-18, 128 principal components, one key), all 
 | A scale for each row | Skipped | Refused, 623 matches |
 | One scale | Refused as other features | **Stored again**, no match |
 
+## Cost
+
+`lattice seller add` of a cumulative NPZ export of 2,000,000 records with text IDs and 64 features, of which 1,900,000 were stored. The files are those of
+`benchmarks.seller.ingestion`. The versions ran alternately on a 32-core machine at a load of 70 to 150, so CPU time is the steadier figure.
+
+| Version | CPU seconds | Wall seconds | Peak MiB |
+| --- | --- | --- | --- |
+| 0.3.0 | 133, 128, 134 | 159, 132, 184 | 1,375 |
+| Declared identity | 54, 49, 52 | 55, 49, 96 | 1,021 |
+
+In single runs, the first 1,900,000 took 52 CPU seconds and 824 MiB, against 67 and 759. Converting the 0.3.0 directory took 9.5 s and 1,095 MiB.
+`seller/records` went from 5,487 lines, with the limit for each release, to 4,552. Of that, 216 lines moved to `migrations`, and the reader of sheets is in `datasets`.
+
 ## What failed
 
 - The model test passed its ten seeds. Nine of 90 further ones found that discarding a batch with inherited spending left its patients' later records on no budget.
