@@ -12,7 +12,6 @@ from calibration.corpus.embeddings import EmbeddingStore
 from calibration.corpus.image_sets import IMAGE_SETS
 from calibration.corpus.layouts import RANDOM_LAYOUTS, SMALL_LAYOUTS
 from calibration.corpus.market import CorpusMarket
-from calibration.corpus.random_family import LATENTS
 from calibration.corpus.real_markets import LAYOUTS, cut_random_market, cut_real_market
 from calibration.corpus.synthetic_markets import (
     FAMILY_NAMES,
@@ -55,6 +54,14 @@ _OTHER_RANDOMIZED_REAL_MARKETS = {
     "plankton-dinov2": "narrow_mlp0 noisy0 scales0",
     "plankton-resnet18": "attenuated2 constant_buyer1 noisy0 penalties2",
     "tiny_imagenet-resnet18": "narrow_mlp2 noisy0",
+}
+_LARGE_MIX_FAMILIES = {
+    "wide": "boundary factors flows hypercube manifolds modes shells topics trees",
+    "tall": """
+        boundary dermatology hypercube imaging manifolds parts shells spherical teacher
+        translations trees
+    """,
+    "wide_tall": "manifolds",
 }
 
 
@@ -146,15 +153,17 @@ def _list_randomized_markets() -> list[str]:
     for prefix in _STRONG_EMBEDDINGS:
         names += _format_names([prefix], "cameras", 2 if is_sealed(get_source(prefix)) else 3)
     names += _format_names(filter(is_sealed, FAMILY_NAMES), "cameras", 2)
-    names += _format_names(LATENTS, "wide", 1)
-    names += _format_names(FAMILY_NAMES, "tall", 1)
-    names.append("manifolds-wide_tall0")
+    for layout, families in _LARGE_MIX_FAMILIES.items():
+        names += _format_names(families.split(), layout, 1)
     for layout_index, layout in enumerate(SMALL_LAYOUTS):
         for family_index, family in enumerate(FAMILY_NAMES):
             # Built-in families have fixed classes, and `boundary` may never draw one of dozens.
             if layout == "many_classes" and family in (*FAMILIES, "boundary"):
                 continue
-            if not is_sealed(family) or (layout_index + family_index) % 4 == 0:
+            rotation = layout_index + family_index
+            if is_sealed(family) and rotation % 4 == 0:
+                names.append(f"{family}-{layout}{rotation % 3}")
+            elif not is_sealed(family):
                 names.append(f"{family}-{layout}0")
     return names
 

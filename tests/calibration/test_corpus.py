@@ -5,9 +5,19 @@ import itertools
 import numpy as np
 import pytest
 
-from calibration.corpus.catalogue import load_market
+from calibration.corpus.catalogue import (
+    SEALED_SOURCES,
+    get_layout,
+    get_source,
+    is_available,
+    list_market_names,
+    load_market,
+)
 from calibration.corpus.embeddings import EmbeddingStore, ViewIndex
+from calibration.corpus.layouts import RANDOM_LAYOUTS, SMALL_LAYOUTS
 from calibration.corpus.market import SPLITS
+from calibration.corpus.random_family import LATENTS
+from calibration.corpus.synthetic_markets import draw_random_market
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import METRICS, TrueScores, run_training
 from lattice_exchange.datasets.reader import read_table
@@ -18,19 +28,83 @@ IMAGES_PER_PATIENT = 3
 
 @pytest.fixture
 def store(tmp_path):
-    """A stand-in for an image set, whose single feature is the class."""
-    store = EmbeddingStore(tmp_path, "cifar10")
+    """A stand-in for an image set, whose features are the class and the camera."""
     images = np.repeat(np.arange(IMAGE_COUNT), 2)
     patients = images // IMAGES_PER_PATIENT
-    cameras = np.random.default_rng(0).integers(4, size=len(images))
-    store.write_index(
-        ViewIndex(np.arange(10).astype(str), patients % 10, images, patients, cameras)
-    )
-    np.save(store.get_features_path("dinov2"), (patients[:, None] % 10).astype(np.float16))
+    for camera_set, camera_count in (("strong", 6), ("mild", 4)):
+        store = EmbeddingStore(tmp_path, "cifar10", camera_set)
+        cameras = np.random.default_rng(0).integers(camera_count, size=len(images))
+        store.write_index(
+            ViewIndex(np.arange(10).astype(str), patients % 10, images, patients, cameras)
+        )
+        features = np.column_stack([patients % 10, cameras]).astype(np.float16)
+        np.save(store.get_features_path("dinov2"), features)
     return store
 
 
-@pytest.mark.parametrize("layout", ["native", "tail", "binary"])
+def list_tables(market):
+    buyers = market.buyers.values()
+    buyer_tables = [table for buyer in buyers for table in vars(buyer).values()]
+    return [market.reference, *market.sellers.values(), *buyer_tables]
+
+
+def test_a_third_of_the_sources_is_sealed_and_not_listed_by_default():
+    all_sources = set(map(get_source, list_market_names(include_sealed=True)))
+
+    assert all_sources - set(map(get_source, list_market_names())) == set(SEALED_SOURCES)
+    assert 3 * len(SEALED_SOURCES) >= len(all_sources)
+
+
+def test_real_market_is_available_only_with_its_embeddings(store):
+    assert is_available(store.corpus_directory, "cifar10-dinov2-cameras0")
+    assert not is_available(store.corpus_directory, "cifar10-resnet18-tail")
+
+
+def test_buyers_span_three_cameras_that_a_seller_rarely_uses(store):
+    market = load_market(store.corpus_directory, "cifar10-dinov2-cameras0")
+
+    def list_cameras(table):
+        return set(table.load_features()[:, 1])
+
+    cameras = max((list_cameras(buyer.train) for buyer in market.buyers.values()), key=len)
+    sellers = market.sellers.values()
+    shares = [np.isin(seller.load_features()[:, 1], list(cameras)).mean() for seller in sellers]
+    assert len(cameras) == 3
+    assert min(shares) < 0.2
+
+
+@pytest.mark.parametrize("name", [name for name, each in SMALL_LAYOUTS.items() if each.add_anomaly])
+def test_anomaly_changes_rows_reproducibly_and_changes_their_fingerprint(name):
+    layout, random = SMALL_LAYOUTS[name], np.random.default_rng(0)
+    market = draw_random_market(name, "dermatology", layout, random)
+    original_rows = [table.load_rows() for table in list_tables(market)]
+
+    changed_market = layout.add_anomaly(market, random)
+
+    changed_count = 0
+    tables = zip(list_tables(market), list_tables(changed_market), original_rows, strict=True)
+    for original, changed, rows in tables:
+        np.testing.assert_equal(changed.load_rows(), changed.load_rows())
+        np.testing.assert_equal(original.load_rows(), rows)
+        if not all(map(np.array_equal, changed.load_rows(), rows)):
+            changed_count += 1
+            assert changed.fingerprint != original.fingerprint
+    assert changed_count > 0
+
+
+def test_committed_scores_cover_a_market_of_each_family_and_randomized_layout(tmp_path):
+    names = [name for name in list_market_names(include_sealed=True) if get_source(name) in LATENTS]
+    names_by_layout = {get_layout(name): name for name in names}
+    names_by_source = {get_source(name): name for name in names}
+    layouts, scores = names_by_layout.keys() & RANDOM_LAYOUTS.keys(), TrueScores()
+
+    for name in {*names_by_source.values(), *map(names_by_layout.get, layouts)}:
+        market = load_market(tmp_path, name)
+        trainings = [each for task in list_tasks(market) for each in task.list_trainings()]
+        assert all(scores.has_scores(market, training) for training in trainings), name
+
+
+@pytest.mark.parametrize("layout", ["native", "tail", "binary", "cameras0", "rare_positives1"])
 def test_no_patient_is_in_two_roles(store, layout):
     market = load_market(store.corpus_directory, f"cifar10-dinov2-{layout}")
 
@@ -45,7 +119,7 @@ def test_no_patient_is_in_two_roles(store, layout):
 def test_written_sellers_have_the_stated_label_errors_and_patients(store, tmp_path):
     market = load_market(store.corpus_directory, "cifar10-dinov2-native")
     features, labels = market.reference.load_rows()
-    true_labels = labels[np.unique(features, return_index=True)[1]]
+    true_labels = labels[np.unique(features[:, 0], return_index=True)[1]]
 
     market.write_directory(tmp_path / "market")
 
@@ -69,8 +143,9 @@ def test_keys_are_distinct_and_ignore_the_rounding_of_features(store):
     assert len(set(keys.values())) == len(keys)
 
 
-def test_committed_scores_are_complete_and_match_a_new_training(tmp_path):
-    market, scores = load_market(tmp_path, "modes-lean0"), TrueScores()
+@pytest.mark.parametrize("name", ["modes-lean0", "parts-scales0"])
+def test_committed_scores_are_complete_and_match_a_new_training(tmp_path, name):
+    market, scores = load_market(tmp_path, name), TrueScores()
     tasks = list_tasks(market)
     training = tasks[0].get_training(tasks[0].mixes[0])
 
