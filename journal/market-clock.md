@@ -35,3 +35,12 @@ escrow and loses nothing. Purges cannot be undone, so they still wait six hours 
 **Checking it.** The history checker excused early expiries during a clock fault. It no longer does, and it compares each quote's
 `issued_at` with its call. One machine cannot give two processes different kernel clocks, so `testing.faults.skewed_node`
 shifts `time.time`. Native code keeps the true time there.
+
+| `python -m testing.faults local`, seed 0, on three shared cores | Calls | Payments | Violations |
+| --- | ---: | ---: | --- |
+| At 30 purchases a second, the rate for separate machines | | | Saturated, and stopped unchecked |
+| At 4 a second, with the five-second window | 76,870 | 161 | 21 misdated quotes |
+| The same, with lower bounds | 56,289 | 216 | None |
+
+The last run was less overloaded, with 2,030 unknown outcomes against 20,471, so
+`test_lasting_backlog_of_replies_does_not_set_the_clock_back` is the direct evidence for that fix.
