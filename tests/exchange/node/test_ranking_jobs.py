@@ -35,10 +35,12 @@ def test_each_seller_keeps_its_result_and_most_workers_stay_free():
                 return_value=MagicMock(file="task", task=MagicMock(validation_row_count=2_000))
             )
         ),
-        selector=SimpleNamespace(select_sellers=AsyncMock(return_value=selection)),
+        selector=SimpleNamespace(
+            select_sellers=AsyncMock(return_value=selection), get_min_prices=dict
+        ),
         workers=pool,
         clock=lambda: 0.0,
-        owned_models=SimpleNamespace(list_purchases=AsyncMock(return_value=())),
+        ledger=SimpleNamespace(get_credit=AsyncMock(return_value=MagicMock())),
     )
 
     ranking = asyncio.run(service.rank_sellers("buyer", RankingRequest("task")))
