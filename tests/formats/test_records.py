@@ -21,6 +21,8 @@ from lattice_exchange.migrations.seller import conversion, format_1_documents
 from lattice_exchange.migrations.seller.directory import migrate_data_directory
 from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api_payments import Payment
+from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.protocol.explanations import describe_no_sale
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.seller_messages import Checkpoint, Heartbeat
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -190,6 +192,17 @@ def test_quote_and_receipt_verify_offline(paths, expectations):
         assert_fields_preserved(
             omit_removed_fields(msgspec.json.decode(payload)), current, type(record).__name__
         )
+
+
+def test_quote_with_a_removed_no_sale_reason_decodes(paths):
+    signed = msgspec.json.decode(paths.quote.read_bytes(), type=dict[str, SignedDocument])["signed"]
+    changes = {"lines": [], "price_cents": 0, "no_sale_reason": "already_purchased"}
+    payload = msgspec.json.encode(msgspec.json.decode(signed.payload) | changes)
+
+    quote = decode_record(payload, Quote, msgspec.json.decode)
+
+    assert quote.no_sale_reason == "already_purchased"
+    assert describe_no_sale(quote) == "No seller is sold: already purchased."
 
 
 def test_delivered_model_predicts_as_before(paths, expectations):

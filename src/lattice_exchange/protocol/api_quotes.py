@@ -292,6 +292,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         deliverable_interval: The 90% interval of the delivered model's gain on new rows.
         free_alternative: Its gain is not priced, and no delivery gains less.
         no_sale_reason: Why there are no `lines`. None also if each available seller is a copy.
+            A new quote has a `NoSaleReason`, and one of another release may have any value.
         cheapest_price_cents: For `over_budget`, the price of the cheapest offer.
         omitted_counts: The number of covered sellers that are not sold, by reason.
         list_price_cents: The price for a buyer without credit. `price_cents` is after credit.
@@ -340,7 +341,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     offered_interval: tuple[float, float] | None = None
     deliverable_interval: tuple[float, float] | None = None
     free_alternative: FreeAlternative | None = None
-    no_sale_reason: NoSaleReason | None = None
+    no_sale_reason: str | None = None
     cheapest_price_cents: int | None = None
     omitted_counts: dict[str, int] = {}
     cents_per_point: int | None = None

@@ -38,6 +38,8 @@ def describe_no_sale(quote: Quote) -> str:
     if quote.no_sale_reason == "no_gain":
         subject = "No available seller" if quote.status == "partial" else "No seller"
         return f"{subject} adds gain beyond the free alternative's {quote.free_gain:+.1f} points."
+    if quote.no_sale_reason is not None:
+        return f"No seller is sold: {quote.no_sale_reason.replace('_', ' ')}."
     if originals := [text for key, text in COPY_REASONS.items() if key in quote.omitted_counts]:
         return f"Each available seller's table is a copy of {' or '.join(originals)}."
     return "No seller adds gain within the request's limits."
