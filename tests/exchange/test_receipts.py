@@ -1,11 +1,30 @@
-"""A payment's signed receipt does not change with the release."""
+"""A payment's signed receipt does not change with the release, and a node keeps its last one."""
 
+import asyncio
 from types import SimpleNamespace
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lattice_exchange.exchange.http.payment_routes import describe_payment
+from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.ledger.types import Payment
+from lattice_exchange.protocol.api_payments import Receipt
+from lattice_exchange.protocol.signatures import DocumentSigner
+
+
+def test_copy_of_a_settlement_replaces_that_of_a_void(tmp_path):
+    signer = DocumentSigner(Ed25519PrivateKey.generate())
+    copies, statuses = ReceiptCopies(str(tmp_path), signer.public_key), []
+    fields = dict.fromkeys(["payment_id", "quote_id", "buyer_id", "journal_hash"], "p")
+    fields |= {"amount_cents": 0, "lines": [], "journal_sequence": 2, "replica_count": 1}
+
+    for status in ("voided", "settled", "voided"):
+        receipt = signer.sign_document(Receipt(**fields, status=status))
+        asyncio.run(copies.save_receipt("p", receipt))
+        statuses += [copy.status for copy in copies.list_receipts()]
+
+    assert statuses == ["voided", "settled", "settled"]
 
 
 def test_receipt_of_an_earlier_release_keeps_its_bytes():

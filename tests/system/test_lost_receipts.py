@@ -42,11 +42,20 @@ def test_lost_payments_are_never_denied_and_are_imported_once(tmp_path):
         assert [(item.status, item.amount_cents > 0) for item in payments] == [
             ("settled", True)
         ] * 2
+        copies_directory = Path(node.data_directory) / "receipts"
+        for confirm_payments in (lambda: map(buyer.get_delivery, payments), buyer.iterate_payments):
+            shutil.rmtree(copies_directory)  # As on a node that has not settled them itself.
+            assert len(list(confirm_payments())) == len(list(copies_directory.glob("*.json"))) == 2
         restore_backup("--ignore-archive")
         assert f"lacks payment {payments[0].payment_id}" in run_command("verify").stdout
         for buyer_id, expected_code in [("b0000", "unavailable"), ("b0001", "not_found")]:
             with cluster.create_client(buyer_id, retry_seconds=0.0) as client:
                 assert find_refusal_code(client, payments[0]) == expected_code
+        with (
+            cluster.create_client("b0000", retry_seconds=0.0) as client,
+            pytest.raises(LatticeError, match="the store has lost payment"),
+        ):
+            client.settle_quote(lost_quote)
 
         content = msgspec.json.encode(payments[0])
         (forged_file := tmp_path / "forged.json").write_bytes(content.replace(b"b0000", b"b0001"))
@@ -54,7 +63,7 @@ def test_lost_payments_are_never_denied_and_are_imported_once(tmp_path):
         assert "invalid_signature" in run_command("import-receipts", forged_file).stderr
         outcomes = [
             [row["outcome"] for row in json.loads(run_command("import-receipts", path).stdout)]
-            for path in (buyer_file, Path(node.data_directory) / "receipts")
+            for path in (buyer_file, copies_directory)
         ]
 
         assert outcomes == [["imported"], ["already_present", "imported"]]

@@ -175,11 +175,8 @@ def restore_backup(
 
     async def load_stores(stores: Stores) -> VerificationReport:
         if (name := buyer_store_name) is None:
-            report = await restore_stores(stores, saved)
-            await migrate_stores(stores[""], [stores[key] for key in stores if key])
-            report = await asyncio.to_thread(verify_saved_market, saved, ledger_report=report)
             receipts = read_node_receipts(config_file) if restores_latest else []
-            return add_problems(report, await _import_lost_receipts(stores, receipts))
+            return await _restore_market(stores, saved, receipts)
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
         repair_store = partial(_repair_and_report_losses, stores[""], name, stores[name])
@@ -217,6 +214,18 @@ async def _update_archive(
     if names := set((await read_store_assignments(stores[""])).values()) - stores.keys():
         raise _build_missing_store_error(config_file, min(names))
     return await write_backup(stores, open_objects(location), accepts_data_loss=accepts_data_loss)
+
+
+async def _restore_market(
+    stores: Stores, saved: SavedStores, receipts: list[Receipt]
+) -> VerificationReport:
+    async def finish_restore(report: VerificationReport) -> VerificationReport:
+        await migrate_stores(stores[""], [stores[key] for key in stores if key])
+        refusals = await _import_lost_receipts(stores, receipts)
+        report = await asyncio.to_thread(verify_saved_market, saved, ledger_report=report)
+        return add_problems(report, refusals)
+
+    return await restore_stores(stores, saved, finish_restore)
 
 
 async def _import_lost_receipts(stores: Stores, receipts: list[Receipt]) -> list[str]:

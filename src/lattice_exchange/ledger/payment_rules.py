@@ -89,7 +89,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
                 raise
             if self.amount_cents == 0 and self.free_deliveries_per_day is not None:
                 charge_free_delivery(state, self.buyer_id, self.free_deliveries_per_day)
-            payment = self.create_payment(state)
+            payment = self.create_payment(state, self.amount_cents)
         if is_new_key:
             state.put_row(outcome_key, Outcome(self.quote_id))
         return payment
@@ -104,9 +104,10 @@ class HoldPayment(msgspec.Struct, frozen=True):
         require_quoted_credits(state, self.buyer_id, self.lines, self.credits)
         require_available_funds(buyer_account, self.amount_cents)
 
-    def create_payment(self, state: LedgerState) -> Payment:
-        """Hold the price, without checking any condition."""
-        payment_id, receipt = derive_payment_id(self.quote_id), append_hold(state, self, {})
+    def create_payment(self, state: LedgerState, escrow_cents: int) -> Payment:
+        """Hold `escrow_cents`, without checking any condition."""
+        payment_id = derive_payment_id(self.quote_id)
+        receipt = append_hold(state, self, escrow_cents, {})
         payment = Payment(
             payment_id=payment_id,
             quote_id=self.quote_id,
@@ -240,15 +241,19 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
         return {seller_id: cents for seller_id, cents in self.refunds.items() if cents}
 
 
-def append_hold(state: LedgerState, hold: HoldPayment, details: dict[str, str]) -> JournalPosition:
-    """Move the price of `hold` into escrow, in an entry that also has `details`."""
+def append_hold(
+    state: LedgerState, hold: HoldPayment, escrow_cents: int, details: dict[str, str]
+) -> JournalPosition:
+    """Move `escrow_cents` into escrow for `hold`, in an entry that also has `details`."""
     posting = Posting(
         build_buyer_account_id(hold.buyer_id),
-        available_cents=-hold.amount_cents,
-        held_cents=hold.amount_cents,
+        available_cents=-escrow_cents,
+        held_cents=escrow_cents,
     )
     state.head.held_count += 1
     details = {"quote_id": hold.quote_id} | details
+    if escrow_cents != hold.amount_cents:
+        details["amount_cents"] = str(hold.amount_cents)
     return state.append_entry(EntryKind.HOLD, derive_payment_id(hold.quote_id), [posting], details)
 
 
@@ -307,10 +312,17 @@ def _require_payable_lines(state: LedgerState, lines: Sequence[PaymentLine]) -> 
 def _void_payment(
     state: LedgerState, payment: Payment, reason: str, seller_id: str | None
 ) -> Payment:
+    return return_escrow(state, payment, payment.amount_cents, reason, seller_id)
+
+
+def return_escrow(
+    state: LedgerState, payment: Payment, escrow_cents: int, reason: str, seller_id: str | None
+) -> Payment:
+    """Void the held `payment`, whose hold has moved `escrow_cents`."""
     posting = Posting(
         build_buyer_account_id(payment.buyer_id),
-        available_cents=payment.amount_cents,
-        held_cents=-payment.amount_cents,
+        available_cents=escrow_cents,
+        held_cents=-escrow_cents,
     )
     state.head.held_count -= 1
     state.head.voided_count += 1

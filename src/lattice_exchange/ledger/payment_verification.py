@@ -121,7 +121,8 @@ def _derive_fields(entry: JournalEntry, entry_hash: str) -> dict[str, object]:
             return receipt | {
                 "quote_id": entry.details["quote_id"],
                 "buyer_id": _get_party_id(buyer_posting),
-                "amount_cents": buyer_posting.held_cents,
+                # An imported void moves no funds, so its entry states the price.
+                "amount_cents": int(entry.details.get("amount_cents", buyer_posting.held_cents)),
                 "created_at": entry.timestamp,
                 "hold_sequence": entry.sequence,
                 "void_reason": None,

@@ -11,9 +11,9 @@ from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.payment_rules import (
     HoldPayment,
     ReleaseCredits,
-    VoidPayment,
     append_hold,
     credit_sellers,
+    return_escrow,
 )
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import (
@@ -32,6 +32,7 @@ class ImportReceipt(msgspec.Struct, frozen=True):
     """Give a payment the final `status` of its receipt, and return whether that changed it.
 
     The receipt proves that every condition held at `position`, so only the funds are checked.
+    A lost void holds none, because its buyer may have spent them since.
     Without `hold.task_id` no delivery can follow, and a settlement is released at once.
     """
 
@@ -49,12 +50,13 @@ class ImportReceipt(msgspec.Struct, frozen=True):
         if payment is not None and payment.status in (self.status, PaymentStatus.SETTLED):
             return False
         details = {IMPORT_DETAIL: f"{self.position.journal_sequence} {self.position.journal_hash}"}
+        is_lost_void = payment is None and self.status is PaymentStatus.VOIDED
+        escrow_cents = 0 if is_lost_void else self.hold.amount_cents
         if payment is None or payment.status is PaymentStatus.VOIDED:
-            payment = self._hold_funds(state, payment, details)
+            payment = self._hold_funds(state, payment, escrow_cents, details)
         payment = replace(payment, task_id=self.hold.task_id, imported_receipt=self.position)
         if self.status is PaymentStatus.VOIDED:
-            state.put_row(key, payment)
-            VoidPayment(payment.payment_id, IMPORT_VOID_REASON).apply_to_state(state)
+            return_escrow(state, payment, escrow_cents, IMPORT_VOID_REASON, None)
             return True
         credit_sellers(state, payment, details)
         if payment.task_id is None:
@@ -62,13 +64,13 @@ class ImportReceipt(msgspec.Struct, frozen=True):
         return True
 
     def _hold_funds(
-        self, state: LedgerState, voided: Payment | None, details: dict[str, str]
+        self, state: LedgerState, voided: Payment | None, escrow_cents: int, details: dict[str, str]
     ) -> Payment:
         """`voided` is a hold that was restored without its settlement, and has since ended."""
         hold, account_id = self.hold, build_buyer_account_id(self.hold.buyer_id)
-        require_available_funds(state.get_account(account_id), hold.amount_cents)
+        require_available_funds(state.get_account(account_id), escrow_cents)
         if voided is not None:
-            append_hold(state, hold, details)
+            append_hold(state, hold, escrow_cents, details)
             return replace(voided, void_reason=None, void_seller_id=None)
         state.put_row(keys.build_idempotency_key("import", hold.quote_id), Outcome(hold.quote_id))
-        return hold.create_payment(state)
+        return hold.create_payment(state, escrow_cents)

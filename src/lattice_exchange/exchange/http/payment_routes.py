@@ -41,6 +41,8 @@ async def create_payment(
     A quote has at most one payment. After `outcome_unknown` or a timeout, repeat the request with
     the same `idempotency_key`.
     """
+    quote = verify_document(data.quote, Quote, call.services.signer.public_key)
+    await _require_receipted_payment(call, ledger_types.derive_payment_id(quote.quote_id))
     payment = await call.services.payments.create_payment(call.identity.party_id, data)
     payment = await call.services.payments.wait_until_final(payment, wait_seconds)
     return await _confirm_payment(call.services, payment, call.services.archive.wait_after_commit)
@@ -63,11 +65,9 @@ async def list_payments(
         call.identity.party_id, cursor=cursor, limit=limit
     )
     await call.services.ledger.require_confirmed_history()
-    if sequences := [item.receipt.journal_sequence for item in page.items]:
-        await call.services.archive.wait_for_entry(max(sequences))
-    return Page(
-        [describe_payment(item, call.services.signer) for item in page.items], page.next_cursor
-    )
+    wait_for_entry = call.services.archive.wait_for_entry
+    payments = [await _confirm_payment(call.services, item, wait_for_entry) for item in page.items]
+    return Page(payments, page.next_cursor)
 
 
 @implement_route(api_routes.LIST_CREDITS)
@@ -80,21 +80,21 @@ async def list_credits(call: ApiCall) -> Page[Credit]:
 @implement_route(api_routes.GET_DELIVERY)
 async def get_delivery(call: ApiCall, payment_id: str) -> Delivery:
     """Return the progress of the purchased model, and its realized gain once it is delivered."""
-    payment = await _get_visible_payment(call, payment_id)
+    payment = await _get_confirmed_payment(call, payment_id)
     return await call.services.delivery_reader.get_delivery(payment)
 
 
 @implement_route(api_routes.GET_MODEL, media_type="application/octet-stream")
 async def get_model(call: ApiCall, payment_id: str) -> bytes:
     """Download the delivered model, an `.npz` archive of weights for the original features."""
-    payment = await _get_visible_payment(call, payment_id)
+    payment = await _get_confirmed_payment(call, payment_id)
     return await call.services.delivery_reader.export_model(payment)
 
 
 @implement_route(api_routes.GET_PROVENANCE)
 async def get_provenance(call: ApiCall, payment_id: str) -> SignedDocument:
     """Return a signed `Provenance` of the delivered model, which anyone can verify offline."""
-    payment = await _get_visible_payment(call, payment_id)
+    payment = await _get_confirmed_payment(call, payment_id)
     provenance = await call.services.delivery_reader.get_provenance(payment)
     return call.services.signer.sign_document(provenance)
 
@@ -173,15 +173,28 @@ async def _confirm_payment(
     return description
 
 
+async def _get_confirmed_payment(call: ApiCall, payment_id: str) -> ledger_types.Payment:
+    """A delivery, a model and a provenance confirm a settlement, as its receipt does."""
+    payment = await _get_visible_payment(call, payment_id)
+    await _confirm_payment(call.services, payment, call.services.archive.wait_for_entry)
+    return payment
+
+
+async def _require_receipted_payment(call: ApiCall, payment_id: str) -> None:
+    """Raise `unavailable` if the store has lost a state that this node confirmed to the caller."""
+    # It is read first, so that a payment which ends meanwhile does not appear to be lost.
+    if (receipt := await call.services.receipt_copies.find_receipt(payment_id)) is None:
+        return
+    if call.identity.role == "operator" or receipt.buyer_id == call.identity.party_id:
+        require_receipted_state(receipt, await call.services.ledger.get_payment(payment_id))
+
+
 async def _get_visible_payment(call: ApiCall, payment_id: str) -> ledger_types.Payment:
     """Return the payment. Another buyer's is indistinguishable from one that does not exist."""
     ledger, is_operator = call.services.ledger, call.identity.role == "operator"
-    # It is read first, so that a payment which settles meanwhile does not appear to be lost.
-    receipt = await call.services.receipt_copies.find_receipt(payment_id)
+    await _require_receipted_payment(call, payment_id)
     if (payment := await ledger.get_payment(payment_id)) is None:
         await ledger.require_confirmed_history()
-    if receipt is not None and (is_operator or receipt.buyer_id == call.identity.party_id):
-        require_receipted_state(receipt, payment)
     if payment is None or not (is_operator or payment.buyer_id == call.identity.party_id):
         raise LatticeError(ErrorCode.NOT_FOUND, f"no payment has {payment_id=}")
     return payment

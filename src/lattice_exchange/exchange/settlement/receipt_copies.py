@@ -59,9 +59,11 @@ class ReceiptCopies:
         return None
 
     def _write_copy(self, payment_id: str, content: bytes) -> None:
-        if self._read_copy(payment_id) is not None:
+        path, copy = self.directory / f"{payment_id}.json", self._read_copy(payment_id)
+        # After a restore, a voided payment can become settled. A settled one never changes.
+        if copy is not None and (copy.status == "settled" or path.read_bytes() == content):
             return
-        write_private_file(self.directory / f"{payment_id}.json", content)
+        write_private_file(path, content)
         self._saved_count += 1
         if self._saved_count % _TRIM_INTERVAL == 1:
             paths = sorted(self.directory.glob("*.json"), key=os.path.getmtime)
@@ -71,7 +73,7 @@ class ReceiptCopies:
 
 def is_receipt_lost(receipt: Receipt, payment: Payment | None) -> bool:
     """Return whether the stored `payment` lacks the state that `receipt` confirms."""
-    return payment is None or (receipt.status == "settled" and payment.status != "settled")
+    return payment is None or payment.status not in (receipt.status, "settled")
 
 
 def require_receipted_state(receipt: Receipt, payment: Payment | None) -> None:

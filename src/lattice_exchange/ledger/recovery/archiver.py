@@ -16,7 +16,10 @@ from lattice_exchange.ledger.recovery.history import (
     describe_lost_history,
     read_saved_head,
 )
-from lattice_exchange.ledger.recovery.restore_marker import require_complete_restore
+from lattice_exchange.ledger.recovery.restore_marker import (
+    RESTORE_MARKER_KEY,
+    require_complete_restore,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive.capture import StoreCapture
 from lattice_exchange.store.archive.commits import CommitConflictError
@@ -100,8 +103,11 @@ class Archiver:
             raise errors[0]
         return self._writer.snapshot
 
-    async def follow_stores(self) -> None:
-        """Archive each change until cancelled. A failing buyer store does not stop the others."""
+    async def follow_stores(self, *, publishes_progress: bool = True) -> None:
+        """Archive each change until cancelled. A failing buyer store does not stop the others.
+
+        Nodes confirm payments on the progress, so only their own archive `publishes_progress`.
+        """
         heartbeat_time = entry_time = -math.inf
         commit_deadline = time.monotonic() + 2 * _HEARTBEAT_INTERVAL_SECONDS
         while True:
@@ -117,13 +123,14 @@ class Archiver:
             if has_new_entries := self._head.journal_sequence != sequence:
                 entry_time = start_time
             complete_at = self._stores[""].read_time() - (time.monotonic() - start_time)
+            has_progress = publishes_progress and not errors
             if start_time - heartbeat_time >= _HEARTBEAT_INTERVAL_SECONDS:
                 heartbeat_time = start_time
                 for error in errors:
                     _logger.error("buyer_store_not_archived", error=str(error))
                 await asyncio.to_thread(self._writer.require_last_commit)
-                await self._write_markers(names, None if errors else complete_at)
-            elif has_new_entries and not errors:
+                await self._write_markers(names, complete_at if has_progress else None)
+            elif has_new_entries and has_progress:
                 await self._write_markers([""], complete_at)
             is_active = self._head.held_count or start_time - entry_time < _ACTIVE_PERIOD_SECONDS
             await asyncio.gather(
@@ -156,11 +163,23 @@ class Archiver:
             capture = capture or StoreCapture(store, self._objects, archived.position)
             with suppress(ChangeLogGapError):
                 await capture.read_changes()
+                if self._may_undo_history(name, capture):
+                    await self._require_history(name)
                 return capture
         return await self._scan_store(name)
 
-    async def _scan_store(self, name: str) -> StoreCapture:
-        """Find the changes that the store's log lacks, unless the store itself has lost some."""
+    def _may_undo_history(self, name: str, capture: StoreCapture) -> bool:
+        """A store that is emptied or reloaded row by row has no gap in its change log."""
+        rows = capture.rows
+        marker, head = rows.get(self._build_marker_key(name)), rows.get(keys.HEAD_KEY)
+        if capture.runs or RESTORE_MARKER_KEY in rows or (marker and marker.value is None):
+            return True
+        if name or head is None:
+            return False
+        return decode_journal_end(head.value).journal_sequence < self._head.journal_sequence
+
+    async def _require_history(self, name: str) -> None:
+        """Raise if the store `name` is being restored, or lacks changes that the archive has."""
         store, snapshot = self._stores[name], self._writer.snapshot
         await require_complete_restore(name, store)
         if not self._accepts_data_loss and (
@@ -171,6 +190,11 @@ class Archiver:
                 f"{loss}. Restore the store from it, or continue without those changes: "
                 "`lattice ledger archive --once --accept-data-loss`",
             )
+
+    async def _scan_store(self, name: str) -> StoreCapture:
+        """Find the changes that the store's log lacks, unless the store itself has lost some."""
+        store, snapshot = self._stores[name], self._writer.snapshot
+        await self._require_history(name)
         await store.check_integrity()
         capture = StoreCapture(store, self._objects, await store.get_change_position())
         await capture.scan_store(snapshot.iterate_rows(name))

@@ -22,6 +22,7 @@ from lattice_exchange.store.archive.snapshot import (
     describe_store,
     find_saved_document,
     load_snapshot,
+    read_snapshot,
 )
 from lattice_exchange.store.base import DamagedStoreError, Document, Store
 
@@ -49,8 +50,12 @@ async def is_head_stored(store: Store, head: LedgerHead) -> bool:
 
 
 def find_continuation(objects: ObjectStore, saved: SavedStores) -> Snapshot | None:
-    """Return the last state in `objects`, if it is a newer copy of the ledger in `saved`."""
-    snapshot, head = load_snapshot(objects, find_commit_number(objects)), read_saved_head(saved)
+    """Return the last state in `objects`, if it is a newer copy of the ledger in `saved`.
+
+    Raises:
+        LatticeError: `objects` has no readable state, as on an unmounted disk.
+    """
+    snapshot, head = read_snapshot(objects), read_saved_head(saved)
     end = (read_saved_head(snapshot).journal_sequence, snapshot.archived_at)
     is_newer = end > (head.journal_sequence, saved.archived_at)
     return snapshot if is_newer and is_head_saved(snapshot, head) else None
@@ -62,7 +67,7 @@ async def find_archive_progress(store: Store) -> ArchiveProgress | None:
 
 
 async def compare_with_archive(stores: Mapping[str, Store], location: str | None) -> list[str]:
-    """Describe what `stores` lack of the archive at `location`, by default their archiver's."""
+    """Describe what `stores` or the archive at `location`, by default their own, have lost."""
     progress = await find_archive_progress(stores[""])
     if (location := location or (progress.location if progress else None)) is None:
         return []
@@ -73,6 +78,7 @@ async def compare_with_archive(stores: Mapping[str, Store], location: str | None
     if progress is not None and progress.store_name not in stores:  # A buyer store's own file.
         stores = {progress.store_name: stores[""]}
     losses = [await describe_lost_history(snapshot, name, stores[name]) for name in stores]
+    losses.append(await _describe_lost_commits(snapshot, *next(iter(stores.items()))))
     return [loss for loss in losses if loss is not None]
 
 
@@ -103,6 +109,18 @@ async def describe_lost_history(snapshot: Snapshot, name: str, store: Store) -> 
         f"{describe_store(name)} is behind the archive {snapshot.location}: "
         f"it lacks changes that were archived by commit {commit_number}"
     )
+
+
+async def _describe_lost_commits(snapshot: Snapshot, name: str, store: Store) -> str | None:
+    """An archive without its last commits is consistent, so only the store's marker shows it."""
+    key = build_marker_key(snapshot.commit.archive_id, name)
+    if (marker := await store.get_object(key, ArchiveMarker)) is None:
+        return None
+    # It is listed after the marker's read, because an archiver may be running.
+    number = await asyncio.to_thread(find_commit_number, snapshot.objects)
+    if number >= marker.commit_number:
+        return None
+    return f"the archive {snapshot.location} has lost its last commits, from {number + 1} on"
 
 
 def _build_entry_key(head: LedgerHead) -> str:

@@ -1,7 +1,7 @@
 """Restores empty stores from a saved copy, or completes a store that is behind its archive."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
@@ -28,17 +28,53 @@ from lattice_exchange.store.archive.snapshot import (
 from lattice_exchange.store.base import Document, RowChanges, Store
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES
 
+# Present from the load of the head row until `finish_restore` has ended. No archive holds it.
+_UNFINISHED_KEY = "archiver/unfinished-restore"
 
-async def restore_stores(stores: Mapping[str, Store], saved: SavedStores) -> VerificationReport:
+
+class _LoadedState(msgspec.Struct, frozen=True):
+    digest: str
+    archived_at: float
+
+
+async def restore_stores(
+    stores: Mapping[str, Store],
+    saved: SavedStores,
+    finish_restore: Callable[[VerificationReport], Awaitable[VerificationReport]] | None = None,
+) -> VerificationReport:
     """Verify the ledger of `saved` and load it into empty `stores`, or resume doing so.
 
-    Until the end, the head row has `is_restoring`, so the ledger refuses every call.
+    During the load, the head row has `is_restoring`, so the ledger refuses every call.
+    `finish_restore` then runs on the working ledger, and again if it was interrupted.
     """
     if names := set(saved.list_store_names()) - stores.keys():
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"{saved.location} needs a configuration with buyer_stores {sorted(names)}",
         )
+    if await _is_loaded(stores[""], saved):
+        report = await require_consistent_ledger(saved)
+    else:
+        report = await _load_stores(stores, saved)
+    if finish_restore is not None:
+        report = await finish_restore(report)
+    await stores[""].delete_document(_UNFINISHED_KEY)
+    return report
+
+
+async def _is_loaded(store: Store, saved: SavedStores) -> bool:
+    """`saved` can be later than the loaded state, because an archiver may have resumed."""
+    loaded = await store.get_object(_UNFINISHED_KEY, _LoadedState)
+    if loaded is None or await is_restoring("", store):
+        return False
+    return saved.digest == loaded.digest or (
+        isinstance(saved, Snapshot)
+        and saved.archived_at > loaded.archived_at
+        and await describe_lost_history(saved, "", store) is None
+    )
+
+
+async def _load_stores(stores: Mapping[str, Store], saved: SavedStores) -> VerificationReport:
     head_value = await _read_head_value(stores[""])
     if head_value != (placeholder := _encode_placeholder(saved)):
         await _require_empty_stores(stores)
@@ -47,6 +83,7 @@ async def restore_stores(stores: Mapping[str, Store], saved: SavedStores) -> Ver
     await _load_ledger_store(stores[""], saved)
     for name in filter(None, saved.list_store_names()):
         await _load_buyer_store(stores[name], saved, name)
+    await stores[""].put_object(_UNFINISHED_KEY, _LoadedState(saved.digest, saved.archived_at))
     await _load_head(stores[""], saved)
     return report
 

@@ -12,6 +12,13 @@ def resolve_location(location: str, base_directory: Path) -> str:
     return location if "://" in location else str(base_directory.absolute() / location)
 
 
+def is_same_location(first: str, second: str) -> bool:
+    """Return whether `first` and `second` name one archive on this machine."""
+    if "://" in first or "://" in second:
+        return first.rstrip("/") == second.rstrip("/")
+    return Path(first).resolve() == Path(second).resolve()
+
+
 def load_archive_location(config_file: Path) -> str | None:
     """Read the `archive` of an exchange node's file. A file of store settings has none."""
     location = read_config_file(config_file, dict[str, object]).get("archive")
