@@ -4,6 +4,7 @@ Each file records one decision: the problem, the options with their figures, and
 are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs) has one file for each bug.
 
 - [A continuous archive instead of snapshot backups](archive.md)
+- [An independent review of the archive](archive-review.md)
 - [The audit protocol](audit-protocol.md)
 - [Enrollment speed](audit-speed.md)
 - [The baseline](baseline.md)
