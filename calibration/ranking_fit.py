@@ -27,12 +27,14 @@ class RankingFit:
     def __init__(self, samples: Sequence[Sample], metric: Metric, row_means: FloatArray) -> None:
         """Take each sample's result of `average_rows`."""
         terms = (
-            build_ranking_terms(metric, x.scores[metric], means, x.covariates.buyer_row_share)
+            build_ranking_terms(
+                metric, x.measurements[metric].scores, means, x.covariates.buyer_row_share
+            )
             for x, means in zip(samples, row_means, strict=True)
         )
         *columns, inputs = zip(*terms, strict=True)
         fixed_parts, self._shifted_shares, self._log_odds = np.array(columns)
-        self._targets = [sample.true_scores[metric][0] for sample in samples] - fixed_parts
+        self._targets = [sample.get_target_score(metric) for sample in samples] - fixed_parts
         self._names = list(inputs[0])
         self._terms = np.array([[values[name] for name in self._names] for values in inputs])
 

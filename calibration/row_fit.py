@@ -3,17 +3,13 @@
 from collections.abc import Sequence
 
 import numpy as np
-from scipy.special import expit
 
-from calibration.regression import compute_absolute_loss
+from calibration.regression import compute_absolute_loss, compute_network_gradients
 from calibration.row_sample import RowSample, get_typical_settings
 from lattice_exchange.models.adam import Adam
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.constants import (
-    INTERCEPT,
-    SettingsNetwork,
-    evaluate_network,
-)
+from lattice_exchange.valuation.estimation.constants import SettingsNetwork
+from lattice_exchange.valuation.estimation.covariate_network import INTERCEPT, evaluate_network
 from lattice_exchange.valuation.estimation.covariates import Covariates
 from lattice_exchange.valuation.estimation.row_model import (
     RATE_SETTINGS,
@@ -63,7 +59,7 @@ def compute_row_loss(
     Args:
         true_scores: Shape (sample_count, 2). Accuracy and balanced accuracy.
     """
-    terms, outcomes = batch.terms, batch.true_accuracies
+    terms, outcomes = batch.terms, np.nan_to_num(batch.true_accuracies)
     log_odds = compute_competitor_log_odds(terms, settings)
     odds = np.exp(log_odds)
     votes = 1 / (1 + odds.sum(axis=1))
@@ -71,7 +67,7 @@ def compute_row_loss(
     errors = np.matvec(terms.metric_weights, accuracies) + batch.offsets[..., 0] - true_scores
     score_losses, score_slopes = compute_absolute_loss(errors)
     hits, misses = _MIN_ROW_PROBABILITY + accuracies, _MIN_ROW_PROBABILITY + 1 - accuracies
-    row_weights = _ROW_LOSS_WEIGHT * terms.metric_weights[:, 0]
+    row_weights = _ROW_LOSS_WEIGHT * terms.metric_weights[:, 0] * np.isfinite(batch.true_accuracies)
     row_losses = -np.vecdot(row_weights, outcomes * np.log(hits) + (1 - outcomes) * np.log(misses))
 
     slopes = np.vecmat(score_slopes * _METRIC_WEIGHTS, terms.metric_weights)
@@ -141,12 +137,9 @@ def _fit_member(
         outputs = second * output_scales
         settings = evaluate_network(values, first, outputs)
         slopes = compute_row_loss(batch, true_scores[indices], settings)[1] / _BATCH_SIZE
-        sums = values @ first
-        gates = expit(sums)
-        first_gradient = values.T @ (slopes @ outputs[1:].T * gates * (1 + sums * (1 - gates)))
-        second_gradient = np.c_[values[:, 0], sums * gates].T @ slopes * output_scales
+        first_gradient, second_gradient = compute_network_gradients(values, first, outputs, slopes)
         optimizer.apply_gradient(
-            np.concatenate([first_gradient, second_gradient], axis=None),
+            np.concatenate([first_gradient, second_gradient * output_scales], axis=None),
             _LEARNING_RATE * min(1, 1.5 * (1 - step / _STEP_COUNT)),
         )
     return first, second * output_scales

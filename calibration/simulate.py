@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Literal, TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -17,6 +17,8 @@ from calibration.corpus.catalogue import load_market
 from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket, Split
 from calibration.corpus.tasks import Training
 from lattice_exchange.datasets.transform import fit_transform
+from lattice_exchange.privacy.sketch_budget import get_published_rho
+from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.simulation.evidence import (
     PILOT_RHO,
     SellerEvidence,
@@ -25,6 +27,7 @@ from lattice_exchange.simulation.evidence import (
     simulate_sketch,
 )
 from lattice_exchange.simulation.tables import Table, build_table
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.planning import (
     PilotCandidate,
     build_architecture,
@@ -34,9 +37,9 @@ from lattice_exchange.valuation.pilots.start import initialize_plan
 from lattice_exchange.valuation.statistics.context import MarketContext, build_context
 from lattice_exchange.valuation.statistics.segments import add_sketches
 from lattice_exchange.valuation.tasks.baseline import FreeModel, TrainedNetworks
-from lattice_exchange.valuation.tasks.free_alternative import TaskFit, run_task_fit
+from lattice_exchange.valuation.tasks.free_alternative import TaskFit, list_task_fits, run_task_fit
 from lattice_exchange.valuation.tasks.task import PreparedTask, prepare_task
-from lattice_exchange.valuation.types import TaskData
+from lattice_exchange.valuation.types import ReleasedSketch, TaskData
 from testing.caching import load_or_compute
 
 EvidenceLevel = Literal["full", "projected", "sketch"]
@@ -74,7 +77,7 @@ class MarketSimulation:
         if self.is_varied:
             dimension = _VARIED_DIMENSIONS[zlib.crc32(self.name.encode()) % len(_VARIED_DIMENSIONS)]
         # The axes depend on the processor's rounding, and the cached evidence on the axes.
-        transform = self._get_or_compute(
+        transform = self.get_or_compute(
             "transform" + self.suffix, lambda: fit_transform(*reference, max_dimension=dimension)
         )
         return build_context(transform, *reference, self.market.class_count)
@@ -87,7 +90,7 @@ class MarketSimulation:
     def get_evidence(self, seller_id: str, level: EvidenceLevel = "full") -> SellerEvidence:
         """Return the sketch and pilots of `seller_id`. The sketch may list no class."""
         is_projected = level == "projected" and self.context.transform.has_dropped_columns
-        sketch, pilots = self._get_or_compute(
+        sketch, pilots = self.get_or_compute(
             seller_id + "-projected" * is_projected + self.suffix,
             lambda: self._simulate_seller(seller_id, is_projected=is_projected),
         )
@@ -118,7 +121,7 @@ class MarketSimulation:
             return networks
 
         key = f"{baseline.buyer_id}-checks" + "-grouped" * bool(baseline.class_groups)
-        networks = self._get_or_compute(key, train_check_networks)
+        networks = self.get_or_compute(key, train_check_networks)
         return prepare_task(self.context, data, models, networks)
 
     def get_task_models(self, baseline: Training, split: Split) -> dict[TaskFit, FreeModel]:
@@ -130,42 +133,71 @@ class MarketSimulation:
         row_count = len(self.market.buyers[baseline.buyer_id].get_split(split).labels)
         is_in_split = np.argsort(task.validation_labels, kind="stable") < row_count
         search = TaskFit(has_reference=True, tuned_kind="logistic_regression")
+        fits = list_task_fits(baseline.model, self.market.width)
         models = {}
-        # The search depends on no setting of the model, so a buyer's tasks share it.
-        for fit, settings in ((search, None), (TaskFit(has_reference=False), baseline.model)):
+        for fit in (search, *(x for x in fits if not (x.has_reference or x.tuned_kind))):
+            # The search depends on no setting of the model, so a buyer's tasks share it.
+            settings = None if fit == search else baseline.model
             identity = msgspec.json.encode((baseline.class_groups, settings))
-            trained = self._get_or_compute(
-                f"{baseline.buyer_id}-{zlib.crc32(identity):08x}",
+            trained = self.get_or_compute(
+                f"{baseline.buyer_id}-{zlib.crc32(identity, fit.seed):08x}",
                 functools.partial(run_task_fit, self.context, task, fit),
             )
             models[fit] = replace(trained, logits=trained.logits.compress(is_in_split, axis=1))
         return models | {TaskFit(has_reference=True): models[search]}
 
-    def _simulate_seller(self, seller_id: str, *, is_projected: bool) -> SellerEvidence:
-        """Some large sellers have several segments, and pilots on half of their rows."""
-        context, seed = self.context, zlib.crc32(f"{self.name} {seller_id}{self.suffix}".encode())
-        random = np.random.default_rng(seed)
-        table = build_table(context.transform, *self.market.sellers[seller_id].load_rows())
-        segments = [table]
-        if random.random() < _SEGMENTED_SELLER_SHARE and len(table[1]) >= LARGE_SELLER_ROW_COUNT:
-            segments, table = _split_table(table, _SEGMENT_COUNT), _split_table(table, 2)[0]
-        sketch = add_sketches([simulate_sketch(x, context.class_count, random) for x in segments])
+    def simulate_pilots(
+        self,
+        seller_id: str,
+        table: Table,
+        sketch: ReleasedSketch,
+        rho: float,
+        random: np.random.Generator,
+    ) -> list[PilotResult]:
+        """Run one generation of solo pilots on `table`, from `sketch` and with the budget `rho`."""
         if not sketch.counts.any():
-            return sketch, []
+            return []
         table = select_enrolled_rows(table, sketch)
-        architecture = build_architecture(context.transform, context.class_count)
-        if is_projected:
+        architecture = build_architecture(self.context.transform, self.context.class_count)
+        if len(table) == 2:
             architecture = msgspec.structs.replace(architecture, residual_width=0)
         row_count = min(sketch.credited_row_count, len(table[1]))
-        rho = PILOT_RHO * (_MAX_RHO_FACTOR ** random.uniform(-1, 1) if self.is_varied else 1)
         candidate = PilotCandidate(seller_id, seller_id, row_count, rho)
-        return sketch, [
-            simulate_pilot(initialize_plan(context, plan, sketch), {seller_id: table}, random)
+        return [
+            simulate_pilot(initialize_plan(self.context, plan, sketch), {seller_id: table}, random)
             for plan in plan_solo_pilots(candidate, architecture)
         ]
 
-    def _get_or_compute(self, key: str, compute_value: Callable[[], _Value]) -> _Value:
+    def _simulate_seller(self, seller_id: str, *, is_projected: bool) -> SellerEvidence:
+        """Some large sellers have several segments, and pilots on half of their rows.
+
+        With k records a patient, a sketch has 1 / k**2 of the rho, and a step takes one record.
+        """
+        context, seed = self.context, zlib.crc32(f"{self.name} {seller_id}{self.suffix}".encode())
+        random, seller = np.random.default_rng(seed), self.market.sellers[seller_id]
+        table = build_table(context.transform, *seller.load_rows())
+        segments, sketch_rho = [table], None
+        if seller.declares_patients and seller.image_indices is not None:
+            patients = np.unique_all(seller.image_indices)
+            sketch_rho = get_published_rho(len(patients.counts)) / patients.counts.max() ** 2
+            table = select_rows(table, patients.indices)
+        elif random.random() < _SEGMENTED_SELLER_SHARE and len(table[1]) >= LARGE_SELLER_ROW_COUNT:
+            segments, table = _split_table(table, _SEGMENT_COUNT), _split_table(table, 2)[0]
+        sketch = add_sketches(
+            [simulate_sketch(x, context.class_count, random, sketch_rho) for x in segments]
+        )
+        rho = PILOT_RHO * (_MAX_RHO_FACTOR ** random.uniform(-1, 1) if self.is_varied else 1)
+        table = table[:2] if is_projected else table
+        return sketch, self.simulate_pilots(seller_id, table, sketch, rho, random)
+
+    def get_or_compute(self, key: str, compute_value: Callable[[], _Value]) -> _Value:
+        """Return the cached value of `key` for this market."""
         return load_or_compute(self.cache_directory / self.name / f"{key}.pickle", compute_value)
+
+
+def select_rows(table: Table, indices: IntArray) -> Table:
+    """Return the rows of `table` at `indices`."""
+    return cast(Table, tuple(column[indices] for column in table))
 
 
 def _split_table(table: Table, part_count: int) -> list[Table]:

@@ -28,6 +28,8 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Sellers that stay reachable through a node's faults](gateway-faults.md)
 - [The SDK's retries, the local cluster and the console](interfaces.md)
 - [Intervals that hold](intervals.md)
+- [The accuracy of method 6](earlier-accuracy.md)
+- [One model of the error's quantiles](error-model.md)
 - [Inputs that broke similar software](known-failures.md)
 - [How the ledger commits](ledger-commit.md)
 - [One clock for the market](market-clock.md)

@@ -44,6 +44,12 @@ _STRONG_EMBEDDINGS = (
     *("cifar10-dinov2", "plankton-dinov2", "ham10000-dinov2", "scenes-dinov2"),
     *("faces-resnet18", "ham10000-resnet18", "malaria-resnet18"),
 )
+# Few markets of these layouts draw an extreme value, so the error model needs more of them.
+_REPEATED_LAYOUTS = ("scales1", "scales2", "scales3", "narrow_mlp1", "rare_positives1")
+_CHEAP_FAMILIES = (
+    *("boundary", "hypercube", "manifolds", "modes"),
+    *("parts", "shells", "teacher", "trees"),
+)
 _OTHER_RANDOMIZED_REAL_MARKETS = {
     "blood-resnet18": "attenuated2 cameras4 constant_buyer1 penalties2",
     "cifar10-dinov2": "attenuated0 penalties0",
@@ -165,7 +171,9 @@ def _list_randomized_markets() -> list[str]:
                 names.append(f"{family}-{layout}{rotation % 3}")
             elif not is_sealed(family):
                 names.append(f"{family}-{layout}0")
-    return names
+    return names + [
+        f"{family}-{suffix}" for family in _CHEAP_FAMILIES for suffix in _REPEATED_LAYOUTS
+    ]
 
 
 def _format_names(prefixes: Iterable[str], layout: str, count: int) -> list[str]:

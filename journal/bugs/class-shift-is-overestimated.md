@@ -32,7 +32,7 @@ So privacy noise explains nearly all of it on Gaussians, and half on real rows. 
 shift, and measures what the logistic surrogate gains. That was about 0 for a clean seller, 2 for one site, 10 to 16 for
 confounded ones, and negative with random label errors. It counts as far as the distance by class exceeds sampling error and the common
 distance. A saturating function of it lowers the score and widens the interval. I chose its five factors on eight confounded
-markets of four sources, and on corpus markets. [Accuracy](../../docs/accuracy.md#unusual-sellers) has the result on others.
+markets of four sources, and on corpus markets. [Accuracy](../earlier-accuracy.md#unusual-sellers) has the result on others.
 
 **Test.** `test_interval_holds_for_a_seller_whose_classes_come_from_different_cameras`, whose error fell from 3.8 to 0.9
 half-widths, and `test_cameras_that_all_classes_share_need_no_correction`.

@@ -26,4 +26,4 @@ four draws. `test_logit_noise_widens_only_ranking_metrics_on_wide_features` chec
 embeddings. `test_accuracy_intervals_cover_85_percent_of_a_corpus_market` is the expected failure.
 
 **Cost.** On 2,048 features, intervals for AUROC and sensitivity are 25 to 40% wider on average, which can lower a price's cap.
-[Accuracy](../../docs/accuracy.md#method-6) has the prices on held-out markets.
+[Accuracy](../earlier-accuracy.md#method-6) has the prices on held-out markets.

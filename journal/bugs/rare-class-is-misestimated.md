@@ -23,7 +23,7 @@ and that sensitivity for one rare class of eight was covered 63% of the time.
 For a listed class, the released mean, projected on the free model's direction, gives the labels' purity: 0.7 to 1.6 for clean
 classes of 120 rows or more, 0.5 for half-wrong ones, and 0.0 for wrong ones. A pure class moves towards the free model, and an impure one down.
 Accuracy and balanced accuracy only get a wider interval. I fitted the factors by the interval score, on 18 markets with rare classes and about 20
-of the corpus. [Accuracy](../../docs/accuracy.md#unusual-sellers) has the result on others.
+of the corpus. [Accuracy](../earlier-accuracy.md#unusual-sellers) has the result on others.
 
 **Test.** `test_auroc_interval_holds_for_a_seller_with_few_positives`, whose errors fell from 2.5 to 0.3 half-widths or less, and
 `test_auroc_interval_holds_for_a_seller_whose_few_positives_are_mislabelled`, from 5 to 0.5.

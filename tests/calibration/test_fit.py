@@ -1,15 +1,9 @@
 """The fitting procedures recover known constants."""
 
 import numpy as np
-import pytest
-from msgspec.structs import replace
 
-from calibration.interval_fit import COVERAGE, INTERVAL_COVARIATES, IntervalData, fit_interval
 from calibration.row_fit import INPUT_NAMES, compute_row_loss, fit_settings, stack_samples
 from calibration.row_sample import RowSample, get_typical_settings
-from lattice_exchange.valuation.estimation.constants import INTERCEPT
-from lattice_exchange.valuation.estimation.error_sources import ErrorSources
-from lattice_exchange.valuation.estimation.prediction import Prediction
 from lattice_exchange.valuation.estimation.row_model import (
     SHARPNESS_SETTINGS,
     RowTerms,
@@ -18,7 +12,7 @@ from lattice_exchange.valuation.estimation.row_model import (
 )
 from lattice_exchange.valuation.estimation.votes import MARGIN_SETTINGS
 
-SAMPLE_COUNT, SOURCE_COUNT, ROW_COUNT = 6_000, 15, 2_000
+ROW_COUNT = 2_000
 
 
 def draw_rows(rng, true_settings):
@@ -75,46 +69,3 @@ def test_the_network_recovers_a_nonlinear_effect_despite_outliers():
     predicted = np.array(list(map(RowSample.predict_row_means, samples, settings)))[..., 0]
     assert np.std(scores) > 0.02
     assert np.abs(predicted - scores)[~is_training].mean() < 0.005
-
-
-def draw_interval_data(seed, source_deviation=0.0):
-    rng = np.random.default_rng(seed)
-    variances = rng.lognormal(-9, 1.5, (SAMPLE_COUNT, len(ErrorSources._fields)))
-    covariates = rng.normal(size=(SAMPLE_COUNT, len(INTERVAL_COVARIATES)))
-    indices = np.arange(SAMPLE_COUNT) % SOURCE_COUNT
-    scales = np.sqrt((3 * variances[:, 0] + variances[:, 1]) * np.exp(covariates[:, -1]))
-    scales *= np.exp(source_deviation * np.linspace(-1.6, 1.6, SOURCE_COUNT))[indices]
-    errors = np.abs(rng.normal(0, scales))
-    return IntervalData(variances, covariates, errors, indices, np.ones(SAMPLE_COUNT))
-
-
-def find_covered_errors(constants, data):
-    def compute_half_width(variances, covariates):
-        scores = {INTERCEPT: 1.0, **dict(zip(INTERVAL_COVARIATES, covariates, strict=True))}
-        prediction = Prediction(0.5, ErrorSources(*variances), scores, extrapolation=0.0)
-        return prediction.compute_half_width(constants)
-
-    return data.errors <= [*map(compute_half_width, data.variances, data.covariates)]
-
-
-def test_fitted_intervals_cover_new_errors_whether_they_are_small_or_large():
-    constants, data = fit_interval(draw_interval_data(0)), draw_interval_data(1)
-
-    # `between_sources` adds coverage beyond `COVERAGE` on purpose, and has its own test.
-    is_covered = find_covered_errors(replace(constants, between_sources=1.0), data)
-
-    for cause in (data.variances[:, 0], data.covariates[:, -1]):
-        coverages = is_covered[np.argsort(cause)].reshape(3, -1).mean(axis=1)
-        assert coverages == pytest.approx([COVERAGE] * 3, abs=0.04)
-        widened = find_covered_errors(constants, data)[np.argsort(cause)].reshape(3, -1)
-        assert widened.mean(axis=1) == pytest.approx([COVERAGE + 0.02] * 3, abs=0.03)
-
-
-def test_intervals_widen_if_the_scale_of_the_errors_differs_between_sources():
-    equal, unequal = (fit_interval(draw_interval_data(0, deviation)) for deviation in (0, 0.2))
-
-    is_covered = find_covered_errors(unequal, draw_interval_data(1, 0.2))
-
-    assert equal.between_sources < 1.06
-    assert unequal.between_sources == pytest.approx(np.exp(0.75 * 0.2), abs=0.03)
-    assert np.mean(is_covered.reshape(-1, SOURCE_COUNT).mean(axis=0) >= 0.85) >= 0.8

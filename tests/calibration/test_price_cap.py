@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from calibration.price_cap import Case, evaluate_cap, format_report
 
-UNCERTAIN = SimpleNamespace(predicted_gain=10.0, cap_half_width=20.0)
+UNCERTAIN = SimpleNamespace(predicted_gain=10.0, cap_gain=-10.0)
 
 
 def choose_cap(true_gain, honest_margin):

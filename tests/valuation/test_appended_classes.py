@@ -187,7 +187,6 @@ def test_quote_predicts_the_loss_from_an_append_that_merges_labels_and_adds_a_cl
     assert measure_interval_miss(quote.gain_interval, true_gain) < 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the predicted loss is too small")
 def test_logistic_quote_predicts_the_loss_from_an_append_with_a_single_label():
     draw_rows = GaussianClasses(CLASS_COUNT, separation=1.0).draw_records
     reference, first, appended = map(draw_rows, (360, 8_000, 16_000), (SEED + 6, 20, 21))
@@ -201,11 +200,7 @@ def test_logistic_quote_predicts_the_loss_from_an_append_with_a_single_label():
     assert measure_interval_miss(quote.gain_interval, true_gain) == 0
 
 
-# With some draws of the noise, which differ between processors, the intervals hold.
-NOISY_PILOT = pytest.mark.xfail(raises=AssertionError, strict=False, reason="the pilot decides")
-
-
-@pytest.mark.parametrize("width", [32, pytest.param(96, marks=NOISY_PILOT)])
+@pytest.mark.parametrize("width", [32, 96])
 def test_logistic_interval_holds_for_an_append_that_outgrows_its_pilot(width):
     draw_rows = GaussianClasses(CLASS_COUNT, width, 1.7 / width**0.5).draw_records
     reference, train, validation = map(draw_rows, (1_500, 240, 4_000), (SEED + 6, 4, 5))

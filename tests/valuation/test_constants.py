@@ -13,8 +13,6 @@ from lattice_exchange.valuation.estimation.constants import (
     load_constants,
 )
 from lattice_exchange.valuation.estimation.covariates import Covariates
-from lattice_exchange.valuation.estimation.error_sources import ErrorSources
-from lattice_exchange.valuation.estimation.prediction import Prediction
 from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
 
 
@@ -24,7 +22,7 @@ def document():
 
 
 def decode_with_new_digest(document):
-    document["manifest"]["digest"] = compute_digest(document["stages"])
+    document["manifest"]["digest"] = compute_digest(document["stages"], document["error_model"])
     return decode_constants(msgspec.json.encode(document))
 
 
@@ -43,7 +41,7 @@ def test_the_order_of_the_names_has_no_effect(document):
     assert constants.estimator_version == ESTIMATOR_VERSION
 
 
-@pytest.mark.parametrize("field", ["covariates", "settings", "ranking_shifts", "intervals"])
+@pytest.mark.parametrize("field", ["covariates", "settings", "ranking_shifts"])
 def test_constants_that_lack_a_name_are_refused(document, field):
     entries = document["stages"]["logistic"][field]
     name, _ = entries.get("outputs", entries).popitem()
@@ -60,22 +58,16 @@ def test_constants_of_another_method_version_are_refused(document):
 
 
 def test_no_sealed_source_was_fitted():
-    assert set(load_constants().manifest.sources).isdisjoint(SEALED_SOURCES)
+    manifest = load_constants().manifest
+
+    assert {*manifest.stages.sources, *manifest.error_model.sources}.isdisjoint(SEALED_SOURCES)
 
 
 @pytest.mark.parametrize("stage", get_args(Stage))
-def test_beyond_the_validated_range_the_settings_are_held_and_the_interval_widens(stage):
+def test_beyond_the_validated_range_the_settings_are_held(stage):
     constants = load_constants().stages[stage]
     typical = Covariates(**{name: values.mean for name, values in constants.covariates.items()})
     lower, _, upper, _ = constants.covariates["log_row_count"]
     inside, outside = (typical._replace(log_row_count=x) for x in (upper, 2 * upper - lower))
 
-    def compute_half_width(covariates):
-        sources = ErrorSources(*[1e-4] * len(ErrorSources._fields))
-        scores = constants.standardize_covariates(covariates)
-        prediction = Prediction(0.8, sources, scores, constants.measure_extrapolation(covariates))
-        return prediction.compute_half_width(constants.intervals["accuracy"])
-
     assert constants.standardize_covariates(outside) == constants.standardize_covariates(inside)
-    assert constants.measure_extrapolation(inside) == 0
-    assert compute_half_width(outside) > 2 * compute_half_width(inside)

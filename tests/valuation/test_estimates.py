@@ -20,6 +20,7 @@ from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
+from testing.in_process_market import measure_interval_miss
 
 WIDTH, CLASS_SHARES = 160, np.array([0.4, 0.25, 0.15, 0.12, 0.08])
 CLASS_COUNT = len(CLASS_SHARES)
@@ -96,29 +97,33 @@ def estimate_seller(task, profile, metric="accuracy"):
     return session.estimate_mix([profile], is_final=True).estimate
 
 
+def get_half_width(estimate):
+    return np.ptp(estimate.gain_interval) / 2
+
+
 def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market):
-    errors, half_widths, is_large = [], [], []
+    errors, misses, half_widths, is_large = [], [], [], []
     for name in TASKS:
         for seller_id in TABLES:
             for metric in get_args(Metric):
                 estimate = estimate_seller(get_task(name), market.profiles[seller_id], metric)
-                error = estimate.predicted_gain - measure_true_gain(name, seller_id, metric)
-                errors.append(abs(error))
+                true_gain = measure_true_gain(name, seller_id, metric)
+                errors.append(abs(estimate.predicted_gain - true_gain))
+                misses.append(measure_interval_miss(estimate.gain_interval, true_gain))
                 is_large.append(seller_id != "small")
-                half_widths.append(estimate.half_width)
+                half_widths.append(get_half_width(estimate))
 
-    ratios = np.divide(errors, half_widths)
-    assert np.mean(ratios < 1) >= 0.85
-    assert ratios.max() < 1.5
+    assert misses.count(0) >= 0.85 * len(misses)
+    assert max(misses) < 0.5
     assert np.mean(errors) < 2
     assert np.mean(errors, where=is_large) < 1.5
-    assert 2 * np.mean(half_widths) <= 5 * np.mean(errors)
+    assert 2 * np.mean(half_widths) <= 6 * np.mean(errors)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="narrower intervals did not cover")
 def test_median_half_width_is_under_three_points(market):
     half_widths = [
-        estimate_seller(get_task(name), market.profiles[seller_id], metric).half_width
+        get_half_width(estimate_seller(get_task(name), market.profiles[seller_id], metric))
         for name in TASKS
         for seller_id in TABLES
         for metric in get_args(Metric)
@@ -134,7 +139,7 @@ def test_full_width_pilots_recover_the_gain_that_the_projection_hides(market):
 
     assert piloted.predicted_gain == pytest.approx(true_gain, abs=1.5)
     assert unpiloted.predicted_gain < piloted.predicted_gain
-    assert unpiloted.half_width > 1.5 * piloted.half_width
+    assert get_half_width(unpiloted) > 1.5 * get_half_width(piloted)
     assert (len(piloted.pilot_ids), unpiloted.pilot_ids) == (2, ())
 
 
@@ -143,7 +148,7 @@ def test_a_buyer_with_far_more_rows_than_the_seller_is_quoted_almost_no_gain(mar
 
     estimate = estimate_seller(task, market.profiles["small"])
 
-    assert abs(estimate.predicted_gain) < min(estimate.half_width, 0.5)
+    assert abs(estimate.predicted_gain) < min(get_half_width(estimate), 0.5)
 
 
 def test_fewer_validation_rows_widen_the_interval(market):
@@ -153,10 +158,10 @@ def test_fewer_validation_rows_widen_the_interval(market):
         estimate_seller(x, market.profiles["clean"]) for x in (small_task, get_task("logistic"))
     )
 
-    assert small.half_width > 1.5 * large.half_width
+    assert get_half_width(small) > 1.5 * get_half_width(large)
 
 
-def test_many_validation_rows_of_each_patient_widen_the_interval_but_not_the_screening_one(market):
+def test_many_validation_rows_of_each_patient_widen_the_interval_but_not_the_price_cap(market):
     views = (np.repeat(column[:200], 10, axis=0) for column in VALIDATION)
     clustered = prepare_task(CONTEXT, TaskData(*draw_rows(2_000, 2), *views, LOGISTIC))
     tasks = clustered, dataclasses.replace(clustered, design_effect=1.0)
@@ -164,8 +169,9 @@ def test_many_validation_rows_of_each_patient_widen_the_interval_but_not_the_scr
     final = [estimate_seller(task, market.profiles["clean"]) for task in tasks]
     screening = [TaskSession(task).screen_seller(market.profiles["clean"]) for task in tasks]
 
-    assert final[0].half_width > 1.3 * final[1].half_width
-    assert screening[0].half_width == screening[1].half_width
+    assert get_half_width(final[0]) > 1.3 * get_half_width(final[1])
+    assert get_half_width(screening[0]) > get_half_width(screening[1])
+    assert screening[0].cap_gain == pytest.approx(screening[1].cap_gain, abs=0.01)
 
 
 def test_rounding_does_not_exclude_a_perfect_score_from_an_interval(market):

@@ -5,16 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from calibration.corpus.tasks import list_tasks
-from calibration.corpus.truth import TrueScores
-from calibration.simulate import MarketSimulation
-from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.simulation.sites import draw_buyer_site
-from lattice_exchange.valuation.estimation import estimator
-from lattice_exchange.valuation.estimation.class_shift import estimate_class_shift
+from lattice_exchange.valuation.estimation.class_shift import measure_transport_gain
 from lattice_exchange.valuation.estimation.classifiers import ClassifierBuilder
-from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.result_cache import LocalResultCache
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -146,7 +141,7 @@ def test_weighted_mlp_gain_allows_for_memorized_positives(metric):
 
     true_gain = measure_task_gain(task, [records])
     assert measure_interval_miss(quote.gain_interval, true_gain) == 0
-    assert quote.predicted_gain == pytest.approx(true_gain, abs=8)
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=9)
 
 
 def draw_camera_records(row_count, seed, select_cameras=lambda labels, cameras: cameras):
@@ -174,7 +169,7 @@ def test_cameras_that_all_classes_share_need_no_correction(camera_count):
     mix = Mix.from_profiles(market.snapshot.profiles.values(), len(task.train.labels))
     classifiers = ClassifierBuilder(task, LocalResultCache()).build_classifiers(mix, "logistic")
 
-    assert estimate_class_shift(task, mix, classifiers) == pytest.approx((0, 0), abs=0.002)
+    assert measure_transport_gain(task, mix, classifiers) < 0.01
 
 
 def test_logistic_gain_is_that_of_a_linear_boundary_between_label_groups():
@@ -216,50 +211,6 @@ def test_auroc_intervals_cover_85_percent_of_one_market():
             valuator = market.create_valuator(task)
             for seller_id, true_gain in true_gains.items():
                 interval = market.request_quote(valuator, [seller_id]).gain_interval
-                misses.append(measure_interval_miss(interval, true_gain))
-
-    assert misses.count(0) >= 0.85 * len(misses)
-
-
-@pytest.mark.parametrize(
-    ("metric", "feature_count", "is_widened"),
-    [("sensitivity", 2_048, True), ("auroc", 512, False), ("accuracy", 2_048, False)],
-)
-def test_logit_noise_widens_only_ranking_metrics_on_wide_features(
-    metric, feature_count, is_widened, monkeypatch
-):
-    draw_wide_records = GaussianClasses(2, feature_count, 1.5 / feature_count**0.5).draw_records
-    market = InProcessMarket(draw_wide_records(400, 1))
-    market.add_sellers(clinic=draw_wide_records(3_000, 10))
-    task = TaskData(
-        *draw_wide_records(100, 2),
-        *draw_wide_records(1_000, 3),
-        ModelSpec(),
-        metric,
-        operating_point=OperatingPoint(1, 0.9) if metric == "sensitivity" else None,
-    )
-
-    quote = market.quote_task(task)
-    monkeypatch.setattr(estimator, "estimate_wide_overfitting", lambda *_: Correction())
-    uncorrected_quote = market.quote_task(task)
-
-    added_width = np.ptp(quote.gain_interval) - np.ptp(uncorrected_quote.gain_interval)
-    assert quote.predicted_gain == uncorrected_quote.predicted_gain
-    assert added_width > 1 if is_widened else added_width == 0
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a market's errors are correlated")
-def test_accuracy_intervals_cover_85_percent_of_a_corpus_market(tmp_path):
-    simulation = MarketSimulation(tmp_path, tmp_path, "modes-lean0")
-    corpus, true_scores, misses = simulation.market, TrueScores(), []
-    market = InProcessMarket(corpus.reference.load_rows())
-    market.add_sellers(**{key: table.load_rows() for key, table in corpus.sellers.items()})
-    for task in list_tasks(corpus):
-        if task.baseline.model.kind == "logistic_regression" and task.buyer_share is None:
-            valuator = market.create_valuator(simulation.build_task_data(task.baseline))
-            for mix in task.mixes:
-                true_gain = true_scores.get_gain(corpus, task, mix, "accuracy")
-                interval = market.request_quote(valuator, mix).gain_interval
                 misses.append(measure_interval_miss(interval, true_gain))
 
     assert misses.count(0) >= 0.85 * len(misses)

@@ -93,7 +93,7 @@ def test_forged_label_counts_do_not_refute_a_sketch_that_the_pilots_confirm():
     def screen_seller(results):
         profile = market.add_evidence(s=(sketch, results)).snapshot.profiles["s"]
         estimate = market.create_valuator(task).session.screen_seller(profile)
-        return estimate.predicted_gain, estimate.cap_half_width
+        return estimate.predicted_gain, estimate.gain_interval, estimate.cap_gain
 
     forged = screen_seller(list(map(forge_label_counts, pilots)))
 

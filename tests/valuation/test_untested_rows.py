@@ -107,6 +107,6 @@ def test_the_interval_holds_for_a_buyer_that_lacks_classes(profiles, seller_ids,
     estimate = session.estimate_mix(map(profiles.get, seller_ids), is_final=True).estimate
 
     truth = measure_true_gain(TRAIN, VALIDATION, [TABLES[key] for key in seller_ids], LOGISTIC)
-    assert estimate.predicted_gain == pytest.approx(truth.get_gain(metric), abs=estimate.half_width)
+    assert estimate.gain_interval[0] <= truth.get_gain(metric) <= estimate.gain_interval[1]
     # Ranking the six absent classes, or not, makes a difference of 11 points.
     assert metric != "auroc" or abs(estimate.predicted_gain - truth.get_gain(metric)) < 3

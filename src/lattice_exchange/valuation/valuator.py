@@ -213,11 +213,8 @@ class Valuator:
 
     def _compute_interval(self, estimate: Estimate, selection_bias: float) -> tuple[float, float]:
         """Lower only the lower end by `selection_bias`: real training shares the same rows."""
-        gain, half_width = estimate.predicted_gain, estimate.half_width
-        return self._round_interval(
-            gain - selection_bias - half_width - estimate.extensions.lower,
-            gain + half_width + estimate.extensions.upper,
-        )
+        lower, upper = estimate.gain_interval
+        return self._round_interval(lower - selection_bias, upper)
 
     def _round_interval(self, *bounds: float) -> tuple[float, float]:
         """Limit both ends to the gains that leave the score between 0 and 100.

@@ -12,7 +12,6 @@ import numpy as np
 from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.classifiers import LINEAR, Classifiers
-from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.untested_rows import COUNT_MARGIN
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.statistics.distance import compute_transport
@@ -23,29 +22,29 @@ _MIN_VALIDATION_ROW_COUNT = 5
 _HALF_TRANSPORT_GAIN = 0.05
 # Noise of this spectral scale in a covariance hides half of the shift that noise can hide.
 _HALF_COVARIANCE_NOISE = 1.5
-# The last is for rows that are not Gaussian, which even exact evidence does not describe.
-_MAX_SHIFT, _NOISE_HALF_WIDTH, _MODEL_HALF_WIDTH = 0.045, 0.02, 0.04
+_MAX_SHIFT = 0.045
 
 
-def estimate_class_shift(task: PreparedTask, mix: Mix, classifiers: Classifiers) -> Correction:
-    """Lower the score by a function of what the logistic surrogate gains on transported rows."""
+def measure_transport_gain(task: PreparedTask, mix: Mix, classifiers: Classifiers) -> float:
+    """Return what the logistic surrogate gains on rows moved to the sellers' class means."""
     displacements, excess_share = _measure_excess_distance(task, mix)
     if not excess_share:
-        return Correction()
+        return 0.0
     logits, scorer = classifiers.voters[LINEAR], task.scorer
     offsets = (classifiers.linear_weights[:, :-1] @ displacements.T).astype(np.float32)
     transported = logits + offsets.take(task.validation_classes, axis=1)
     before, after = (scorer.compute_score(compute_softmax(x)) / 100 for x in (logits, transported))
-    gain = excess_share * max(after - before, 0)
-    saturation = gain**2 / (gain**2 + _HALF_TRANSPORT_GAIN**2)
-    noise = np.average([x.sketch_noise for x in mix.profiles], weights=mix.seller_masses)
-    hidden_share = float(
-        noise / (noise + _HALF_COVARIANCE_NOISE / math.sqrt(displacements.shape[1]))
-    )
-    return Correction(
-        -saturation * _MAX_SHIFT * hidden_share,
-        saturation * (_MODEL_HALF_WIDTH + _NOISE_HALF_WIDTH * hidden_share),
-    )
+    return excess_share * max(after - before, 0)
+
+
+def estimate_class_shift(task: PreparedTask, mix: Mix, transport_gain: float) -> float:
+    """Return the change of the score for the result of `measure_transport_gain`."""
+    if not transport_gain:
+        return 0.0
+    saturation = transport_gain**2 / (transport_gain**2 + _HALF_TRANSPORT_GAIN**2)
+    noise = float(np.average([x.sketch_noise for x in mix.profiles], weights=mix.seller_masses))
+    half_noise = _HALF_COVARIANCE_NOISE / math.sqrt(task.validation_blocks.dimension)
+    return -saturation * _MAX_SHIFT * noise / (noise + half_noise)
 
 
 def _measure_excess_distance(task: PreparedTask, mix: Mix) -> tuple[FloatArray, float]:

@@ -37,7 +37,6 @@ from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.statistics.density import SiteDensity
-from lattice_exchange.valuation.tasks.baseline import FreeModel
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 Stage = Literal["logistic_screening", "logistic", "mlp_screening", "mlp"]
@@ -163,17 +162,9 @@ class ClassifierBuilder:
         return pack_floats(np.log(probabilities + math.exp(_MIN_LOG_PROBABILITY)))
 
     @cached_property
-    def _free_model(self) -> FreeModel:
-        return next(
-            model
-            for model in self._task.free_models
-            if model.spec.kind == "logistic_regression" and model.spec.has_reference
-        )
-
-    @cached_property
     def _free_logits(self) -> FloatArray:
         """The free logistic model's logits for classes of equal frequency."""
-        model = self._free_model
+        model = self._task.free_logistic_model
         log_priors = (1 - model.spec.class_weight_exponent) * np.log1p(model.class_counts)
         return pack_floats(model.logits - log_priors.astype(np.float32)[:, None])
 
@@ -183,7 +174,7 @@ class ClassifierBuilder:
             density = SiteDensity.from_moments(self._task.validation_moments)
             return _BuyerPredictions(
                 density.compute_log_density(self._task.validation_blocks),
-                measure_dropped_columns(self._task, self._free_model.logits),
+                measure_dropped_columns(self._task, self._task.free_logistic_model.logits),
             )
 
         return self._cache.get_or_compute(("buyer_predictions",), evaluate_buyer)

@@ -2,44 +2,33 @@
 
 import functools
 import hashlib
-import math
 from collections.abc import Iterable, Mapping
 from importlib import resources
-from typing import Annotated, NamedTuple, TypeAlias, get_args
+from typing import get_args
 
 import msgspec
 import numpy as np
-from scipy.special import expit
 
-from lattice_exchange.models.compilation import Doubles, build_array_type, compile_kernel
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import Stage
+from lattice_exchange.valuation.estimation.covariate_network import (
+    INTERCEPT,
+    CovariateRange,
+    evaluate_network,
+    standardize_values,
+)
 from lattice_exchange.valuation.estimation.covariates import Covariates
-from lattice_exchange.valuation.estimation.error_sources import ErrorSources
+from lattice_exchange.valuation.estimation.error_model import OUTPUT_NAMES, ErrorModel
 from lattice_exchange.valuation.estimation.row_model import SETTING_NAMES
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
 
 CONSTANTS_FILE_NAME = "constants.json"
-METHOD_VERSION = 6
+METHOD_VERSION = 7
 """Increase it with any change to the code that changes estimates or needs new constants."""
 
-# Scores saturate here, so that a few extreme mixes do not determine a covariate's effect.
-_MAX_STANDARD_SCORE = 3.0
-
-INTERCEPT, NOVELTY = "intercept", "novelty"
 Coefficients = dict[str, float]
-_SCORE_NAMES = (*Covariates._fields, INTERCEPT, NOVELTY)
-_Ranges: TypeAlias = Annotated[FloatArray, build_array_type(np.float64, 2)]
-
-
-class CovariateRange(NamedTuple):
-    """The values of one covariate on which the constants were validated."""
-
-    lower: float
-    mean: float
-    upper: float
-    deviation: float
+_SCORE_NAMES = (*Covariates._fields, INTERCEPT)
 
 
 class SettingsNetwork(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -64,27 +53,6 @@ class SettingsNetwork(msgspec.Struct, frozen=True, forbid_unknown_fields=True, d
         return evaluate_network(values, *self._matrices).astype(np.float32)
 
 
-def evaluate_network(values: FloatArray, inputs: FloatArray, outputs: FloatArray) -> FloatArray:
-    """Apply a `SettingsNetwork`, given as matrices. Its activation is the SiLU."""
-    sums = values @ inputs
-    return np.asarray(outputs[0] + sums * expit(sums) @ outputs[1:])
-
-
-class IntervalConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Factors from variances to the half-width of a 90% interval.
-
-    Attributes:
-        sources: One for each field of `ErrorSources`.
-        log_scale: The log of a factor of the half-width, by standard score.
-        between_sources: A further factor, because the scale of the errors differs between image
-            sets in ways that no covariate shows.
-    """
-
-    sources: Coefficients
-    log_scale: Coefficients
-    between_sources: float
-
-
 class StageConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     """The constants of one stage.
 
@@ -95,51 +63,34 @@ class StageConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True, di
     covariates: dict[str, CovariateRange]
     settings: SettingsNetwork
     ranking_shifts: dict[Metric, Coefficients]
-    intervals: dict[Metric, IntervalConstants]
 
     def standardize_covariates(self, covariates: Covariates) -> dict[str, float]:
         """Return the standard scores of `covariates`, after clipping them to their ranges.
 
-        `INTERCEPT` is 1, and `NOVELTY` is the scores' root mean square, minus 1.
+        `INTERCEPT` is 1.
         """
-        scores = _standardize_values(np.array(covariates), self._ranges).tolist()
-        novelty = math.hypot(*scores) / math.sqrt(len(scores)) - 1
-        return dict(zip(_SCORE_NAMES, (*scores, 1.0, novelty), strict=True))
-
-    def measure_extrapolation(self, covariates: Covariates) -> float:
-        """Return the largest distance of a covariate from its range, in units of that range."""
-        return _measure_distance(np.array(covariates), self._ranges)
+        scores = standardize_values(np.array(covariates), self._ranges).tolist()
+        return dict(zip(_SCORE_NAMES, (*scores, 1.0), strict=True))
 
     @functools.cached_property
     def _ranges(self) -> FloatArray:
         return np.array([self.covariates[name] for name in Covariates._fields], float)
 
 
-@compile_kernel
-def _standardize_values(values: Doubles, ranges: _Ranges) -> FloatArray:
-    scores = np.empty(len(values))
-    for index, value in enumerate(values):
-        lower, mean, upper, deviation = ranges[index]
-        score = (min(max(value, lower), upper) - mean) / deviation
-        scores[index] = _MAX_STANDARD_SCORE * math.tanh(score / _MAX_STANDARD_SCORE)
-    return scores
+class FittedMarkets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The corpus markets that one fit read."""
 
-
-@compile_kernel
-def _measure_distance(values: Doubles, ranges: _Ranges) -> float:
-    distance = 0.0
-    for index, value in enumerate(values):
-        lower, _, upper, _ = ranges[index]
-        distance = max(distance, max(lower - value, value - upper) / max(upper - lower, 0.1))
-    return distance
+    sources: list[str]
+    layouts: list[str]
+    market_count: int
 
 
 class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What the constants were fitted with and on. `digest` is the result of `compute_digest`."""
 
     method_version: int
-    sources: list[str]
-    market_count: int
+    stages: FittedMarkets
+    error_model: FittedMarkets
     digest: str
 
 
@@ -148,6 +99,7 @@ class Constants(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     manifest: Manifest
     stages: dict[Stage, StageConstants]
+    error_model: ErrorModel
 
     @property
     def estimator_version(self) -> str:
@@ -160,9 +112,9 @@ def apply_coefficients(coefficients: Coefficients, values: Mapping[str, float]) 
     return float(sum(factor * values[name] for name, factor in coefficients.items()))
 
 
-def compute_digest(stages: Mapping[Stage, StageConstants]) -> str:
-    """Return the SHA-256 of the names and values in `stages`, whatever their order."""
-    return hashlib.sha256(msgspec.msgpack.encode(stages, order="sorted")).hexdigest()
+def compute_digest(stages: Mapping[Stage, StageConstants], error_model: ErrorModel) -> str:
+    """Return the SHA-256 of the names and values in the arguments, whatever their order."""
+    return hashlib.sha256(msgspec.msgpack.encode((stages, error_model), order="sorted")).hexdigest()
 
 
 @functools.cache
@@ -175,15 +127,15 @@ def decode_constants(content: bytes) -> Constants:
     """Decode a constants file, or raise ValueError if it does not fit its manifest or this code."""
     constants = msgspec.json.decode(content, type=Constants)
     _require_equal("method_version", [constants.manifest.method_version], [METHOD_VERSION])
-    _require_equal("digest", [constants.manifest.digest], [compute_digest(constants.stages)])
+    model = constants.error_model
+    _require_equal("digest", [constants.manifest.digest], [compute_digest(constants.stages, model)])
+    _require_equal("error_model inputs", model.inputs, [INTERCEPT, *model.covariates])
+    _require_equal("error_model outputs", model.outputs, OUTPUT_NAMES)
     _require_equal("stages", constants.stages, get_args(Stage))
     for name, stage in constants.stages.items():
         _require_equal(f"{name} covariates", stage.covariates, Covariates._fields)
         _require_equal(f"{name} settings", stage.settings.outputs, SETTING_NAMES)
         _require_equal(f"{name} ranking_shifts", stage.ranking_shifts, RANKING_METRICS)
-        _require_equal(f"{name} intervals", stage.intervals, get_args(Metric))
-        for metric, interval in stage.intervals.items():
-            _require_equal(f"{name} {metric} sources", interval.sources, ErrorSources._fields)
     return constants
 
 

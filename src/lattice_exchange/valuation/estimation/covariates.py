@@ -200,12 +200,12 @@ def describe_mix(
         log_temperature=math.log(rows.temperature),
         dropped_signal=math.sqrt(classifiers.dropped_signal),
         buyer_influence=compute_sum(classifiers.buyer_influence) / len(task.scorer.labels),
-        surrogate_softness=_compute_log_odds(rows.surrogate_probability) - log_odds,
+        surrogate_softness=compute_log_odds(rows.surrogate_probability) - log_odds,
         sketch_error_rate=errors.sketch,
         seller_error_rate=errors.overall,
         root_random_error_rate=math.sqrt(errors.random),
         capacity=capacity,
-        memorization_effect=capacity * (_compute_log_odds(rows.teachers_probability) - log_odds),
+        memorization_effect=capacity * (compute_log_odds(rows.teachers_probability) - log_odds),
         fitted_sketch_errors=capacity * errors.sketch,
         fitted_label_errors=capacity * errors.random,
     )
@@ -314,13 +314,14 @@ def _describe_class_evidence(
     }
 
 
-def _compute_log_odds(accuracy: float) -> float:
+def compute_log_odds(accuracy: float) -> float:
+    """Return the log odds of `accuracy`, with a margin that keeps them finite."""
     return math.log((accuracy + 0.01) / (1.01 - accuracy))
 
 
 def _compare_classifiers(rows: RowStatistics) -> dict[str, float]:
     accuracies, disagreements = rows.accuracies.tolist(), rows.disagreements.tolist()
-    log_odds, error_rate = [*map(_compute_log_odds, accuracies)], 1 - accuracies[SURROGATE]
+    log_odds, error_rate = [*map(compute_log_odds, accuracies)], 1 - accuracies[SURROGATE]
     covariates = {"surrogate_error_rate": error_rate, "surrogate_log_odds": log_odds[SURROGATE]}
     for voter in (TEACHERS, FREE, BASELINE, LINEAR):
         advantage = math.tanh(log_odds[voter] - log_odds[SURROGATE])

@@ -9,34 +9,33 @@ import math
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # Between these values of `_measure_norm_spread`, the factor of recall * (1 - recall) grows.
 _NORM_SPREADS, _LOSS_FACTORS = (0.4, 0.8), (0.0, 1.05)
 # The other classes regain a part of the loss.
-_LOSS_SHIFT, _LOSS_WIDTH = 0.7, 0.7
+_LOSS_SHIFT = 0.7
 _NORMAL_INTERQUARTILE_RANGE = 1.349
 
 
 def correct_absent_recalls(
     task: PreparedTask, absence: FloatArray, row_accuracies: FloatArray
-) -> tuple[FloatArray, Correction]:
-    """Return the lowered `row_accuracies`, and the correction of the task's metric.
+) -> tuple[FloatArray, float]:
+    """Return the lowered `row_accuracies`, and the change of the task's metric.
 
     Args:
         absence: See `ClassRarity`.
     """
     if not absence.any():
-        return row_accuracies, Correction()
+        return row_accuracies, 0.0
     labels, class_count = task.scorer.labels, task.class_count
     row_counts = np.maximum(np.bincount(labels, minlength=class_count), 1)
     recalls = np.bincount(labels, row_accuracies, class_count) / row_counts
     factor = np.interp(_measure_norm_spread(task), _NORM_SPREADS, _LOSS_FACTORS)
     losses = row_accuracies * (factor * absence * (1 - recalls)).astype(np.float32)[labels]
     loss = 0.0 if task.scorer.metric in RANKING_METRICS else float(losses @ task.scorer.row_weights)
-    return row_accuracies - losses, Correction(-_LOSS_SHIFT * loss, _LOSS_WIDTH * loss)
+    return row_accuracies - losses, -_LOSS_SHIFT * loss
 
 
 def _measure_norm_spread(task: PreparedTask) -> float:

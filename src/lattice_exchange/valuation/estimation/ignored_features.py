@@ -6,25 +6,23 @@ The factors are fitted: see journal/bugs/constant-reference-features.md.
 
 import numpy as np
 
-from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.gaussian_classifiers import (
     Advantage,
     cross_validate_logits,
 )
-from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-# Multiply that signal. The interval spans sellers without it, and sellers with all of it.
-_SHIFT, _HALF_WIDTH = 0.7, 0.8
+# The expected share of that signal that the sellers' records have.
+_SIGNAL_SHARE = 0.7
 
 
 def estimate_ignored_signal(
-    task: PreparedTask, mix: Mix, cache: ResultCache, predicted_score: float
-) -> Correction:
-    """Measure what those features add to a linear classifier of the validation rows."""
+    task: PreparedTask, cache: ResultCache, predicted_score: float
+) -> float:
+    """Return the part of those features' signal that is expected if all rows are the sellers'."""
     if not task.validation_ignored_features.size:
-        return Correction()
+        return 0.0
 
     def measure_advantage() -> Advantage:
         inputs = task.validation_inputs[:, :-1]
@@ -33,5 +31,4 @@ def estimate_ignored_signal(
         return Advantage.from_logits(task, logits)
 
     advantage = cache.get_or_compute(("ignored_feature_advantage",), measure_advantage)
-    gain = float(mix.loss_shares.sum()) * advantage.compute_shortfall(predicted_score)
-    return Correction(_SHIFT * gain, _HALF_WIDTH * gain)
+    return _SIGNAL_SHARE * advantage.compute_shortfall(predicted_score)

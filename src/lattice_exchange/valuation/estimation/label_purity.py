@@ -1,35 +1,13 @@
-"""How much of a class's signal the sellers' labels keep, and the uncertainty that its loss adds."""
+"""How much of a class's signal the sellers' labels keep."""
 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.classifiers import Classifiers
-from lattice_exchange.valuation.estimation.correction import Correction
-from lattice_exchange.valuation.estimation.scores import RANKING_METRICS, ClassifierScores
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # The prior of a class's purity has the mean 1.
 _PURITY_DEVIATION = 0.5
-# A lower purity mostly means swapped classes, whose signal is strong.
-_MIN_SIGNAL_SHARE = 0.25
-# See journal/bugs/intervals-miss-on-some-markets.md.
-_HIDDEN_SPREAD_WIDTH = 0.4
-
-
-def estimate_weak_signal(
-    task: PreparedTask, mix: Mix, classifiers: Classifiers, scores: ClassifierScores
-) -> Correction:
-    """Widen a ranking metric's interval, because privacy noise hides more of a weaker signal.
-
-    `scores.privacy_noise` counts rows, but each is worth only the square of its labels' purity.
-    """
-    if (scorer := task.scorer).metric not in RANKING_METRICS:
-        return Correction()
-    purity = measure_purity(task, mix, classifiers.free_weights)[scorer.labels] @ scorer.row_weights
-    noise, score = scores.privacy_noise, scores.scores["surrogate"]
-    hidden_share = noise / (noise + (1 - noise) * max(float(purity), _MIN_SIGNAL_SHARE) ** 2)
-    return Correction(0.0, _HIDDEN_SPREAD_WIDTH * abs((hidden_share - noise) * score * (1 - score)))
 
 
 def measure_purity(task: PreparedTask, mix: Mix, free_weights: FloatArray) -> FloatArray:

@@ -8,8 +8,8 @@ import math
 
 import numpy as np
 
-from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.scores import ClassifierScores
+from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # The share of the teachers' advantage over the linear surrogate that can be lost at these widths.
 _LOG_WIDTHS, _LOST_SHARES = (math.log(16), math.log(32)), (0.36, 0.0)
@@ -17,14 +17,11 @@ _LOG_WIDTHS, _LOST_SHARES = (math.log(16), math.log(32)), (0.36, 0.0)
 _CLASS_COUNTS, _EXPECTED_SHARES = (6, 12), (0.3, 0.85)
 
 
-def estimate_capacity_loss(
-    hidden_units: int, class_count: int, scores: ClassifierScores
-) -> Correction:
-    """Lower the score by a share of the nonlinear gain that the teachers show.
-
-    The loss varies between data sets, so the interval covers both no loss and the whole loss.
-    """
+def estimate_capacity_loss(task: PreparedTask, scores: ClassifierScores) -> float:
+    """Lower the score by a share of the nonlinear gain that the teachers show."""
     advantage = max(scores.scores["teachers"] - scores.scores["linear"], 0)
-    loss = advantage * float(np.interp(math.log(hidden_units), _LOG_WIDTHS, _LOST_SHARES))
-    share = float(np.interp(class_count, _CLASS_COUNTS, _EXPECTED_SHARES))
-    return Correction(-share * loss, max(share, 1 - share) * loss)
+    loss = advantage * float(
+        np.interp(math.log(task.model.hidden_units), _LOG_WIDTHS, _LOST_SHARES)
+    )
+    share = float(np.interp(len(task.scorer.class_slices), _CLASS_COUNTS, _EXPECTED_SHARES))
+    return -share * loss

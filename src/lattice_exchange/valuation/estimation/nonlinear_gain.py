@@ -10,7 +10,6 @@ from functools import partial
 
 import numpy as np
 
-from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.gaussian_classifiers import (
     Advantage,
     cross_validate_logits,
@@ -25,8 +24,6 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 _RANKS = (0, 2, 8)
 # Between these numbers of noise-free rows, an MLP pilot learns the classes' shapes.
 _LOG_PILOT_ROW_COUNTS = math.log(300), math.log(1_500)
-# Multiply the gain that the sketches show, and the further gain that the validation rows show.
-_SKETCH_WIDTH, _HIDDEN_WIDTH = 0.7, 1.5
 # The expected share of the sketches' gain at these predicted gains. The prediction for a harmful
 # seller is low for other reasons than a linear teacher.
 _PREDICTED_GAINS, _EXPECTED_SHARES = (-0.05, 0.0), (0.35, 1.0)
@@ -34,30 +31,20 @@ _PREDICTED_GAINS, _EXPECTED_SHARES = (-0.05, 0.0), (0.35, 1.0)
 
 def estimate_nonlinear_gain(
     task: PreparedTask, mix: Mix, cache: ResultCache, predicted_score: float
-) -> Correction:
-    """Add the sketches' gain. Widen by the validation set's, which privacy noise cannot hide."""
-    shift = hidden_gain = 0.0
+) -> float:
+    """Return the expected part of the gain that the sketches show beyond `predicted_score`."""
+    gain = 0.0
     for profile, loss_share in zip(mix.profiles, mix.loss_shares.tolist(), strict=True):
-        if share := loss_share * _compute_unseen_share(profile):
-            sketch_gain = cache.get_or_compute(
+        if share := loss_share * compute_unseen_share(profile):
+            advantage = cache.get_or_compute(
                 ("sketch_advantage", profile.evidence_id), partial(_measure_sketch, task, profile)
-            ).compute_shortfall(predicted_score)
-            advantage = get_validation_advantage(task, cache)
-            validation_gain = advantage.compute_shortfall(predicted_score)
-            shift += share * sketch_gain
-            hidden_gain += share * max(validation_gain - sketch_gain, 0)
-    half_width = math.hypot(_SKETCH_WIDTH * shift, _HIDDEN_WIDTH * hidden_gain)
+            )
+            gain += share * advantage.compute_shortfall(predicted_score)
     predicted_gain = predicted_score - task.baseline_score / 100
-    expected_share = float(np.interp(predicted_gain, _PREDICTED_GAINS, _EXPECTED_SHARES))
-    return Correction(expected_share * shift, half_width)
+    return float(np.interp(predicted_gain, _PREDICTED_GAINS, _EXPECTED_SHARES)) * gain
 
 
-def get_validation_advantage(task: PreparedTask, cache: ResultCache) -> Advantage:
-    """Return that of a quadratic classifier which is cross-validated on the validation rows."""
-    return cache.get_or_compute(("validation_advantage",), partial(_measure_validation_rows, task))
-
-
-def _compute_unseen_share(profile: SellerProfile) -> float:
+def compute_unseen_share(profile: SellerProfile) -> float:
     """Return the share of the nonlinear gain that the seller's MLP pilot does not show."""
     if (pilot := profile.pilots.mlp) is None:
         return 1.0
@@ -74,6 +61,7 @@ def _measure_sketch(task: PreparedTask, profile: SellerProfile) -> Advantage:
     return Advantage.from_logits(task, logits)
 
 
-def _measure_validation_rows(task: PreparedTask) -> Advantage:
+def measure_validation_advantage(task: PreparedTask) -> Advantage:
+    """Return that of a quadratic classifier which is cross-validated on the validation rows."""
     logits = cross_validate_logits(task, task.validation_inputs[:, :-1], _RANKS)
     return Advantage.from_logits(task, logits)

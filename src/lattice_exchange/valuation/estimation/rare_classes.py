@@ -12,11 +12,10 @@ from typing import NamedTuple
 import numpy as np
 
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.class_counts import ClassCounts
 from lattice_exchange.valuation.estimation.classifiers import BASELINE, FREE, SURROGATE, Classifiers
-from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.covariates import MixDescription
 from lattice_exchange.valuation.estimation.label_purity import measure_purity
 from lattice_exchange.valuation.estimation.scores import ABSENT_CLASS_VALUES, RANKING_METRICS
@@ -29,22 +28,12 @@ _LOG_RARE_SIZES = math.log(0.04), math.log(0.5)
 # Shifts of a ranking metric.
 _ABSENT_GAIN_SHARE, _HIDDEN_GAP_SHARE, _HIDDEN_SPREAD_SHARE = 0.8, 0.65, 0.1
 _IMPURE_SPREAD_SHARE = 0.9
-# Its half-widths.
-_ABSENT_GAIN_WIDTH, _ABSENT_SPREAD_WIDTH = 0.6, 0.35
-_HIDDEN_GAP_WIDTH, _HIDDEN_SPREAD_WIDTH, _IMPURE_WIDTH = 0.3, 0.4, 0.3
-# The half-widths of the other metrics: for an absent class's spread, and a listed one's range.
-_RECALL_WIDTHS: dict[Metric, tuple[float, float]] = {
-    "accuracy": (0.2, 1.2),
-    "balanced_accuracy": (0.7, 0.2),
-}
 # The correction of class weights counts a class fully from this rarity.
 _FULL_RARITY = 0.25
 # The surrogate has only the buyer's rows of an unlisted class, and already memorizes those.
 _UNLISTED_EXPONENT_SHARE = 0.25
 # A class counts as listed from this share of its rows at sellers that list it.
 _MIN_LISTED_SHARE = 0.5
-# Even without a gap, the threshold is uncertain. This is a factor of sqrt(score * (1 - score)).
-_THRESHOLD_WIDTH = 0.09
 
 
 class _WeightFactors(NamedTuple):
@@ -58,7 +47,6 @@ class _WeightFactors(NamedTuple):
         capacity_slope: The factor of the square root of `Covariates.capacity`.
         second_class_offset: For a second rare class. Long-tailed tasks show little of the change.
         shift_shares: The full shift, as a share of the gap, for an unlisted and a listed class.
-        width_shares: The same for the half-width.
     """
 
     sign: int
@@ -67,14 +55,11 @@ class _WeightFactors(NamedTuple):
     capacity_slope: float
     second_class_offset: float
     shift_shares: tuple[float, float]
-    width_shares: tuple[float, float]
 
 
 _WEIGHT_FACTORS: dict[Metric, _WeightFactors] = {
-    "accuracy": _WeightFactors(1, (-0.1, 0.5), (3.3, 4.3), 2.9, -1.0, (0.9, 1.0), (0.4, 0.4)),
-    "balanced_accuracy": _WeightFactors(
-        -1, (0.2, 0.9), (2.1, 5.1), 2.5, -2.5, (0.1, 0.45), (0.8, 0.35)
-    ),
+    "accuracy": _WeightFactors(1, (-0.1, 0.5), (3.3, 4.3), 2.9, -1.0, (0.9, 1.0)),
+    "balanced_accuracy": _WeightFactors(-1, (0.2, 0.9), (2.1, 5.1), 2.5, -2.5, (0.1, 0.45)),
 }
 
 
@@ -105,6 +90,12 @@ class ClassRarity(NamedTuple):
     rarity: FloatArray
     absence: FloatArray
 
+    @property
+    def boundary_indices(self) -> IntArray:
+        """For each class, the one that determines its boundary: itself, or the rarer of two."""
+        class_count = len(self.sizes)
+        return np.full(2, self.sizes.argmin()) if class_count == 2 else np.arange(class_count)
+
 
 def measure_rarity(counts: ClassCounts, untested: UntestedRows) -> ClassRarity:
     """Compare each class's expected rows with those of the mean class."""
@@ -121,72 +112,47 @@ def estimate_rare_classes(
     classifiers: Classifiers,
     *,
     description: MixDescription,
-    untested: UntestedRows,
+    class_rarity: ClassRarity,
     voter_values: FloatArray,
     predicted_score: float,
-) -> Correction:
-    """Correct `predicted_score`. Take the row values of `score_classifiers` as `voter_values`."""
-    counts, scorer = classifiers.counts, task.scorer
-    sizes, rarity, absent = measure_rarity(counts, untested)
+) -> float:
+    """Return the change of `predicted_score`. `voter_values` are from `score_classifiers`."""
+    scorer, (sizes, rarity, absent) = task.scorer, class_rarity
     if not rarity.any():
-        return Correction()
+        return 0.0
+    if scorer.metric not in RANKING_METRICS:
+        if task.model.kind != "mlp" or task.model.class_weight is None:
+            return 0.0
+        return _correct_class_weights(
+            scorer,
+            classifiers,
+            sizes=sizes,
+            rarity=rarity,
+            capacity=description.covariates.capacity,
+            predicted_score=predicted_score,
+        )
     hidden = rarity * description.classes.privacy_noise
     weights, *totals = (
         np.bincount(scorer.labels, scorer.row_weights * values, task.class_count)
         for values in (1, *voter_values[[SURROGATE, FREE, BASELINE]])
     )
-    # Two classes have one boundary, which the evidence about the rare one determines.
-    indices = np.full(2, sizes.argmin()) if task.class_count == 2 else slice(None)
+    indices = class_rarity.boundary_indices
     purity = measure_purity(task, mix, classifiers.free_weights)[indices]
     classes = _RareClasses(weights * absent[indices], weights * hidden[indices], purity)
     class_values = np.clip(totals / np.maximum(weights, 1e-12), 0, 1)
-    if scorer.metric in RANKING_METRICS:
-        return _correct_ranking(classes, class_values, ABSENT_CLASS_VALUES[scorer.metric])
-    widening = _widen_recalls(classes, class_values, scorer.metric)
-    if task.model.kind != "mlp" or task.model.class_weight is None:
-        return widening
-    shift, half_width = _correct_class_weights(
-        scorer,
-        classifiers,
-        sizes=sizes,
-        rarity=rarity,
-        capacity=description.covariates.capacity,
-        predicted_score=predicted_score,
-    )
-    return Correction(shift, math.hypot(half_width, widening.half_width))
+    return _correct_ranking(classes, class_values, ABSENT_CLASS_VALUES[scorer.metric])
 
 
-def _correct_ranking(classes: _RareClasses, values: FloatArray, chance_value: float) -> Correction:
+def _correct_ranking(classes: _RareClasses, values: FloatArray, chance_value: float) -> float:
     """Move an absent class towards the baseline, and a pure listed one towards the free model."""
     (absent, hidden, purity), (surrogate, free, baseline) = classes, values
     gap, spread = np.maximum(free - surrogate, 0), surrogate * (1 - surrogate)
     impure = hidden * (1 - purity) ** 2
-    shift = (
+    return float(
         hidden * purity**2 @ (_HIDDEN_GAP_SHARE * gap + _HIDDEN_SPREAD_SHARE * spread)
         - _IMPURE_SPREAD_SHARE * impure @ (surrogate - chance_value).clip(0, spread)
         - _ABSENT_GAIN_SHARE * absent @ np.maximum(surrogate - baseline, 0)
     )
-    half_width = math.hypot(
-        _ABSENT_GAIN_WIDTH * absent @ np.maximum(free - baseline, 0),
-        _ABSENT_SPREAD_WIDTH * absent @ (baseline * (1 - baseline)),
-        _HIDDEN_GAP_WIDTH * hidden @ gap,
-        _HIDDEN_SPREAD_WIDTH * hidden @ spread,
-        _IMPURE_WIDTH * impure.sum(),
-    )
-    return Correction(float(shift), half_width)
-
-
-def _widen_recalls(classes: _RareClasses, recalls: FloatArray, metric: Metric) -> Correction:
-    """A rare class's threshold is uncertain, most where some classifier has half of its rows."""
-    lowest, highest = recalls.min(axis=0), recalls.max(axis=0)
-    central = np.clip(0.5, lowest, highest)
-    spread, (absent_width, range_width) = central * (1 - central), _RECALL_WIDTHS[metric]
-    half_width = math.hypot(
-        absent_width * classes.absent @ spread,
-        range_width * classes.hidden @ (highest - lowest),
-        _HIDDEN_SPREAD_WIDTH * classes.hidden @ spread,
-    )
-    return Correction(0.0, half_width)
 
 
 def _correct_class_weights(
@@ -197,7 +163,7 @@ def _correct_class_weights(
     rarity: FloatArray,
     capacity: float,
     predicted_score: float,
-) -> Correction:
+) -> float:
     """Move a weighted MLP's `predicted_score` towards its surrogate's with weaker class weights.
 
     A memorized row has no gradient, whatever its weight. The surrogate's rows have soft labels,
@@ -219,12 +185,5 @@ def _correct_class_weights(
         + factors.second_class_offset * rare_shares[second]
     )
     strength = np.interp(imbalance, factors.imbalance_range, (0, 1))
-    shift, half_width = (
-        gap * np.interp(listed_shares[smallest], (0, _MIN_LISTED_SHARE), x)
-        for x in (factors.shift_shares, factors.width_shares)
-    )
-    deviation = math.sqrt(predicted_score * (1 - predicted_score))
-    return Correction(
-        float(rare_shares[smallest] * factors.sign * strength * shift),
-        float(rare_shares[smallest] * math.hypot(half_width, _THRESHOLD_WIDTH * deviation)),
-    )
+    share = np.interp(listed_shares[smallest], (0, _MIN_LISTED_SHARE), factors.shift_shares)
+    return float(rare_shares[smallest] * factors.sign * strength * share * gap)

@@ -14,7 +14,7 @@ from lattice_exchange.valuation.estimation.classifiers import (
     Stage,
 )
 from lattice_exchange.valuation.estimation.constants import load_constants
-from lattice_exchange.valuation.estimation.estimator import BaselineTerms, Estimate, estimate_gain
+from lattice_exchange.valuation.estimation.estimator import Estimate, estimate_gain
 from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
 from lattice_exchange.valuation.market.mix import BUYER_SHARES, Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -88,11 +88,7 @@ class TaskSession:
     def _get_estimate(self, mix: Mix, stage: Stage) -> Estimate:
         def compute_estimate() -> Estimate:
             classifiers = self._classifiers.build_classifiers(mix, stage)
-            baseline = self.cache.get_or_compute(
-                ("baseline_terms", stage), lambda: BaselineTerms.from_task(self.task, stage)
-            )
-            constants = load_constants().stages[stage]
-            return estimate_gain(self.task, mix, classifiers, constants, baseline, cache=self.cache)
+            return estimate_gain(self.task, mix, classifiers, load_constants(), self.cache)
 
         return self.cache.get_or_compute(("estimate", stage, mix.key), compute_estimate)
 

@@ -261,12 +261,11 @@ def build_cache_key(profiles: Iterable[SellerProfile]) -> CacheKey:
 
 
 def compute_priced_gain(margin: float, estimate: Estimate, cap_share: float = CAP_SHARE) -> float:
-    """Cap `margin` by the lower end of the 90% interval of training with the sellers' rows.
+    """Cap `margin` by a lower bound on the gain of training with the sellers' rows.
 
-    That end is a 95% lower bound. A wide interval still leaves `cap_share` of the prediction.
+    A wide interval still leaves `cap_share` of the prediction.
     """
-    lower_gain = estimate.predicted_gain - estimate.cap_half_width
-    cap = max(lower_gain, cap_share * estimate.predicted_gain)
+    cap = max(estimate.cap_gain, cap_share * estimate.predicted_gain)
     return max(round_figure(min(margin, cap)), _MIN_PRICED_GAIN)
 
 

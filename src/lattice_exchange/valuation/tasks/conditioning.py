@@ -9,14 +9,7 @@ import math
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.specs import ModelKind
 
-# The loss at three values of the imbalance's common logarithm, as a share of the score. L-BFGS
-# is barely affected, until it stops at its first steps.
-_LOSSES: dict[ModelKind, tuple[tuple[float, ...], tuple[float, ...]]] = {
-    "logistic_regression": ((0.5, 1.7, 2.7), (0.0, 0.1, 1.0)),
-    "mlp": ((0.5, 3.0, 6.0), (0.0, 0.28, 1.0)),
-}
 _MAX_ROW_COUNT, _ROW_QUANTILE = 1_000, 0.75
 
 
@@ -34,8 +27,3 @@ def measure_scale_imbalance(reference_rows: FloatArray) -> float:
         return 1.0
     norm = np.quantile(np.linalg.norm(rows, axis=1), _ROW_QUANTILE)
     return float(norm / (np.median(magnitudes[magnitudes > 0]) * math.sqrt(len(magnitudes))))
-
-
-def estimate_conditioning_loss(scale_imbalance: float, kind: ModelKind) -> float:
-    """Return the share of its score that pooled training may lose."""
-    return float(np.interp(math.log10(max(scale_imbalance, 1)), *_LOSSES[kind]))

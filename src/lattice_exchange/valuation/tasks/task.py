@@ -139,6 +139,15 @@ class PreparedTask:
         return self.free_models[0]
 
     @property
+    def free_logistic_model(self) -> FreeModel:
+        """The tuned logistic regression on the buyer's rows and the reference set."""
+        return next(
+            model
+            for model in self.free_models
+            if model.spec.kind == "logistic_regression" and model.spec.has_reference
+        )
+
+    @property
     def free_gain(self) -> float:
         """The gain of `free_model`. The baseline is a candidate, so it is never negative."""
         return self.free_model.score - self.baseline_score
