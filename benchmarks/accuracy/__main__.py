@@ -10,17 +10,25 @@ import typer
 from threadpoolctl import threadpool_limits
 
 from benchmarks.accuracy.report import MarketResult, format_report, write_plot
-from calibration.corpus.catalogue import get_source, is_sealed, load_market
+from benchmarks.accuracy.scores import format_scores
+from calibration.corpus.catalogue import load_market
 from calibration.corpus.tasks import list_tasks
 from testing.accuracy.records import read_run
 from testing.accuracy.runs import ResultDirectory, run_cluster, run_projektor
-from testing.accuracy.workload import MARKET_NAMES, build_tasks, is_supported_by_first_release
+from testing.accuracy.workload import MARKET_NAMES, SEALED_MARKET_NAMES, build_tasks
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
 Names = Annotated[list[str] | None, typer.Argument(help="Default: the markets of the docs.")]
 Label = Annotated[str, typer.Option(help="The name under which a run is stored.")]
 Jobs = Annotated[int | None, typer.Option(help="Processes. Default: the CPU count.")]
+Workers = Annotated[int, typer.Option(help="Valuation processes.")]
+ReleasePython = Annotated[
+    Path | None, typer.Option(help="Run the release that is installed for this interpreter.")
+]
+ClusterDirectory = Annotated[
+    Path | None, typer.Option(help="Keep each cluster's state here, and resume it in later runs.")
+]
 
 
 @app.command("collect")
@@ -28,31 +36,33 @@ def collect_quotes(
     corpus_directory: Path,
     names: Names = None,
     label: Label = "current",
-    release_python: Annotated[
-        Path | None, typer.Option(help="Run release 0.1.0, installed for this interpreter.")
-    ] = None,
-    left_out: Annotated[
-        Path | None,
-        typer.Option(help="The calibration's cache. Use its constants without a market's source."),
-    ] = None,
-    workers: Annotated[int, typer.Option(help="Valuation processes.")] = 4,
+    release_python: ReleasePython = None,
+    cluster_directory: ClusterDirectory = None,
+    workers: Workers = 4,
 ) -> None:
-    """Start a fresh cluster on each market, and store its quotes and purchases."""
-    if release_python and left_out:
-        raise typer.BadParameter("--left-out does not apply to --release-python")
-    results = ResultDirectory(corpus_directory)
+    """Start a cluster on each market, and store its quotes, rankings and purchases."""
+    results, interpreter = ResultDirectory(corpus_directory), release_python or Path(sys.executable)
     for name in names or MARKET_NAMES:
         market, path = load_market(corpus_directory, name), results.get_run_path(label, name)
-        tasks = build_tasks(market)
-        if release_python is not None:
-            tasks = list(filter(is_supported_by_first_release, tasks))
-        constants_path = None
-        if left_out is not None and not is_sealed(get_source(name)):
-            constants_path = left_out / f"constants-without-{get_source(name)}.json"
-        interpreter = release_python or Path(sys.executable)
-        run_cluster(market, tasks, path, interpreter, workers, constants_path)
+        run_cluster(market, build_tasks(market), path, interpreter, workers, cluster_directory)
         results.train_weighted_mixes(market, run := read_run(path))
         print(f"{name}: {sum(len(record.failures) for record in run)} failed requests", flush=True)
+
+
+@app.command("score")
+def score_markets(
+    corpus_directory: Path,
+    names: Annotated[list[str] | None, typer.Argument(help="Default: the sealed markets.")] = None,
+    label: Label = "current",
+    release_python: ReleasePython = None,
+    cluster_directory: ClusterDirectory = None,
+    workers: Workers = 4,
+) -> None:
+    """Collect the markets that have no run with the label, and print errors and coverage."""
+    directory, names = ResultDirectory(corpus_directory), names or list(SEALED_MARKET_NAMES)
+    if missing := [name for name in names if not directory.get_run_path(label, name).exists()]:
+        collect_quotes(corpus_directory, missing, label, release_python, cluster_directory, workers)
+    print(format_scores([MarketResult(directory, label, (), name) for name in names]))
 
 
 @app.command("projektor")

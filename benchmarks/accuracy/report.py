@@ -12,7 +12,7 @@ from matplotlib.figure import Figure
 from calibration.corpus.catalogue import get_source, is_real, load_market
 from calibration.corpus.truth import METRICS
 from testing.accuracy.error_statistics import Estimate, summarize_errors
-from testing.accuracy.evaluation import MAIN_CONDITION, MarketEvaluation
+from testing.accuracy.evaluation import MAIN_CONDITION, RANKING_CONDITION, MarketEvaluation
 from testing.accuracy.projektor import FORMS
 from testing.accuracy.records import TaskRecord, read_run
 from testing.accuracy.runs import ResultDirectory
@@ -31,12 +31,14 @@ class MarketResult:
         market = load_market(results.corpus_directory, name)
         evaluation = MarketEvaluation(market, results.read_scores())
 
-        def list_estimates(records: list[TaskRecord]) -> list[Estimate]:
-            return [each for record in records for each in evaluation.list_estimates(record)]
+        def list_estimates(records: list[TaskRecord], is_ranking: bool = False) -> list[Estimate]:
+            estimates = (each for record in records for each in evaluation.list_estimates(record))
+            return [x for x in estimates if (x.condition == RANKING_CONDITION) == is_ranking]
 
         run = read_run(results.get_run_path(label, name))
         self.name = name
         self.estimates = list_estimates(run)
+        self.rankings = list_estimates(run, is_ranking=True)
         self.comparisons = {
             f"`{other}`": list_estimates(read_run(results.get_run_path(other, name)))
             for other in other_labels
@@ -132,7 +134,7 @@ def _format_errors(groups: Groups, field: str, values: Iterable[str], **fields: 
             error = others and f"{summarize_errors(others).mean_absolute_error:.2f}{mark}"
             row.append(error or None)
         rows.append(row)
-    return _format_table(["Source", field.capitalize(), *_ERROR_COLUMNS, *methods], rows)
+    return format_table(["Source", field.capitalize(), *_ERROR_COLUMNS, *methods], rows)
 
 
 def _format_coverage(groups: Groups) -> str:
@@ -142,7 +144,7 @@ def _format_coverage(groups: Groups) -> str:
         return " / ".join(f"{summarize_errors(x).coverage:.0%}" if x else "-" for x in selections)
 
     rows = ([name, *(format_cell(group, x) for x in METRICS)] for name, group in groups.items())
-    return _format_table(["Source", *METRICS], rows)
+    return format_table(["Source", *METRICS], rows)
 
 
 def _format_decisions(groups: Groups) -> str:
@@ -160,10 +162,10 @@ def _format_decisions(groups: Groups) -> str:
         rows.append([*row, f"{sum(covered)} of {len(covered)}"])
     columns = ["Source", "Search regret", "Largest first", "Nearest first", "Sold"]
     columns += ["Delivered margin", "Pooled margin", "Ratio", "Intervals held"]
-    return _format_table(columns, rows)
+    return format_table(columns, rows)
 
 
-def _format_table(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
+def format_table(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
     def format_cell(value: object) -> str:
         return "-" if value is None else f"{value:.2f}" if isinstance(value, float) else str(value)
 

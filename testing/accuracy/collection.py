@@ -7,8 +7,6 @@ It imports nothing of the corpus, so that an earlier release's interpreter can r
 
 import statistics
 import sys
-import tempfile
-import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -23,7 +21,6 @@ from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from testing.accuracy.records import BenchmarkTask, Mix, PurchaseRecord, QuoteRecord, TaskRecord
 
 _TIMEOUT_SECONDS = 1_800
-_PILOT_POLL_SECONDS = 3
 
 
 class TaskSession:
@@ -46,10 +43,13 @@ class TaskSession:
             ).task_id
 
     def collect_quotes(self) -> None:
-        """Quote every mix, and search without and with a budget."""
+        """Quote every mix, rank the single sellers, and search without and with a budget."""
         for mix in self._task.mixes:
             with self._record_failure("request_quote"):
                 self.record.quotes.append(self._request_quote(mix))
+        if seller_ids := [mix[0] for mix in self._task.mixes if len(mix) == 1]:
+            with self._record_failure("rank_sellers"):
+                self._rank_sellers(sorted(set(seller_ids)))
         if self._task.candidate_ids:
             with self._record_failure("search"):
                 self._search_candidates(self._task.candidate_ids, self._task.max_seller_count)
@@ -70,8 +70,17 @@ class TaskSession:
                 predictions = estimator.predict(table["features"].astype(np.float32)).astype(str)
             average = {"accuracy": "weighted", "balanced_accuracy": "macro"}[self._task.metric]
             score = recall_score(labels, predictions, labels=np.unique(labels), average=average)
-            interval = getattr(quote, "deliverable_interval", None)  # Release 0.1.0 has none.
-            self.record.purchase = PurchaseRecord(interval, 100 * float(score))
+            self.record.purchase = PurchaseRecord(quote.deliverable_interval, 100 * float(score))
+
+    def _rank_sellers(self, seller_ids: Sequence[str]) -> None:
+        self.record.rankings = [
+            QuoteRecord(
+                seller_ids=(entry.seller_id,),
+                predicted_gain=entry.predicted_gain,
+                gain_interval=entry.gain_interval,
+            )
+            for entry in self._client.rank_sellers(self.task_id, seller_ids).sellers
+        ]
 
     def _search_candidates(self, candidate_ids: Mix, max_seller_count: int) -> None:
         prices = [
@@ -108,7 +117,7 @@ class TaskSession:
 def collect_run(
     cluster: LocalCluster, tasks: Sequence[BenchmarkTask], concurrency: int
 ) -> list[TaskRecord]:
-    """Create `tasks`, wait for the pilots that they start, and request their quotes.
+    """Create `tasks`, and request their quotes.
 
     Purchases come last, because they change later quotes.
     """
@@ -125,22 +134,10 @@ def collect_run(
         ]
         list(executor.map(TaskSession.create_task, sessions))
         accepted = [session for session in sessions if session.task_id is not None]
-        _wait_for_pilots(cluster)
         list(executor.map(TaskSession.collect_quotes, accepted))
         buying = [session for session in accepted if session.record.task.purchased_mix]
         list(executor.map(TaskSession.buy_mix, buying))
     return [session.record for session in sessions]
-
-
-def _wait_for_pilots(cluster: LocalCluster) -> None:
-    """Wait for the joint pilots that a task starts in release 0.1.0."""
-    deadline = time.monotonic() + _TIMEOUT_SECONDS
-    with cluster.create_operator_client() as operator:
-        while time.monotonic() < deadline:
-            time.sleep(_PILOT_POLL_SECONDS)
-            if not getattr(operator.get_cluster_status(), "pending_joint_pilot_count", 0):
-                return
-    raise TimeoutError(f"joint pilots are still pending after {_TIMEOUT_SECONDS} s")
 
 
 def main() -> None:
@@ -148,10 +145,7 @@ def main() -> None:
     worker_count = int(sys.argv[4])
     tasks = msgspec.json.decode(tasks_path.read_bytes(), type=list[BenchmarkTask])
     options = ClusterOptions(replica_count=1, node_count=1, worker_count=worker_count)
-    with (
-        tempfile.TemporaryDirectory(dir=market_directory) as state_directory,
-        LocalCluster(market_directory, state_directory, options) as cluster,
-    ):
+    with LocalCluster(market_directory, market_directory / "state", options) as cluster:
         output_path.write_bytes(msgspec.json.encode(collect_run(cluster, tasks, worker_count)))
 
 

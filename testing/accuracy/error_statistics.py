@@ -22,6 +22,7 @@ class Estimate:
     true_gain: float
     predicted_gain: float
     gain_interval: tuple[float, float]
+    row_count: int = 0
 
 
 @dataclass(frozen=True)

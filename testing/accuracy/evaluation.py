@@ -10,6 +10,7 @@ from testing.accuracy.error_statistics import Estimate
 from testing.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
 
 MAIN_CONDITION = "Sellers of 20,000 rows or more"
+RANKING_CONDITION = "Rankings"
 _MIN_DOZENS_SIZE = 12
 
 
@@ -61,6 +62,7 @@ class MarketEvaluation:
             (quote, self._classify_request(task, quote.seller_ids)) for quote in record.quotes
         ]
         quotes += [(quote, "Chosen by a search") for quote in record.searches if quote.seller_ids]
+        quotes += [(entry, RANKING_CONDITION) for entry in record.rankings]
         for quote, condition in quotes:
             if (corpus_task := self.find_corpus_task(task, quote)) is not None:
                 estimate = Estimate(
@@ -69,6 +71,7 @@ class MarketEvaluation:
                     kind=task.model["kind"],
                     metric=task.metric,
                     condition=condition,
+                    row_count=sum(self._row_counts[key] for key in quote.seller_ids),
                     true_gain=self._scores.get_gain(
                         self.market, corpus_task, quote.seller_ids, task.metric, task.split
                     ),
@@ -125,7 +128,7 @@ class MarketEvaluation:
             "Label groups": "label_groups" in task.options,
             "600 validation rows": task.split == "small_validation",
             f"Buyer of {train_row_count:,} rows": train_row_count >= 10_000,
-            "Mixes of 12 to 30": len(mix) >= _MIN_DOZENS_SIZE,
+            "Mixes of 12 or more": len(mix) >= _MIN_DOZENS_SIZE,
             "One seller of 1,000 rows": sum(row_counts) <= 1_000,
             "Sellers of 1,000 to 6,000 rows": max(row_counts) < LARGE_SELLER_ROW_COUNT,
             "Large and small sellers": min(row_counts) < LARGE_SELLER_ROW_COUNT,

@@ -61,6 +61,7 @@ class TaskRecord(msgspec.Struct):
     """Everything that a cluster answered for one task.
 
     Attributes:
+        rankings: A ranking's entry for each seller that is a mix of `task` by itself.
         distances: The quoted distance to each candidate.
         purchase: None if nothing was sold.
         failures: Each refused request and voided payment.
@@ -69,6 +70,7 @@ class TaskRecord(msgspec.Struct):
     task: BenchmarkTask
     quotes: list[QuoteRecord] = []
     searches: list[QuoteRecord] = []
+    rankings: list[QuoteRecord] = []
     distances: dict[str, float] = {}
     purchase: PurchaseRecord | None = None
     failures: list[str] = []

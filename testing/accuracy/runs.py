@@ -1,7 +1,5 @@
 """Runs one corpus market on a cluster or through projektor, and stores the results."""
 
-import os
-import shutil
 import subprocess
 import tempfile
 from dataclasses import dataclass
@@ -13,7 +11,6 @@ from calibration.corpus.catalogue import load_market
 from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import SCORES_PATH, TrueScores, append_scores, run_training
-from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME
 from testing.accuracy.evaluation import MarketEvaluation
 from testing.accuracy.projektor import Form, Predictions, predict_projektor_gains
 from testing.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
@@ -91,27 +88,24 @@ def run_cluster(
     output_path: Path,
     interpreter: Path,
     worker_count: int,
-    constants_path: Path | None = None,
+    cluster_directory: Path | None = None,
 ) -> None:
-    """Send `tasks` to a fresh cluster, whose SDK and servers are those of `interpreter`.
+    """Send `tasks` to a cluster whose SDK and servers are those of `interpreter`.
 
-    With `constants_path`, they run a copy of this package that has those estimator constants.
+    The cluster's state is temporary, unless it is kept under `cluster_directory`. A later run
+    resumes that state, so that two releases can be compared on the same privacy noise.
     """
     output_path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory() as directory:
-        seller_ids = {seller_id for task in tasks for mix in task.mixes for seller_id in mix}
-        market.write_directory(Path(directory), seller_ids)
-        tasks_path = Path(directory) / "tasks.json"
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = Path(cluster_directory or temporary_directory).resolve() / market.name
+        if not directory.exists():
+            seller_ids = {seller_id for task in tasks for mix in task.mixes for seller_id in mix}
+            market.write_directory(directory, seller_ids)
+        tasks_path = Path(temporary_directory) / "tasks.json"
         tasks_path.write_bytes(msgspec.json.encode(tasks))
         arguments = [directory, tasks_path, output_path.resolve(), str(worker_count)]
         command = [interpreter, "-m", "testing.accuracy.collection", *arguments]
-        environment = dict(os.environ)
-        if constants_path is not None:
-            package = Path(directory) / "src" / "lattice_exchange"
-            shutil.copytree(_REPOSITORY_DIRECTORY / "src", package.parent)
-            shutil.copy(constants_path, package / "valuation" / "estimation" / CONSTANTS_FILE_NAME)
-            environment["PYTHONPATH"] = str(package.parent)
-        subprocess.run(command, cwd=_REPOSITORY_DIRECTORY, env=environment, check=True)
+        subprocess.run(command, cwd=_REPOSITORY_DIRECTORY, check=True)
 
 
 def run_projektor(results: ResultDirectory, market_name: str, task_index: int) -> None:

@@ -21,6 +21,17 @@ MARKET_NAMES = (
     *("teacher-plain", "modes-classes60", "factors-plain", "parts-crowded", "manifolds-plain"),
     *("boundary-plain", "imaging-plain", "imaging-crowded"),
 )
+SEALED_MARKET_NAMES = (
+    *("ham10000-resnet18-cameras0", "ham10000-dinov2-cameras0", "faces-resnet18-cameras0"),
+    *("malaria-resnet18-cameras0", "scenes-dinov2-cameras0", "faces-resnet18-cameras1"),
+    *("malaria-resnet18-cameras1", "scenes-dinov2-cameras1"),
+    *(
+        f"{family}-cameras{index}"
+        for family in ("flows", "imaging", "stages", "styles", "topics", "translations")
+        for index in range(2)
+    ),
+    *("flows-wide0", "topics-wide0", "styles-wide0", "imaging-tall0"),
+)
 _OPTIMIZED_MIX_COUNT = 2
 _GROUP_NAMES = ("benign", "malignant")
 
@@ -62,11 +73,6 @@ def build_tasks(market: CorpusMarket) -> list[BenchmarkTask]:
             mixes = task.mixes[:_OPTIMIZED_MIX_COUNT]
             tasks.append(replace(main_task, options={"weighting": "optimized"}, mixes=mixes))
     return tasks
-
-
-def is_supported_by_first_release(task: BenchmarkTask) -> bool:
-    """Return whether the SDK of release 0.1.0 can express `task`."""
-    return task.metric != "sensitivity" and "class_weight" not in task.model
 
 
 def _build_task(

@@ -13,10 +13,10 @@ from calibration.corpus.catalogue import load_market
 from calibration.corpus.tasks import list_subsets, list_tasks
 from calibration.corpus.truth import TrueScores
 from testing.accuracy.error_statistics import summarize_errors
-from testing.accuracy.evaluation import MarketEvaluation
+from testing.accuracy.evaluation import RANKING_CONDITION, MarketEvaluation
 from testing.accuracy.records import read_run
 from testing.accuracy.runs import run_cluster
-from testing.accuracy.workload import build_tasks, is_supported_by_first_release
+from testing.accuracy.workload import build_tasks
 
 
 @pytest.fixture(scope="module")
@@ -26,7 +26,7 @@ def benchmark(tmp_path_factory):
     mixes = tuple(list_subsets(list_tasks(market)[0].candidate_ids))
     tasks = [
         replace(task, mixes=mixes, purchased_mix=())
-        for task in filter(is_supported_by_first_release, build_tasks(market))
+        for task in build_tasks(market)
         if task.corpus_index < 2 and task.split == "validation" and "weighting" not in task.options
     ]
     run_cluster(market, tasks, directory / "run.json", Path(sys.executable), worker_count=2)
@@ -37,7 +37,8 @@ def benchmark(tmp_path_factory):
 def test_every_request_is_quoted(benchmark):
     run, _ = benchmark
 
-    assert [(record.failures, len(record.quotes)) for record in run] == [([], 15)] * 2 * 3
+    assert [(record.failures, len(record.quotes)) for record in run] == [([], 15)] * 2 * 4
+    assert {len(record.rankings) for record in run} == {5}
 
 
 @pytest.mark.parametrize(("kind", "max_error"), [("logistic_regression", 1.5), ("mlp", 3.0)])
@@ -49,6 +50,7 @@ def test_quotes_track_true_accuracy_gains(benchmark, kind, max_error):
             estimate
             for estimate in estimates
             if (estimate.kind, estimate.metric) == (kind, "accuracy")
+            and estimate.condition != RANKING_CONDITION
         ]
     )
 
