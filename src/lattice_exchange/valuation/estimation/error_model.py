@@ -22,7 +22,7 @@ from lattice_exchange.valuation.estimation.covariate_network import (
 )
 
 OUTPUT_NAMES = ("median", "lower", "upper")
-# Added to each distance from the median. It covers small errors that no term shows, at little width.
+# Added to each distance from the median. It cheaply covers small errors that no term shows.
 MIN_DISTANCE = 0.005
 # On left-out sources this share gains as much as the whole median.
 _MEDIAN_SHARE = 0.75
