@@ -19,7 +19,7 @@ from lattice_exchange.exchange.settlement.model_selection import select_task_mod
 from lattice_exchange.models.network import apply_layers, compute_softmax
 from lattice_exchange.valuation.tasks.free_alternative import list_task_fits, run_task_fits
 from lattice_exchange.valuation.tasks.task import prepare_task
-from lattice_exchange.valuation.types import TaskData, Valuation
+from lattice_exchange.valuation.types import CurrentModel, TaskData, Valuation
 from lattice_exchange.valuation.valuator import Valuator
 
 REQUESTS = (
@@ -83,7 +83,7 @@ def measure_market(path: Path, seed: int) -> Iterator[dict[str, object]]:
             data, current = task, [predict_test_rows(x.layers) for x in baselines]
             if current_name == "forest":
                 scores = forest.predict_proba(task.validation_features) @ columns
-                data = replace(task, current_probabilities=scores.astype(np.float32))
+                data = replace(task, current_model=CurrentModel(scores.argmax(axis=1), scores))
                 current = [forest.predict_proba(test_features) @ columns]
             valuator = Valuator(prepare_task(context, data, free_models, trained))
             if not (quote := site.market.request_quote(valuator, **request)).lines:

@@ -37,8 +37,10 @@ def predict_rows(model=None, current_scores=None, validation="validation.csv", m
     ).current_scores
     if scores is None:
         return None
-    values = np.frombuffer(scores.probabilities, "<f4").reshape(200, -1)
-    return pd.DataFrame(values / values.sum(axis=1, keepdims=True), columns=scores.labels)
+    values = np.eye(len(scores.labels))[scores.predictions]
+    if scores.probabilities:
+        values = np.frombuffer(scores.probabilities, "<f8").reshape(200, -1)
+    return pd.DataFrame(values, columns=scores.labels)
 
 
 @pytest.mark.parametrize(

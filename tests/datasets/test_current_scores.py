@@ -5,6 +5,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 from scipy.special import softmax
+from scipy.stats import rankdata
 
 from lattice_exchange import LatticeError
 from lattice_exchange.datasets.current_scores import CurrentScoreEncoder
@@ -24,7 +25,7 @@ GROUPS = {"label_groups": {"malignant": ["melanoma"], "benign": ["*"]}}
 SENSITIVITY = {"metric": "sensitivity", "positive_label": "malignant", "specificity": 0.9}
 
 
-def convert_scores(source, class_names=NAMES, has_text_labels=False, **options):
+def decode_scores(source, class_names=NAMES, has_text_labels=False, **options):
     rows = encode_dataset(np.zeros((ROW_COUNT, 1)), np.resize(class_names, ROW_COUNT))
     if not isinstance(source, CurrentScores):
         request = TaskRequest(rows, rows, **options)
@@ -32,7 +33,13 @@ def convert_scores(source, class_names=NAMES, has_text_labels=False, **options):
         source = encoder.encode_scores(source)
     train = encode_dataset(np.ones((ROW_COUNT, 1)), rows.labels)
     request = TaskRequest(train, rows, current_scores=source, **options)
-    return decode_task(request, 1, class_names)[0].current_probabilities
+    return decode_task(request, 1, class_names)[0].current_model
+
+
+def assert_scores_match(source, expected, **options):
+    model = decode_scores(source, **options)
+    np.testing.assert_array_equal(model.predictions, expected.argmax(axis=1))
+    np.testing.assert_array_equal(model.scores + 1, rankdata(expected, "dense", axis=0))
 
 
 @pytest.mark.parametrize(
@@ -44,13 +51,13 @@ def convert_scores(source, class_names=NAMES, has_text_labels=False, **options):
         LOGITS,
         np.log(PROBABILITIES),
         FRAME[NAMES[::-1]].rename(columns=str.upper),
-        FRAME.assign(image_id=range(ROW_COUNT), label="nevus"),
+        FRAME.assign(image_id=range(ROW_COUNT), label=np.resize(NAMES, ROW_COUNT)),
         pa.table(FRAME),
         dict(zip(NAMES, PROBABILITIES.T, strict=True)),
     ],
 )
 def test_forms_of_probabilities_give_the_same_array(source):
-    np.testing.assert_allclose(convert_scores(source, metric="auroc"), PROBABILITIES, rtol=1e-5)
+    assert_scores_match(source, PROBABILITIES, metric="auroc")
 
 
 @pytest.mark.parametrize(
@@ -66,10 +73,21 @@ def test_csv_files_give_the_same_array(tmp_path, options):
     FRAME[NAMES[::-1]].to_csv(tmp_path / "probabilities.csv", **options)
     PREDICTIONS.to_csv(tmp_path / "predictions.csv", **options)
 
-    np.testing.assert_allclose(convert_scores(tmp_path / "probabilities.csv"), FRAME, rtol=1e-5)
-    assert (convert_scores(tmp_path / "predictions.csv") == pd.get_dummies(PREDICTIONS)).all(
-        axis=None
-    )
+    assert_scores_match(tmp_path / "probabilities.csv", PROBABILITIES)
+    predictions = decode_scores(tmp_path / "predictions.csv").predictions
+    np.testing.assert_array_equal(predictions, PROBABILITIES.argmax(axis=1))
+
+
+def test_first_column_wins_a_tie():
+    model = decode_scores(pd.DataFrame(0.5, range(ROW_COUNT), ["nevus", "bcc"]))
+
+    assert set(model.predictions) == {NAMES.index("nevus")}
+
+
+def test_named_probabilities_of_0_and_1_are_not_read_as_labels():
+    expected, options = BINARY.round(), {"class_names": ["0", "1"], "metric": "auroc"}
+
+    assert_scores_match({1: expected[:, 1]}, expected, **options)
 
 
 def test_npy_file_and_csv_file_with_a_title_are_read(tmp_path):
@@ -77,7 +95,7 @@ def test_npy_file_and_csv_file_with_a_title_are_read(tmp_path):
     (tmp_path / "scores.csv").write_text(f"Model 7\n\n{FRAME.to_csv()}")
 
     for name in ("scores.npy", "scores.csv"):
-        np.testing.assert_allclose(convert_scores(str(tmp_path / name)), FRAME, rtol=1e-5)
+        assert_scores_match(str(tmp_path / name), PROBABILITIES)
 
 
 @pytest.mark.parametrize(
@@ -89,11 +107,14 @@ def test_npy_file_and_csv_file_with_a_title_are_read(tmp_path):
         ({"benign": 1 - RISKS}, GROUPS | SENSITIVITY),
         (RISKS, GROUPS | SENSITIVITY),
         (np.log(RISKS / (1 - RISKS)), GROUPS | SENSITIVITY),
+        (1e3 * np.log(RISKS / (1 - RISKS)), GROUPS | SENSITIVITY),
+        ({"p_malignant": RISKS}, GROUPS | SENSITIVITY),
+        ({"malignant": RISKS, "label": ["benign", "malignant", "benign"] * 30}, GROUPS),
         (RISKS[:, None], {"class_names": ["0", "1"]}),
     ],
 )
 def test_scores_of_two_labels(source, options):
-    np.testing.assert_allclose(convert_scores(source, **options), BINARY, rtol=1e-5)
+    assert_scores_match(source, BINARY, **options)
 
 
 @pytest.mark.parametrize(
@@ -111,16 +132,23 @@ def test_scores_of_two_labels(source, options):
         (100 * RISKS, GROUPS | SENSITIVITY, "divide percentages"),
         (pd.DataFrame(RISKS), {"class_names": ["0", "1"]}, "a label or a default name"),
         (np.vstack([PROBABILITIES[1:], [[0, np.nan, 1]]]), {}, "data row 90 is NaN"),
-        (0 * PROBABILITIES, {}, "data row 1 must be finite, not negative and not all 0"),
-        (CurrentScores(NAMES, b"1234"), {}, "has 4 bytes, expected 1080"),
-        (CurrentScores(["other"], bytes(4 * ROW_COUNT)), {}, "has the label 'other'"),
-        (CurrentScores(NAMES, LOGITS.astype("<f4").tobytes()), {}, "not negative"),
+        (0 * PROBABILITIES, {}, "data row 1 must be in .0, 1. and not all 0"),
+        (CurrentScores(NAMES, b"1234"), {}, "has 4 bytes, expected 2160"),
+        (CurrentScores(["other"], bytes(8 * ROW_COUNT)), {}, "has the label 'other'"),
+        (CurrentScores(NAMES, LOGITS.astype("<f8").tobytes()), {}, "must be in .0, 1."),
+        (CurrentScores(NAMES, predictions=[3] * ROW_COUNT), {}, "an index below 3"),
+        (CurrentScores(NAMES, predictions=[0]), {}, "each of the 90 validation rows"),
+        (CurrentScores(NAMES, predictions=[0] * ROW_COUNT), {"metric": "auroc"}, "has 0 bytes"),
+        ({"p_benign": 1 - RISKS}, GROUPS | SENSITIVITY, "name the column by its label"),
+        ({"nevus": 1 - RISKS}, GROUPS | SENSITIVITY, "name the column by its label"),
+        (FRAME.assign(label=NAMES * 30).sort_values("bcc"), {}, "'label' differs from the valid"),
+        (np.ma.masked_less(PROBABILITIES, 0.1), {}, "masked entries"),
         ("absent.csv", {}, "cannot read absent.csv"),
     ],
 )
 def test_ambiguous_or_invalid_scores_are_refused(source, options, expected_text):
     with pytest.raises(LatticeError, match=f"current_scores.*{expected_text}"):
-        convert_scores(source, **options)
+        decode_scores(source, **options)
 
 
 @pytest.mark.parametrize(
@@ -139,4 +167,4 @@ def test_invalid_files_are_refused(tmp_path, content, expected_text):
     (tmp_path / "scores").write_bytes(content)
 
     with pytest.raises(LatticeError, match=f"invalid_file.*{expected_text}"):
-        convert_scores(tmp_path / "scores")
+        decode_scores(tmp_path / "scores")

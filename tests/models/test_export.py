@@ -129,6 +129,27 @@ def test_feature_names_argument_matches_columns_as_an_upload_does():
 
 
 @pytest.mark.parametrize(
+    "feature_names",
+    [
+        pd.RangeIndex(INPUT_WIDTH),
+        pytest.param(
+            None,
+            marks=pytest.mark.xfail(
+                raises=TypeError, strict=True, reason="a ColumnTransformer expects text labels"
+            ),
+        ),
+    ],
+)
+def test_estimator_takes_a_frame_with_integer_column_labels(feature_names):
+    model_file, features, probabilities = build_model(0, ("0", "1", "2"))
+
+    estimator = load_estimator(model_file, feature_names=feature_names)
+
+    for rows in (pd.DataFrame(features), features):
+        np.testing.assert_allclose(estimator.predict_proba(rows), probabilities, atol=1e-9)
+
+
+@pytest.mark.parametrize(
     ("damage", "code"),
     [
         (lambda file: file[:-100], "invalid_file"),

@@ -1,17 +1,26 @@
 """A quote's gains by class and by subgroup, against the model that a delivery builds."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 from typing import get_args
 
 import numpy as np
 import pytest
 from sklearn import metrics
+from sklearn.linear_model import SGDClassifier
+from sklearn.model_selection import FixedThresholdClassifier
+from sklearn.naive_bayes import GaussianNB
+from sklearn.neighbors import KNeighborsClassifier
 
+from lattice_exchange.client.current_model import add_current_scores
 from lattice_exchange.exchange.settlement import model_selection
+from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.models.network import apply_layers, compute_softmax
+from lattice_exchange.protocol.api import encode_dataset
+from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.specs import Metric, ModelSpec, OperatingPoint
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
-from lattice_exchange.valuation.types import TaskData
+from lattice_exchange.valuation.types import CurrentModel, TaskData
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
 POPULATION = GaussianClasses(class_count=4, separation=0.25)
@@ -49,6 +58,10 @@ def predict_with_few_features(features):
     return compute_softmax((features[:, :12] @ means.T - (means**2).sum(axis=1) / 2).T).T
 
 
+def build_current_model(probabilities):
+    return CurrentModel(probabilities.argmax(axis=1), probabilities)
+
+
 def deliver_model(market, data):
     valuator, profiles = market.create_valuator(data), market.snapshot.profiles
     model = model_selection.select_task_model(market.context, data, valuator, profiles, [])
@@ -81,7 +94,7 @@ def measure_subsets(metric, probabilities, labels):
 )
 def test_quoted_figures_are_those_of_the_delivered_model(market, model, metric):
     current = predict_with_few_features(VALIDATION.features)
-    data = replace(TASK, model=model, metric=metric, current_probabilities=current)
+    data = replace(TASK, model=model, metric=metric, current_model=build_current_model(current))
 
     quote, layers = deliver_model(market, data)
 
@@ -103,6 +116,53 @@ def test_quoted_figures_are_those_of_the_delivered_model(market, model, metric):
     assert quote.delivered_score_interval[0] < test_score < quote.delivered_score_interval[1]
     expected_score = measure_score(metric, current, VALIDATION.labels, GROUPS >= 0)
     assert quote.current_score == pytest.approx(expected_score, abs=0.051)
+
+
+def quote_estimator(market, estimator, **options):
+    request = TaskRequest(encode_dataset(*TRAIN), encode_dataset(*VALIDATION), **options)
+    schema = SimpleNamespace(class_names=list("0123"))
+    request = add_current_scores(
+        request, estimator, validation=VALIDATION, get_schema=lambda: schema, has_text_labels=False
+    )
+    data = decode_task(request, TRAIN.features.shape[1], schema.class_names)[0]
+    return market.quote_task(replace(data, validation_groups=GROUPS))
+
+
+@pytest.mark.parametrize(
+    ("estimator", "options"),
+    [
+        (GaussianNB(priors=[1, 1e-60, 1e-60, 1e-60]), {"metric": "auroc"}),
+        (
+            KNeighborsClassifier(10),
+            {"metric": "sensitivity", "positive_label": "1", "specificity": 0.9},
+        ),
+    ],
+    ids=["confident", "tied"],
+)
+def test_current_probabilities_keep_their_order_and_ties(market, estimator, options):
+    estimator.fit(TRAIN.features.astype(float), TRAIN.labels)
+
+    quote = quote_estimator(market, estimator, **options)
+
+    arguments = options["metric"], estimator.predict_proba(VALIDATION.features), VALIDATION.labels
+    assert quote.current_score == pytest.approx(measure_score(*arguments, GROUPS >= 0), abs=0.051)
+    figures = [*quote.delivered_class_gains.values(), *quote.delivered_group_gains.values()]
+    expected_scores = measure_subsets(*arguments)
+    assert [x.current_score for x in figures] == pytest.approx(expected_scores, abs=0.51)
+
+
+def test_auroc_task_uses_large_decision_values_and_the_tuned_threshold(market):
+    estimator = FixedThresholdClassifier(SGDClassifier(alpha=1e-6, random_state=0), threshold=-200)
+    estimator.fit(TRAIN.features.astype(float), np.where(TRAIN.labels, "b", "a"))
+
+    quote = quote_estimator(market, estimator, metric="auroc", label_groups={"a": [0], "b": ["*"]})
+
+    features, labels = VALIDATION.features, np.where(VALIDATION.labels, "b", "a")
+    expected_score = 100 * metrics.roc_auc_score(labels, estimator.decision_function(features))
+    assert quote.current_score == pytest.approx(expected_score, abs=0.051)
+    expected_recalls = 100 * metrics.recall_score(labels, estimator.predict(features), average=None)
+    recalls = [x.current_score for x in quote.delivered_class_gains.values()]
+    assert recalls == pytest.approx(expected_recalls, abs=0.51)
 
 
 def test_rare_class_that_only_pooled_training_improves_is_not_quoted_that_gain(market):
@@ -128,7 +188,9 @@ def test_deductions_account_for_the_margin(market):
 def test_forged_current_scores_change_no_price(market):
     honest = market.quote_task(TASK)
 
-    forged = market.quote_task(replace(TASK, current_probabilities=np.eye(4)[VALIDATION.labels]))
+    forged = market.quote_task(
+        replace(TASK, current_model=build_current_model(np.eye(4)[VALIDATION.labels]))
+    )
 
     assert forged.current_score == 100
     names = ("current_score", "delivered_class_gains", "delivered_group_gains")
@@ -140,7 +202,9 @@ def test_intervals_do_not_reveal_on_which_rows_the_models_agree(market):
         predictions = VALIDATION.labels.copy()
         rows = np.random.default_rng(seed).permutation(np.flatnonzero(predictions == RARE_CLASS))
         predictions[rows[:80]] = 0
-        quote = market.quote_task(replace(TASK, current_probabilities=np.eye(4)[predictions]))
+        quote = market.quote_task(
+            replace(TASK, current_model=build_current_model(np.eye(4)[predictions]))
+        )
         return quote.delivered_class_gains, quote.delivered_score_interval
 
     assert quote_predictions(0) == quote_predictions(1) == quote_predictions(2)

@@ -39,11 +39,14 @@ def add_current_scores(
     """Return `request` with the result of `select_current_model` as its `current_scores`."""
     if source is None:
         return request
-    schema = get_schema()
+    schema, predictions = get_schema(), None
     if _is_estimator(source):
         try:
             features = _get_features(source, request, validation, schema)
-            source = _predict_scores(source, features, request)
+            # Unlike the largest score, `predict` applies any tuned threshold.
+            predictions = source.predict(features)
+            is_ranked = request.metric in RANKING_METRICS
+            source = _predict_scores(source, features) if is_ranked else None
         except Exception as error:  # The estimator is the caller's code.
             raise InputError(
                 ErrorCode.INVALID_REQUEST,
@@ -53,17 +56,20 @@ def add_current_scores(
             ) from error
     encoder = CurrentScoreEncoder(request, schema.class_names, has_text_labels=has_text_labels)
     with classify_errors():
-        return replace(request, current_scores=encoder.encode_scores(source))
+        if source is None:
+            return replace(request, current_scores=encoder.encode_scores(predictions))
+        scores = encoder.encode_scores(source)
+        if predictions is not None:
+            scores = encoder.add_predictions(scores, predictions)
+        return replace(request, current_scores=scores)
 
 
 def _is_estimator(source: Any) -> bool:
     return callable(getattr(source, "predict", None))
 
 
-def _predict_scores(estimator: Any, features: Any, request: TaskRequest) -> Any:
-    """Use `predict` where the metric allows it, because it applies any tuned threshold."""
-    if request.metric not in RANKING_METRICS:
-        return estimator.predict(features)
+def _predict_scores(estimator: Any, features: Any) -> dict[Any, Any]:
+    """Return the probabilities or the logits of each class."""
     if hasattr(estimator, "predict_proba"):
         scores = np.asarray(estimator.predict_proba(features))
     else:

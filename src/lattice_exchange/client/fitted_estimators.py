@@ -22,21 +22,28 @@ def build_estimator(model: ExportedModel, feature_names: Iterable[str] | None = 
     """Return the fitted pipeline that computes `model`. See `load_estimator`."""
     width = len(model.layers[0][0])
     names: Sequence[str] = model.feature_names or expand_name_pattern(_DEFAULT_NAME_PATTERN, width)
-    if feature_names is not None:
-        names = list(map(str, feature_names))
+    labels: list[object] | None = None if feature_names is None else list(feature_names)
+    if labels == list(range(width)):  # scikit-learn does not treat integer labels as names.
+        names = ()
+    elif labels is not None:
+        names = list(map(str, labels))
         names = [names[index] for index in find_feature_order(names, width, model.feature_names)]
-    steps = [("columns", _build_column_selector(names)), ("classifier", _build_classifier(model))]
+    steps = [
+        ("columns", _build_column_selector(width, names)),
+        ("classifier", _build_classifier(model)),
+    ]
     return Pipeline(steps)
 
 
-def _build_column_selector(names: Sequence[str]) -> ColumnTransformer:
+def _build_column_selector(width: int, names: Sequence[str]) -> ColumnTransformer:
     """Select a data frame's columns by name, and an array's by index.
 
     A classifier alone warns about each array if it has names, and ignores a frame's if it has none.
     """
-    selector = ColumnTransformer([("features", "passthrough", list(range(len(names))))])
-    selector.set_output(transform="default").fit(np.zeros((1, len(names))))
-    selector.feature_names_in_ = np.array(names, dtype=object)
+    selector = ColumnTransformer([("features", "passthrough", list(range(width)))])
+    selector.set_output(transform="default").fit(np.zeros((1, width)))
+    if names:
+        selector.feature_names_in_ = np.array(names, dtype=object)
     return selector
 
 

@@ -17,7 +17,8 @@ class Scorer:
     """Scores many models on one set of labels.
 
     Models are given as `likelihoods` of shape (class_count, row_count): class probabilities, each
-    column up to a positive factor.
+    column up to a positive factor. With `is_normalized`, each class's values rank the rows as they
+    are given, so they may be any increasing function of its probabilities.
 
     Attributes:
         labels: Class indices in increasing order.
@@ -54,17 +55,20 @@ class Scorer:
         row_weights = (weights / weights.sum()).astype(np.float32)
         return cls(metric, labels, class_slices, row_weights, operating_point)
 
-    def compute_score(self, likelihoods: FloatArray) -> float:
+    def compute_score(self, likelihoods: FloatArray, *, is_normalized: bool = False) -> float:
         """Return the metric. AUROC is the mean of the one-against-rest areas."""
-        return 100 * float(self.score_rows(likelihoods) @ self.row_weights)
+        values = self.score_rows(likelihoods, is_normalized=is_normalized)
+        return 100 * float(values @ self.row_weights)
 
-    def score_rows(self, likelihoods: FloatArray) -> FloatArray:
+    def score_rows(self, likelihoods: FloatArray, *, is_normalized: bool = False) -> FloatArray:
         """Return each row's value in [0, 1]; their mean under `row_weights` is the metric."""
-        if self.operating_point is not None:
-            return self._find_detected_rows(likelihoods, self.operating_point).astype(np.float32)
+        if (point := self.operating_point) is not None:
+            label = point.positive_class
+            scores = likelihoods[label] if is_normalized else _compute_odds(likelihoods, label)
+            return self._find_detected_rows(scores, point).astype(np.float32)
         if self.metric != "auroc":
             return self.find_correct_rows(likelihoods).astype(np.float32)
-        probabilities = pack_floats(likelihoods / likelihoods.sum(axis=0))
+        probabilities = pack_floats(likelihoods / (1 if is_normalized else likelihoods.sum(axis=0)))
         placements = np.empty(len(self.labels), dtype=np.float32)
         for label, rows in self.class_slices.items():
             values = probabilities[label]
@@ -80,15 +84,18 @@ class Scorer:
         """
         return np.asarray(find_top_classes(pack_floats(likelihoods)) == self.labels)
 
-    def _find_detected_rows(self, likelihoods: FloatArray, point: OperatingPoint) -> BoolArray:
+    def _find_detected_rows(self, scores: FloatArray, point: OperatingPoint) -> BoolArray:
         """Return whether each row is a true positive at the threshold of `point`."""
-        others = np.delete(likelihoods, point.positive_class, axis=0).sum(axis=0, dtype=np.float64)
-        # Odds keep the order of confident rows, whose float32 probabilities all round to 1.
-        odds = likelihoods[point.positive_class] / np.maximum(others, 1e-100)
         is_positive = self.labels == point.positive_class
-        negatives = odds[~is_positive]
+        negatives = scores[~is_positive]
         rank = max(math.ceil(point.specificity * len(negatives) - 1e-9), 1) - 1
-        return np.asarray(is_positive & (odds > np.partition(negatives, rank)[rank]))
+        return np.asarray(is_positive & (scores > np.partition(negatives, rank)[rank]))
+
+
+def _compute_odds(likelihoods: FloatArray, label: int) -> FloatArray:
+    """Odds keep the order of confident rows, whose float32 probabilities all round to 1."""
+    others = np.delete(likelihoods, label, axis=0).sum(axis=0, dtype=np.float64)
+    return np.asarray(likelihoods[label] / np.maximum(others, 1e-100))
 
 
 @compile_kernel

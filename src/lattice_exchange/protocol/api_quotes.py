@@ -49,12 +49,14 @@ class CurrentScores(RequestBody, frozen=True):
 
     Attributes:
         labels: The label of each column. A label without a column has the probability 0.
-        probabilities: Little-endian float32 values in row-major order. Each row is divided by its
-            sum.
+        probabilities: Little-endian float64 values in row-major order, which AUROC and sensitivity
+            require. Each column ranks the rows as it is given.
+        predictions: Each row's index in `labels`. Defaults to its first largest probability.
     """
 
     labels: Annotated[list[Name], msgspec.Meta(min_length=1, max_length=2 * MAX_CLASS_COUNT)]
-    probabilities: bytes
+    probabilities: bytes = b""
+    predictions: list[Annotated[int, msgspec.Meta(ge=0)]] | None = None
 
 
 class TaskRequest(RequestBody, frozen=True):

@@ -48,14 +48,29 @@ class ReleasedSketch:
 
 
 @dataclass(frozen=True)
+class CurrentModel:
+    """What the buyer's own model gives for the validation rows.
+
+    Attributes:
+        predictions: Each row's class. A tuned threshold makes it differ from the likeliest one.
+        scores: Shape (row_count, class_count). Only the order within a column counts.
+    """
+
+    predictions: IntArray
+    scores: FloatArray
+
+    def select_rows(self, indices: IntArray) -> "CurrentModel":
+        """Return the outputs for the rows at `indices`."""
+        return CurrentModel(self.predictions[indices], self.scores[indices])
+
+
+@dataclass(frozen=True)
 class TaskData:
     """A buyer's task, with features in the encoder's original space and labels as class indices.
 
     Attributes:
         class_groups: The task's class for each of the schema's, if the task groups them.
         operating_point: Required by the metric `sensitivity`.
-        current_probabilities: Shape (validation_row_count, class_count), from the buyer's own
-            model.
     """
 
     train_features: FloatArray
@@ -68,7 +83,7 @@ class TaskData:
     validation_groups: IntArray | None = None
     class_groups: IntArray | None = None
     operating_point: OperatingPoint | None = None
-    current_probabilities: FloatArray | None = None
+    current_model: CurrentModel | None = None
 
 
 @dataclass(frozen=True)

@@ -65,9 +65,7 @@ def decode_task(
         validation_groups=group_indices,
         class_groups=labels.class_groups,
         operating_point=_decode_operating_point(request, labels.names, validation[1]),
-        current_probabilities=decode_current_scores(
-            request.current_scores, len(validation[1]), labels.accepted_names, labels.task_classes
-        ),
+        current_model=decode_current_scores(request, labels.accepted_names, labels.task_classes),
     )
     return data, group_names
 

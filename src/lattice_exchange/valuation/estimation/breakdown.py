@@ -39,7 +39,7 @@ class Breakdown:
     """What the gains of all models on one task share. An array has a value for each subset.
 
     Attributes:
-        current_score: The metric of the task's `current_probabilities`, if it has any.
+        current_score: The metric of the task's `current_model`, if it has one.
         current_scores: Those of the same predictions, or else `baseline_scores`.
         effective_row_counts: A proportion of this many rows varies as much as the difference
             between the subset's score on the validation rows and on new rows.
@@ -59,11 +59,17 @@ class Breakdown:
         )
         baseline = np.mean([*map(scorer.compute_scores, task.baseline_probabilities)], axis=0)
         row_counts = _compute_effective_row_counts(scorer) / task.design_effect
-        if task.current_probabilities is None:
+        if (current := task.current_model) is None:
             return cls(scorer, baseline, None, baseline, row_counts)
-        current = np.ascontiguousarray(task.current_probabilities.T)
-        score = task.scorer.compute_score(current)
-        return cls(scorer, baseline, score, scorer.compute_scores(current), row_counts)
+        one_hot = np.eye(task.class_count, dtype=np.float32)[:, current.predictions]
+        values = current.scores.T if task.scorer.metric in RANKING_METRICS else one_hot
+        score = task.scorer.compute_score(values, is_normalized=True)
+        subset_scores = np.where(
+            [subset.is_group for subset in scorer.subsets],
+            scorer.compute_scores(values, is_normalized=True),
+            scorer.compute_scores(one_hot),
+        )
+        return cls(scorer, baseline, score, subset_scores, row_counts)
 
     def compute_pooled_gains(self, estimate: Estimate) -> tuple[dict[int, float], dict[int, float]]:
         """Return the gains of pooled training over the baseline, by class and by subgroup."""

@@ -71,18 +71,19 @@ class SubsetScorer:
         """Whether any subgroup's gain is released."""
         return any(subset.is_group for subset in self.subsets)
 
-    def compute_scores(self, likelihoods: FloatArray) -> FloatArray:
+    def compute_scores(self, likelihoods: FloatArray, *, is_normalized: bool = False) -> FloatArray:
         """Return a model's score on each subset, in points. See `Scorer` for `likelihoods`.
 
         A subgroup's sensitivity is at the threshold of the whole set. Its AUROC is its rows' own.
         """
-        is_correct = self.scorer.find_correct_rows(likelihoods).astype(np.float32)
-        has_threshold = self.scorer.metric == "sensitivity" and self.has_groups
-        values = self.scorer.score_rows(likelihoods) if has_threshold else is_correct
+        values = is_correct = self.scorer.find_correct_rows(likelihoods).astype(np.float32)
+        if self.scorer.metric == "sensitivity" and self.has_groups:
+            values = self.scorer.score_rows(likelihoods, is_normalized=is_normalized)
         scores = self.average_rows(is_correct, values)
         for index, scorer in enumerate(self.scorers):
             if scorer.metric == "auroc":
-                scores[index] = scorer.compute_score(likelihoods[:, self.subsets[index].rows])
+                columns = likelihoods[:, self.subsets[index].rows]
+                scores[index] = scorer.compute_score(columns, is_normalized=is_normalized)
         return scores
 
     def average_rows(self, class_values: FloatArray, group_values: FloatArray) -> FloatArray:

@@ -43,7 +43,7 @@ from lattice_exchange.valuation.tasks.free_alternative import (
 )
 from lattice_exchange.valuation.tasks.task_limits import validate_task
 from lattice_exchange.valuation.tasks.validation_checks import compare_with_training_rows
-from lattice_exchange.valuation.types import TaskData
+from lattice_exchange.valuation.types import CurrentModel, TaskData
 
 _MAX_SPECTRUM_ROW_COUNT = 1_000
 _MAX_IGNORED_FEATURE_COUNT = 128
@@ -77,7 +77,7 @@ class PreparedTask:
         design_effect: See `estimate_design_effect`.
         reference_variance: See `MarketContext`. It is below 1 if the classes are well separated.
         scale_imbalance: See `measure_scale_imbalance`.
-        current_probabilities: See `TaskData`. A buyer can forge them, so no price may read them.
+        current_model: A buyer can forge it, so no price may read it.
     """
 
     model: ModelSpec
@@ -103,7 +103,7 @@ class PreparedTask:
     design_effect: float
     reference_variance: float
     scale_imbalance: float = 1.0
-    current_probabilities: FloatArray | None = None
+    current_model: CurrentModel | None = None
 
     @cached_property
     def class_count(self) -> int:
@@ -216,7 +216,7 @@ def prepare_task(
         ),
         reference_variance=context.reference_variance,
         scale_imbalance=measure_scale_imbalance(rows[True].features[len(task.train_labels) :]),
-        current_probabilities=task.current_probabilities,
+        current_model=task.current_model,
     )
 
 

@@ -60,13 +60,12 @@ def _validate_penalty(model: ModelSpec) -> None:
 
 def _sort_validation_rows(task: TaskData) -> TaskData:
     order = np.argsort(task.validation_labels, kind="stable")
-    probabilities = task.current_probabilities
     return replace(
         task,
         validation_features=task.validation_features[order],
         validation_labels=task.validation_labels[order],
         validation_groups=None if task.validation_groups is None else task.validation_groups[order],
-        current_probabilities=None if probabilities is None else probabilities[order],
+        current_model=task.current_model and task.current_model.select_rows(order),
     )
 
 
