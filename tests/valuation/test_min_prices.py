@@ -1,5 +1,6 @@
 """A seller's minimum price removes its line, and never raises its amount."""
 
+from dataclasses import replace
 from functools import partial
 
 import pytest
@@ -52,3 +53,24 @@ def test_quote_that_all_sellers_decline_says_so(value_request, valuation_request
     assert (valuation.lines, valuation.price_cents) == ((), 0)
     assert valuation.no_sale_reason == "below_min_price"
     assert valuation.omitted_counts == {"below_min_price": len(SELLER_CLASSES)}
+
+
+def test_budget_that_only_a_declining_seller_meets_gets_the_next_price(value_request):
+    prices = {key: value_request(ValuationRequest((key,))).price_cents for key in SELLER_CLASSES}
+    cheapest_id, next_id, _ = sorted(prices, key=prices.get)
+    request = replace(SEARCH, budget_cents=prices[cheapest_id])
+
+    valuation = value_request(request, **{cheapest_id: 10**9})
+
+    assert valuation.no_sale_reason == "over_budget"
+    assert valuation.cheapest_price_cents == prices[next_id]
+    assert OmittedSeller(cheapest_id, "below_min_price") in valuation.omitted
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a seller that declines is excluded")
+def test_larger_seller_limit_gives_no_worse_model_under_minimum_prices(value_request):
+    prices = {key: value_request(ValuationRequest((key,))).price_cents for key in SELLER_CLASSES}
+
+    single, mix = (value_request(replace(SEARCH, max_seller_count=x), **prices) for x in (1, 3))
+
+    assert mix.deliverable_gain >= single.deliverable_gain

@@ -146,7 +146,7 @@ class Valuation:
         omitted: The available sellers that were named and are not sold.
         class_gains: Recall gain by class index, for the classes in the validation set.
         group_gains: Metric gain by group index.
-        current_score: None if the task has no `current_probabilities`.
+        current_score: None if the task has no `current_model`.
     """
 
     baseline_score: float

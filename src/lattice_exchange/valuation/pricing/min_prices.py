@@ -64,10 +64,10 @@ def _merge_omissions(
     reasons |= dict.fromkeys(declined_ids, _REASON)
     unsold_ids = sorted({*request.seller_ids} - {line.seller_id for line in result.lines})
     omitted = [OmittedSeller(key, reasons.get(key, "not_selected")) for key in unsold_ids]
+    reason: NoSaleReason = _REASON if result.cheapest_price_cents is None else "over_budget"
     return replace(
         result,
         omitted=tuple(x for x in omitted if x.reason == _REASON or not request.is_whole_market),
         omitted_counts=dict(Counter(seller.reason for seller in omitted)),
-        no_sale_reason=None if result.lines else _REASON,
-        cheapest_price_cents=None,
+        no_sale_reason=None if result.lines else reason,
     )
