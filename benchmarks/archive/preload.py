@@ -101,7 +101,7 @@ def _apply_payments(hot_rows: _HotRows, first_index: int) -> dict[str, bytes]:
         lines = tuple(PaymentLine(f"s{i}", f"{i:064x}", LINE_AMOUNT_CENTS) for i in indexes)
         amount_cents = LINE_COUNT * LINE_AMOUNT_CENTS
         hold = HoldPayment(buyer_id, quote_id, quote_id, 0.0, amount_cents, lines, 600.0)
-        payment = credit_sellers(state, hold.create_payment(state), {})
+        payment = credit_sellers(state, hold.create_payment(state, amount_cents), {})
         state.put_row(keys.build_idempotency_key(f"buyer:{buyer_id}", quote_id), Outcome(quote_id))
         ReleaseCredits(payment.payment_id, {}).apply_to_state(state)
         rows |= build_sold_documents(buyer_id, quote_id)

@@ -21,10 +21,11 @@ def test_copy_of_a_settlement_replaces_that_of_a_void(tmp_path):
 
     for status in ("voided", "settled", "voided"):
         receipt = signer.sign_document(Receipt(**fields, status=status))
-        asyncio.run(copies.save_receipt("p", receipt))
+        asyncio.run(copies.save_receipt("p", receipt, updated_at=50.0))
         statuses += [copy.status for copy in copies.list_receipts()]
 
     assert statuses == ["voided", "settled", "settled"]
+    assert (copies.directory / "p.json").stat().st_mtime == 50.0
 
 
 def test_receipt_of_an_earlier_release_keeps_its_bytes():

@@ -78,6 +78,15 @@ async def test_lost_last_commits_are_reported_until_they_are_replaced(store, tmp
     assert await compare_with_archive({"": store}, str(path)) == []
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only changed rows are copied")
+async def test_archiver_replaces_a_lost_object(store, tmp_path):
+    await store.put_document("model", bytes(100_000))
+    await write_backup(store, path := tmp_path / "archive")
+    max(path.glob("objects/*/*"), key=lambda item: item.stat().st_size).unlink()
+
+    assert (await write_backup(store, path)).problems == []
+
+
 async def test_backup_is_not_restored_while_the_archive_is_unmounted(store, tmp_path):
     await record_deposits(store, "first")
     await write_backup(store, path := tmp_path / "nightly")

@@ -169,7 +169,9 @@ async def _confirm_payment(
     description = describe_payment(payment, services.signer)
     services.ledger.confirm_position(payment.receipt)
     if description.receipt and not await wait_for_archive(payment.receipt.journal_sequence):
-        await services.receipt_copies.save_receipt(payment.payment_id, description.receipt)
+        await services.receipt_copies.save_receipt(
+            payment.payment_id, description.receipt, payment.updated_at
+        )
     return description
 
 

@@ -34,10 +34,13 @@ class ReceiptCopies:
         self._public_key = public_key
         self._saved_count = 0
 
-    async def save_receipt(self, payment_id: str, receipt: SignedDocument) -> None:
+    async def save_receipt(
+        self, payment_id: str, receipt: SignedDocument, updated_at: float
+    ) -> None:
         """Keep `receipt`. A failing disk does not stop a payment that the replicas have."""
+        content = msgspec.json.encode(receipt)
         try:
-            await asyncio.to_thread(self._write_copy, payment_id, msgspec.json.encode(receipt))
+            await asyncio.to_thread(self._write_copy, payment_id, content, updated_at)
         except OSError as error:
             _logger.error("receipt_not_copied", payment_id=payment_id, error=str(error))
 
@@ -58,12 +61,13 @@ class ReceiptCopies:
             return verify_document(signed, Receipt, self._public_key)
         return None
 
-    def _write_copy(self, payment_id: str, content: bytes) -> None:
+    def _write_copy(self, payment_id: str, content: bytes, updated_at: float) -> None:
         path, copy = self.directory / f"{payment_id}.json", self._read_copy(payment_id)
         # After a restore, a voided payment can become settled. A settled one never changes.
         if copy is not None and (copy.status == "settled" or path.read_bytes() == content):
             return
         write_private_file(path, content)
+        os.utime(path, (updated_at, updated_at))  # Listing old payments must not evict new ones.
         self._saved_count += 1
         if self._saved_count % _TRIM_INTERVAL == 1:
             paths = sorted(self.directory.glob("*.json"), key=os.path.getmtime)
