@@ -50,9 +50,11 @@ wait and release a receipt for a lost payment. A receipt that was not archived i
   archiver was stalled. In a fault run on three cores those reads timed out, committed transfers became `outcome_unknown`, and
   the run never ended. Now one read decides, and only the next heartbeat resumes the waiting.
 - **One merge at a time let runs pile up.** Writing 10 million entries as changes left 449 runs behind one large merge, and a
-  verification then took 1.1 GB. Newer runs now merge first, and beyond 64 runs the writer waits.
+  verification had reached 1.1 GB when it was stopped. Newer runs now merge first, and beyond 64 runs the writer waits. Merged
+  into two runs, that archive passed `verify-backup` in 1,259 s and 363 MB on one core. It was generated without a store.
 - **The restore of 20 GB of tasks ended at one timeout of the replicas.** Its cause was not established; their files were in
-  memory, beside another benchmark. Copies now repeat each batch through an outage.
+  memory, beside another benchmark. Copies now repeat each batch through an outage. A restore of 2 GB then outlasted a pause of
+  all three servers. The restore of 20 GB was not repeated.
 - **A resume token seemed enough to detect a rolled-back store.** A restored store and a trimmed log lack the token too, and are
   healthy. Hence the marker row, which is archived like any other and so travels with a restore.
 - **An idle archiver could lower that marker** after another process had continued the archive. It now looks for the next commit
