@@ -70,7 +70,7 @@ def run_locally(
     seed: int = 0,
 ) -> None:
     """Check two nodes and three replicas under each kind of fault that one machine allows."""
-    market = generate_test_market(run_directory / "market", seller_count=6, buyer_count=4)
+    market = generate_test_market(run_directory / "market", seller_count=6, buyer_count=5)
     options = local_run.build_cluster_options(
         market,
         node_count=2,

@@ -9,7 +9,7 @@ REISSUING_SELLER_COUNT = 2
 
 @dataclass(frozen=True)
 class Roles:
-    """Disjoint groups of a market of at least 5 sellers and 4 buyers.
+    """Disjoint groups of a market of at least 5 sellers and 5 buyers.
 
     Attributes:
         reissuing_seller_ids: They keep replacing their commitments.
@@ -17,6 +17,8 @@ class Roles:
         cheating_seller_ids: They answer possession audits from another table.
         poor_buyer_ids: They keep almost no funds.
         funded_buyer_ids: The last is suspended again and again.
+        mix_buyer_id: It buys only one mix. The other buyers' credit from single sellers covers most
+            lines of a mix, so few of their payments credit several sellers.
     """
 
     reissuing_seller_ids: list[str]
@@ -26,6 +28,7 @@ class Roles:
     poor_buyer_ids: list[str]
     funded_buyer_ids: list[str]
     revoked_buyer_ids: list[str]
+    mix_buyer_id: str
 
     @property
     def honest_seller_ids(self) -> list[str]:
@@ -34,13 +37,13 @@ class Roles:
 
     @property
     def buyer_ids(self) -> list[str]:
-        """All buyers."""
+        """The buyers that draw random requests, which are all but `mix_buyer_id`."""
         return self.poor_buyer_ids + self.funded_buyer_ids + self.revoked_buyer_ids
 
 
 def assign_roles(market: MarketDirectory) -> Roles:
     """Split the parties of `market` in order of their IDs."""
-    seller_ids, buyer_ids = market.list_seller_ids(), market.list_buyer_ids()
+    seller_ids, (*buyer_ids, mix_buyer_id) = market.list_seller_ids(), market.list_buyer_ids()
     seller_count, buyer_count = max(1, len(seller_ids) // 8), max(1, len(buyer_ids) // 6)
     poor_count = max(1, len(buyer_ids) // 4)
     return Roles(
@@ -51,4 +54,5 @@ def assign_roles(market: MarketDirectory) -> Roles:
         poor_buyer_ids=buyer_ids[:poor_count],
         funded_buyer_ids=buyer_ids[poor_count:-buyer_count],
         revoked_buyer_ids=buyer_ids[-buyer_count:],
+        mix_buyer_id=mix_buyer_id,
     )

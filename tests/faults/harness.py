@@ -23,7 +23,7 @@ WORKLOAD = replace(LOCAL_WORKLOAD, seed=SEED)
 
 def create_fault_cluster(directory, *, node_count, **options):
     """Return a cluster that is not started. Its sellers' pilots run during the faults."""
-    market = generate_test_market(directory / "market", seller_count=6, buyer_count=4)
+    market = generate_test_market(directory / "market", seller_count=6, buyer_count=5)
     cluster_options = build_cluster_options(
         market, node_count, worker_count=1, wait_for_pilots=False, **options
     )
@@ -50,5 +50,8 @@ def assert_promises_hold(directory, steps_by_kind, **options):
     assert verification["problems"] == []
     assert verification["payment_count"] == len(history.payments)
     assert {fault.kind for fault in history.faults} == set(kinds)
-    assert any(payment.status == "settled" for payment in history.payments)
+    assert any(
+        payment.status == "settled" and sum(line.amount_cents > 0 for line in payment.lines) > 1
+        for payment in history.payments
+    )
     assert any(call.outcome == "unknown" for call in history.calls)

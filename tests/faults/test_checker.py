@@ -595,6 +595,15 @@ def test_answer_without_majority_is_reported(faults, expected):
     assert list_broken_promises(replace(build_history(), faults=faults)) == expected
 
 
+@pytest.mark.parametrize(
+    ("code", "expected"), [("commitment_replaced", set()), ("quote_outdated", {"commitment"})]
+)
+def test_outdated_credit_does_not_hide_a_missing_commitment_check(code, expected):
+    calls = [build_call("reissue", 85, "s", value="c2"), build_pay_call(90, "q3", "k3", code=code)]
+
+    assert list_broken_promises(extend_history(calls)) == expected
+
+
 def test_hold_for_a_quote_from_before_an_earlier_payment_is_reported():
     history = build_history()
     history.calls[2] = build_quote_call(12, "q2")

@@ -15,6 +15,7 @@ import pytest
 
 from lattice_exchange import Client, ModelSpec, OperatorClient
 from lattice_exchange.client import verify_receipt
+from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.simulation.cluster import LocalCluster
 from lattice_exchange.simulation.cluster.processes import stop_cluster_on_crash
 from testing.cli import run_lattice, run_lattice_json
@@ -167,7 +168,12 @@ def test_up_restarts_only_what_is_not_running(cluster, client, task):
 
 
 def test_killing_every_process_loses_no_payment(cluster, client, task):
+    state = cluster.read_state()
+    connection = {"api_key": state["operator_api_key"], "ca_file": state["ca_file"]}
+    with OperatorClient(state["api_urls"], **connection) as operator:  # Credit covers the old price.
+        operator.update_settings(SettingsUpdate(cents_per_point=20_000))
     payment = client.settle_quote(client.request_quote(task, SELLER_IDS))
+    assert payment.amount_cents > 0
     sellers = [(seller.seller_id, seller.commitment_id) for seller in client.list_sellers()]
     cluster.kill_processes(cluster.read_pids())
 
@@ -232,6 +238,7 @@ def test_cluster_of_a_killed_python_program_is_stopped(tmp_path):
     cluster = ClusterCommand(tmp_path)
     code = f"""
 import os
+from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 options = ClusterOptions(replica_count=1, worker_count=1, wait_for_pilots=False)
 with LocalCluster("{cluster.market.root}", "{cluster.state_directory}", options):

@@ -5,7 +5,9 @@ import signal
 import pytest
 
 from lattice_exchange.client import UnavailableError
+from lattice_exchange.protocol.api_operator import SettingsUpdate
 from testing.clusters import (
+    admit_new_buyer,
     create_buyer_task,
     create_test_cluster,
     get_balances,
@@ -29,7 +31,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def client(cluster):
     cluster.start()
-    with cluster.create_client("b0000", retry_seconds=120.0) as client:
+    with cluster.create_client(admit_new_buyer(cluster), retry_seconds=120.0) as client:
         yield client
 
 
@@ -75,7 +77,11 @@ def test_kill_and_restart_loses_no_payment_commitment_or_spent_budget(cluster, c
     assert payment.status == "settled"
     delivery = client.wait_for_delivery(payment)
     payment = client.get_payment(payment)
+    with cluster.create_operator_client() as operator:  # Credit would cover the same price.
+        cents_per_point = 2 * operator.get_settings().cents_per_point
+        operator.update_settings(SettingsUpdate(cents_per_point=cents_per_point))
     unpaid_quote = client.request_quote(task, SELLER_IDS)
+    assert min(payment.amount_cents, unpaid_quote.price_cents) > 0
     balances, seller_records = get_balances(cluster), read_seller_records(cluster)
     assert all(budget["spent_epsilon"] > 0 for _, _, budget in seller_records)
 
@@ -94,6 +100,7 @@ def test_kill_and_restart_loses_no_payment_commitment_or_spent_budget(cluster, c
 
 def test_payment_held_when_the_exchange_is_killed_settles_once_after_restart(cluster, client):
     quote = client.request_quote(create_buyer_task(cluster, client), ["s0000"])
+    assert quote.price_cents > 0
     available_cents = client.get_account().available_cents
     cluster.signal_process("s0000", signal.SIGSTOP)
     try:

@@ -11,6 +11,7 @@ from collections.abc import Iterator, Sequence
 
 from lattice_exchange.protocol.api_payments import PaymentLine
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
+from testing.faults.checker.access import find_first_start_times
 from testing.faults.checker.linearizability import Linearization
 from testing.faults.checker.quotes import decode_quote
 from testing.faults.checker.violations import Violation
@@ -101,8 +102,12 @@ def check_commitments(
             yield Violation(
                 "commitment", f"{call.format_summary()} names old commitments: {seller_ids}"
             )
+    first_start_times = find_first_start_times(history)
     for call in history.list_calls("pay", outcome="refusal"):
-        lines = quotes[call.subject].lines
+        lines, start = quotes[call.subject].lines, first_start_times[call.idempotency_key]
+        # The ledger checks commitments before credits, so this code shows that they have passed.
+        if call.code == "quote_outdated" and lifetimes.list_replaced_sellers(lines, start):
+            yield Violation("commitment", f"{call.format_summary()} ignores a replacement")
         if call.code == "commitment_replaced" and not lifetimes.may_be_replaced(lines, call.end):
             yield Violation("refusal", f"{call.format_summary()}, but its commitments were current")
     for payment in history.payments:

@@ -97,6 +97,8 @@ def _check_quotes(history: History, versions: dict[str, list[_Version]]) -> Iter
         for seller_id, outcome in _list_outcomes(call, quote):
             earlier = shown[call.node_index, _count_restarts(history, call), seller_id]
             _, min_index = earlier[bisect.bisect(earlier, (call.start, 0)) - 1]
+            if outcome == "policy_unconfirmed":  # An earlier process may have any earlier policy.
+                min_index = 0
             is_explained = _build_predicate(outcome, call.party_id, quote)
             indices = [
                 index
@@ -132,6 +134,7 @@ def _build_predicate(outcome: str, buyer_id: str, quote: Quote | None) -> Callab
             "buyer_not_approved": not is_approved,
             "purpose_not_approved": not are_pilots_approved,
             "paused": policy.paused,
+            "policy_unconfirmed": policy.paused or not (is_approved and are_pilots_approved),
         }.get(outcome, True)
 
     return is_explained
@@ -140,9 +143,14 @@ def _build_predicate(outcome: str, buyer_id: str, quote: Quote | None) -> Callab
 def _may_be_absent(history: History, call: Call, seller_id: str, outcome: str) -> bool:
     """No run starts a second node, and only a fault or the operator disconnects a seller.
 
-    So only they can leave the report of an earlier process, which puts the policy in doubt.
+    Only a seller's own fault leaves the report of an earlier process, with another policy.
     """
-    if outcome not in ("offline", "policy_unconfirmed"):
+    if outcome == "policy_unconfirmed":
+        return any(
+            fault.target in (seller_id, "") and fault.start - CLOCK_MARGIN_SECONDS < call.end
+            for fault in history.faults
+        )
+    if outcome != "offline":
         return outcome != "second_node"
     return any(fault.start - CLOCK_MARGIN_SECONDS < call.end for fault in history.faults) or any(
         other.party_id == seller_id and other.start < call.end

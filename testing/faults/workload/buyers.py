@@ -11,6 +11,7 @@ from testing.faults.checker.quotes import decode_quote
 from testing.faults.history import Call
 from testing.faults.recorder import retry_call
 from testing.faults.workload.context import (
+    LOGISTIC_MODEL,
     POOR_BUYER_SHARE,
     REUSED_KEY_SHARE,
     SAME_KEY_RACE_SHARE,
@@ -22,6 +23,7 @@ from testing.faults.workload.tasks import TaskSupply, is_payable
 QUOTES_PER_REISSUE = 6
 WAIT_SECONDS = 3
 POLL_INTERVAL_SECONDS = 1.0
+MIX_INTERVAL_SECONDS = 0.5
 READ_BACK_SHARE = 0.2
 # Shares of the purchases.
 NEW_KEY_RACE_SHARE = 0.15
@@ -43,6 +45,9 @@ class BuyerTraffic:
     async def prepare_requests(self) -> int:
         """Create the tasks, quote each request once, and return the median price in cents."""
         await asyncio.gather(*map(self._tasks.replace_task, self._roles.buyer_ids))
+        task = await self._tasks.create_task(self._roles.mix_buyer_id, LOGISTIC_MODEL)
+        mix = [*self._roles.reissuing_seller_ids, self._roles.steady_seller_ids[0]]
+        self._requests[task.buyer_id] = [QuoteRequest(task.task_id, mix, require_all=True)]
         calls = list(itertools.chain(*self._tasks.unpaid_calls.values()))
         revoked_ids = {*self._roles.revoked_buyer_ids, *self._roles.revoked_seller_ids}
         self._quotes_of_revoked_parties = [
@@ -60,6 +65,7 @@ class BuyerTraffic:
             context.repeat_action(self._purchase_model, options.purchase_rate),
             context.repeat_action(self._request_and_read_quote, options.quote_rate),
             context.repeat_action(self._run_valuation_job, options.job_rate),
+            self._repeat_mix_purchase(),
             self._reissue_commitments(),
             self._buy_from_cheating_sellers(),
             self._pay_old_quotes(),
@@ -91,6 +97,19 @@ class BuyerTraffic:
             await self._follow_payment(payment, call.quote)
         if context.is_drawn(NEW_KEY_RACE_SHARE):
             await self._recorder.pay_quote(call.quote, context.create_key())
+
+    async def _repeat_mix_purchase(self) -> None:
+        buyer_id = self._roles.mix_buyer_id
+
+        async def purchase_mix() -> None:
+            call = await self._recorder.request_quote(buyer_id, *self._requests[buyer_id])
+            is_priced = is_payable(call) and decode_quote(call).price_cents > 0
+            if is_priced and (payment := await self._pay_with_races(call, renewal_count=0)):
+                self._context.start_task(self._follow_payment(payment, call.quote))
+
+        while True:
+            await self._context.start_task(purchase_mix())
+            await asyncio.sleep(MIX_INTERVAL_SECONDS)
 
     async def _pay_with_races(self, call: Call, renewal_count: int = 2) -> Payment | None:
         context, keys = self._context, [self._context.create_key()]

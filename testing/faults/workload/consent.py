@@ -8,7 +8,7 @@ from lattice_exchange.protocol.seller_messages import Policy
 from testing.faults.recorder import RETRY_DELAY_SECONDS, retry_call
 from testing.faults.workload.buyers import WAIT_SECONDS
 from testing.faults.workload.context import LOGISTIC_MODEL, TrafficContext
-from testing.faults.workload.operator import AMPLE_DEPOSIT_CENTS
+from testing.faults.workload.operator import AMPLE_DEPOSIT_CENTS, raise_tariff
 from testing.faults.workload.tasks import TaskSupply, is_payable
 
 # A payment must obey a policy even if it starts before the exchange has confirmed that policy.
@@ -52,6 +52,7 @@ class ConsentTraffic:
         context = self._context
         return [
             context.repeat_action(self._request_any_quote, context.options.quote_rate),
+            raise_tariff(context),
             *map(self._cycle_policies, self._requests),
         ]
 

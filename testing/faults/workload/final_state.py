@@ -18,7 +18,8 @@ async def read_final_state(context: TrafficContext, transient_buyer_ids: list[st
     """Wait until no work is left or the recovery timeout has passed, and complete the history."""
     recorder, history, roles = context.recorder, context.history, context.roles
     deadline = read_clock() + context.options.recovery_timeout_seconds
-    trading_ids = roles.buyer_ids + roles.honest_seller_ids + roles.cheating_seller_ids
+    buyer_ids = [*roles.buyer_ids, roles.mix_buyer_id]
+    trading_ids = buyer_ids + roles.honest_seller_ids + roles.cheating_seller_ids
 
     async def poll_all(is_final: Callable[..., Awaitable[bool]], items: Iterable) -> None:
         async def poll_item(item) -> None:
@@ -28,7 +29,7 @@ async def read_final_state(context: TrafficContext, transient_buyer_ids: list[st
         await _call_for_each(poll_item, items)
 
     # Sellers come last, because a settlement moves funds from a buyer's escrow to them.
-    await poll_all(_is_account_idle, roles.buyer_ids)
+    await poll_all(_is_account_idle, buyer_ids)
     await poll_all(_is_account_idle, roles.honest_seller_ids + roles.cheating_seller_ids)
     history.idle_time = read_clock()
     submissions = history.list_calls("submit_job", outcome="success")
@@ -96,6 +97,6 @@ def _read_lists(context: TrafficContext) -> None:
             for line in history.statements[buyer_id]
             if line.kind == "hold"
         ]
-    for buyer_id in roles.poor_buyer_ids + roles.funded_buyer_ids:
+    for buyer_id in [*roles.poor_buyer_ids, *roles.funded_buyer_ids, roles.mix_buyer_id]:
         with context.cluster.create_client(buyer_id) as client:
             history.payments += client.iterate_payments()

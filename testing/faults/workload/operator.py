@@ -29,6 +29,14 @@ STATUS_SEQUENCES = (
 )
 
 
+async def raise_tariff(context: TrafficContext) -> None:
+    """Keep list prices ahead of the buyers' credits, so that most payments move funds."""
+    for factor in itertools.count(2):
+        await asyncio.sleep(TARIFF_INTERVAL_SECONDS)
+        cents_per_point = factor * MarketSettings().cents_per_point
+        await context.start_task(context.recorder.set_tariff(cents_per_point))
+
+
 class OperatorTraffic:
     """Acts on the parties of `Roles`, and on buyers of its own.
 
@@ -51,7 +59,8 @@ class OperatorTraffic:
 
     async def fund_buyers(self) -> None:
         """Give all but the poor buyers more than they can spend."""
-        for buyer_id in self._roles.funded_buyer_ids + self._roles.revoked_buyer_ids:
+        roles = self._roles
+        for buyer_id in [*roles.funded_buyer_ids, *roles.revoked_buyer_ids, roles.mix_buyer_id]:
             await self._transfer_funds("deposit", buyer_id, AMPLE_DEPOSIT_CENTS)
 
     def list_loops(self) -> list[Coroutine]:
@@ -65,20 +74,13 @@ class OperatorTraffic:
             self._cycle_switches(self._party_switches, options.suspension_interval_seconds),
             self._cycle_switches([self._settlement_switch], options.pause_interval_seconds),
             self._revoke_parties(),
-            self._raise_tariff(),
+            raise_tariff(context),
         ]
 
     async def end_suspensions(self) -> None:
         """Resume everything that the load pauses or suspends."""
         for kind, party_id, _ in [*self._party_switches, self._settlement_switch]:
             await retry_call(self._recorder.set_switch, kind, party_id, "active")
-
-    async def _raise_tariff(self) -> None:
-        """Keep list prices ahead of the buyers' credits, so that most payments move funds."""
-        for factor in itertools.count(2):
-            await asyncio.sleep(TARIFF_INTERVAL_SECONDS)
-            cents_per_point = factor * MarketSettings().cents_per_point
-            await self._context.start_task(self._recorder.set_tariff(cents_per_point))
 
     async def _read_account(self) -> None:
         roles = self._roles
