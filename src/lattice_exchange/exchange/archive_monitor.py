@@ -16,6 +16,8 @@ from lattice_exchange.store.batching import CoalescedCall
 REFRESH_INTERVAL_SECONDS = 1.0
 
 _POLL_INTERVAL_SECONDS = 0.02
+# A slower poll has waited for the store, or for this process to resume, and not for the archiver.
+_MAX_COUNTED_POLL_SECONDS = 0.25
 _MAX_LAG_SECONDS = 5.0
 
 _logger = structlog.get_logger()
@@ -37,7 +39,7 @@ class ArchiveMonitor:
         self._progress: ArchiveProgress | None = None
         self._is_stalled = False
         self._shared_refresh = CoalescedCall(self.refresh_progress)
-        self._shared_confirmation = CoalescedCall(lambda: self.refresh_progress(allow_stale=False))
+        self._shared_confirmation = CoalescedCall(self._confirm_progress)
         Gauge(
             "lattice_archive_lag_seconds",
             "Upper bound on the age of the oldest write that the archive lacks.",
@@ -77,15 +79,17 @@ class ArchiveMonitor:
     async def wait_for_entry(self, sequence: int) -> bool:
         """Return True once the archive has journal entry `sequence`, or False if it has stalled.
 
-        It has stalled after `wait_seconds`, and until the archiver's next heartbeat.
+        It has stalled after `wait_seconds`, and until the archiver's next heartbeat. Time without a
+        primary does not count, because a running archiver cannot proceed then either.
 
         Raises:
             StoreError: The store does not answer either, so it may have lost the entry.
         """
-        deadline = time.monotonic() + self._wait_seconds
+        waited_seconds = 0.0
         while self._wait_seconds > 0 and not (self._is_stalled or self._has_entry(sequence)):
-            is_overdue = time.monotonic() >= deadline
-            await (self._shared_confirmation() if is_overdue else self._shared_refresh())
+            start_time, is_overdue = time.monotonic(), waited_seconds >= self._wait_seconds
+            is_late = is_overdue or waited_seconds >= _MAX_COUNTED_POLL_SECONDS
+            await (self._shared_confirmation() if is_late else self._shared_refresh())
             if self._is_stalled or self._has_entry(sequence):
                 break
             if is_overdue:
@@ -93,6 +97,7 @@ class ArchiveMonitor:
                 self._is_stalled = True
             else:
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                waited_seconds += min(time.monotonic() - start_time, _MAX_COUNTED_POLL_SECONDS)
         return self._has_entry(sequence)
 
     async def wait_after_commit(self, sequence: int) -> bool:
@@ -106,6 +111,11 @@ class ArchiveMonitor:
         """Cancel the pending reads."""
         await self._shared_refresh.close()
         await self._shared_confirmation.close()
+
+    async def _confirm_progress(self) -> None:
+        # Unlike the read of one key, a scan needs the primary.
+        await self._store.scan_documents(PROGRESS_KEY, limit=1)
+        await self.refresh_progress(allow_stale=False)
 
     def _has_entry(self, sequence: int) -> bool:
         return self._progress is not None and self._progress.journal_sequence >= sequence

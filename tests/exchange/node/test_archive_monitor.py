@@ -2,11 +2,13 @@
 
 import asyncio
 import math
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 from prometheus_client import CollectorRegistry
 
+from lattice_exchange.exchange import archive_monitor
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.archive.markers import PROGRESS_KEY, ArchiveProgress
@@ -61,6 +63,31 @@ async def test_stalled_archiver_is_reported_and_stops_no_payment(store):
     await monitor.refresh_progress()
     await publish_progress(store, 9)
     assert await monitor.wait_for_entry(9)
+
+
+@pytest.mark.parametrize("blocked_method", ["get_many", "scan_documents"])
+async def test_outage_of_the_store_is_not_taken_for_a_stalled_archiver(
+    store, monkeypatch, blocked_method
+):
+    """Without a majority every read blocks, and without a primary only a scan does."""
+    clock, read = SimpleNamespace(seconds=0.0, read_count=0), getattr(store, blocked_method)
+
+    def advance_clock():
+        clock.seconds += 0.1
+        return clock.seconds
+
+    async def read_after_outage(*arguments, **options):
+        clock.read_count += 1
+        if clock.read_count == 1:
+            clock.seconds += 60
+        elif clock.read_count == 5:
+            await publish_progress(store, 7)
+        return await read(*arguments, **options)
+
+    monkeypatch.setattr(archive_monitor, "time", SimpleNamespace(monotonic=advance_clock))
+    monkeypatch.setattr(store, blocked_method, read_after_outage)
+
+    assert await ArchiveMonitor(store, [], 5.0, CollectorRegistry()).wait_for_entry(7)
 
 
 async def test_unarchived_entry_is_not_confirmed_while_the_store_is_silent():
