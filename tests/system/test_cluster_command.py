@@ -170,7 +170,7 @@ def test_up_restarts_only_what_is_not_running(cluster, client, task):
 def test_killing_every_process_loses_no_payment(cluster, client, task):
     state = cluster.read_state()
     connection = {"api_key": state["operator_api_key"], "ca_file": state["ca_file"]}
-    with OperatorClient(state["api_urls"], **connection) as operator:  # Credit covers the old price.
+    with OperatorClient(state["api_urls"], **connection) as operator:  # The buyer has credit.
         operator.update_settings(SettingsUpdate(cents_per_point=20_000))
     payment = client.settle_quote(client.request_quote(task, SELLER_IDS))
     assert payment.amount_cents > 0
