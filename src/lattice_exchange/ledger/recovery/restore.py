@@ -35,6 +35,7 @@ _UNFINISHED_KEY = "archiver/unfinished-restore"
 class _LoadedState(msgspec.Struct, frozen=True):
     digest: str
     archived_at: float
+    format_version: int = 1
 
 
 async def restore_stores(
