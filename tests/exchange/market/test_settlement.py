@@ -12,7 +12,7 @@ from lattice_exchange.exchange.audits import challenges, possession, reports
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.ledger.types import build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.api_operator import PartyUpdate
+from lattice_exchange.protocol.api_operator import PartyUpdate, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError
 from tests.exchange.market.harness import (
     BUYER_ID,
@@ -217,15 +217,20 @@ async def test_expired_hold_is_voided(market):
 
 @run_with_market()
 async def test_payment_held_during_a_pause_settles_after_it(market):
+    async def set_paused(is_paused):
+        # The periodic reconciliation would undo a pause that only the ledger has.
+        await market.nodes[0].directory.update_settings(SettingsUpdate(settlement_paused=is_paused))
+        await market.nodes[0].suspensions.apply_settlement_pause()
+
     seller = await market.add_listed_seller()
     answer_allowed = seller.block_requests(Challenge)
     payment = await market.hold_payment([seller])
-    await market.ledger.set_settlement_paused(True, version=1)
+    await set_paused(True)
     answer_allowed.set()
     payments = market.nodes[0].payments
     assert (await payments.wait_until_final(payment, wait_seconds=1.0)).status == "held"
 
-    await market.ledger.set_settlement_paused(False, version=2)
+    await set_paused(False)
 
     assert (await market.wait_for_payment(payment)).status == "settled"
 
