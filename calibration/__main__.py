@@ -12,6 +12,7 @@ from threadpoolctl import threadpool_limits
 from calibration.corpus.catalogue import is_available, list_market_names
 from calibration.corpus.truth import TrueScores
 from calibration.fit import fit_constants
+from calibration.histories import HistoryKind
 from calibration.parallel import map_in_parallel
 from calibration.report import format_report, tabulate_errors
 from calibration.requests import RequestBuilder
@@ -22,6 +23,9 @@ from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME,
 from testing.caching import load_or_compute
 
 _VARIED_MARKETS = re.compile(r"\w+-((resnet18|dinov2)-lean[0-2]|lean([0-9]|1[01]))")
+_ERASURE_MARKETS = re.compile(
+    r"\w+-(resnet18-lean[0-2]|lean[12]|narrow_mlp\d|separated0|weighted0)"
+)
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
@@ -47,21 +51,24 @@ def calibrate_estimator(
     """
     true_scores = TrueScores()
 
-    def get_samples(key: tuple[str, bool]) -> list[Sample]:
-        simulation = MarketSimulation(corpus_directory, cache_directory / "evidence", *key)
-        path = cache_directory / "samples" / f"{simulation.name}{simulation.suffix}.pickle"
-        if cached_only and not path.exists():
-            return []
-        return load_or_compute(
-            path,
-            lambda: [
-                *map(build_sample, RequestBuilder(simulation, true_scores).iterate_requests())
-            ],
+    def get_samples(key: tuple[str, bool, HistoryKind | None]) -> list[Sample]:
+        name, is_varied, history_kind = key
+        simulation = MarketSimulation(
+            corpus_directory, cache_directory / "evidence", name, is_varied
         )
+        suffix = f"-{history_kind}" if history_kind else simulation.suffix
+        path = cache_directory / "samples" / f"{name}{suffix}.pickle"
+
+        def build_samples() -> list[Sample]:
+            builder = RequestBuilder(simulation, true_scores, history_kind)
+            return list(map(build_sample, builder.iterate_requests()))
+
+        return load_or_compute(path, build_samples) if path.exists() or not cached_only else []
 
     names = [name for name in list_market_names() if is_available(corpus_directory, name)]
-    keys = [(name, False) for name in names]
-    keys += [(name, True) for name in names if _VARIED_MARKETS.fullmatch(name)]
+    keys: list[tuple[str, bool, HistoryKind | None]] = [(name, False, None) for name in names]
+    keys += [(name, True, None) for name in names if _VARIED_MARKETS.fullmatch(name)]
+    keys += [(x, False, "selective_erasure") for x in names if _ERASURE_MARKETS.fullmatch(x)]
     samples = [sample for market in map_in_parallel(get_samples, keys) for sample in market]
     fit = fit_constants(samples, refit_stages=refit_stages)
     if not dry_run:

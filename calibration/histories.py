@@ -19,7 +19,9 @@ from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.types import MAX_ERASED_SHARE, ReleasedSketch
 
-HistoryKind = Literal["append", "new_classes", "relabelled_append", "erasure", "duplicates"]
+HistoryKind = Literal[
+    "append", "new_classes", "relabelled_append", "erasure", "selective_erasure", "duplicates"
+]
 
 # A history with new trainings keeps at most this many rows, which bounds their cost.
 _MAX_RETRAINED_ROW_COUNT = 30_000
@@ -71,6 +73,8 @@ class _HistorySimulator:
         first_share = draw_log_uniform(random, _MIN_FIRST_SHARE, _MAX_FIRST_SHARE)
         if self._kind == "erasure":
             return self._simulate_erasure(first_share)
+        if self._kind == "selective_erasure":
+            return self._simulate_selective_erasure(0.7 * first_share)
         if self._kind == "duplicates":
             return self._simulate_duplicates()
         if self._kind == "new_classes":
@@ -85,13 +89,14 @@ class _HistorySimulator:
         return replace(history, row_indices=rows, labels=labels)
 
     def _simulate_append(self, rows: IntArray, labels: IntArray, first_share: float) -> History:
-        """The first `first_share` of `rows` must keep their labels."""
         count = int(first_share * len(rows))
         first, appended = (
             self._simulate_sketch(rows[part], labels[part])
             for part in (slice(count), slice(count, None))
         )
-        return History([first, appended], self._simulate_pilots(rows[:count], first, PILOT_RHO))
+        return History(
+            [first, appended], self._simulate_pilots(rows[:count], labels[:count], first, PILOT_RHO)
+        )
 
     def _simulate_erasure(self, remaining_share: float) -> History:
         """The erased rows repeat the table's. In half of the histories their labels were wrong."""
@@ -105,16 +110,39 @@ class _HistorySimulator:
         if random.random() < 0.5:
             erased_labels = self._corrupt_labels(erased_labels)
         labels = self._labels[rows]
+        history = self._erase_rows(rows, labels, erased, erased_labels, pilot_probability=0.75)
+        return replace(history, row_indices=rows, labels=labels) if is_truncated else history
+
+    def _simulate_selective_erasure(self, remaining_share: float) -> History:
+        """The erased rows have the table's labels, and the remaining ones wrong labels."""
+        rows = np.arange(min(len(self._labels), _MAX_RETRAINED_ROW_COUNT))
+        rows, erased = np.split(rows, [int(remaining_share * len(rows))])
+        labels = self._corrupt_labels(self._labels[rows])
+        history = self._erase_rows(
+            rows, labels, erased, self._labels[erased], pilot_probability=0.5
+        )
+        return replace(history, row_indices=rows, labels=labels)
+
+    def _erase_rows(
+        self,
+        rows: IntArray,
+        labels: IntArray,
+        erased: IntArray,
+        erased_labels: IntArray,
+        *,
+        pilot_probability: float,
+    ) -> History:
+        """Sketch `rows` and `erased` together. Any pilots run on `rows` alone."""
         sketch = self._simulate_sketch(np.r_[rows, erased], np.r_[labels, erased_labels])
         counts = (sketch.counts - np.bincount(erased_labels, minlength=self._class_count)).clip(0)
         erased_share = float(1 - counts.sum() / max(sketch.counts.sum(), 1))
         sketch = replace(
             sketch, counts=counts, credited_row_count=int(counts.sum()), erased_share=erased_share
         )
+        if self._random.random() >= pilot_probability:
+            return History([sketch], [])
         rho = PILOT_RHO * (_SECOND_GENERATION_SHARE if erased_share > MAX_ERASED_SHARE else 1)
-        has_pilots = random.random() < 0.75
-        history = History([sketch], self._simulate_pilots(rows, sketch, rho) if has_pilots else [])
-        return replace(history, row_indices=rows, labels=labels) if is_truncated else history
+        return History([sketch], self._simulate_pilots(rows, labels, sketch, rho))
 
     def _simulate_duplicates(self) -> History:
         """The table declares a duplicate allowance. In half of the histories it uses all of it."""
@@ -124,7 +152,9 @@ class _HistorySimulator:
             rows = rows[:_MAX_RETRAINED_ROW_COUNT] // allowance
         sketch = self._simulate_sketch(rows, self._labels[rows])
         sketch = replace(sketch, credited_row_count=int(sketch.credited_row_count // allowance))
-        history = History([sketch], self._simulate_pilots(rows, sketch, PILOT_RHO))
+        history = History(
+            [sketch], self._simulate_pilots(rows, self._labels[rows], sketch, PILOT_RHO)
+        )
         if has_copies:
             return replace(history, row_indices=rows, labels=self._labels[rows])
         return history
@@ -141,7 +171,8 @@ class _HistorySimulator:
         return simulate_sketch((self._table[0][rows], labels), self._class_count, self._random)
 
     def _simulate_pilots(
-        self, rows: IntArray, sketch: ReleasedSketch, rho: float
+        self, rows: IntArray, labels: IntArray, sketch: ReleasedSketch, rho: float
     ) -> list[PilotResult]:
         table = select_rows(self._table, rows)
+        table[1][:] = labels
         return self._simulation.simulate_pilots(self._seller_id, table, sketch, rho, self._random)

@@ -44,7 +44,10 @@ _MAX_MIX_COUNT = 16
 MIN_DOZENS_SIZE = 12
 # The shares of the tasks that are also valued on 600 rows, and with a mix that has no pilots.
 _SMALL_VALIDATION_SHARE, _UNPILOTED_SHARE = 0.15, 0.6
-_HISTORY_KINDS: tuple[HistoryKind, ...] = (*get_args(HistoryKind), "relabelled_append", "erasure")
+_HISTORY_KINDS: tuple[HistoryKind, ...] = (
+    *("append", "new_classes", "relabelled_append", "erasure"),
+    *("duplicates", "relabelled_append", "erasure"),
+)
 # A history that changes the final table is trained for this many tasks.
 _RETRAINED_TASK_COUNT = 4
 
@@ -96,14 +99,21 @@ class Request:
 class RequestBuilder:
     """Draws the requests of one market. Its name is the seed."""
 
-    def __init__(self, simulation: MarketSimulation, true_scores: TrueScores) -> None:
+    def __init__(
+        self,
+        simulation: MarketSimulation,
+        true_scores: TrueScores,
+        history_kind: HistoryKind | None = None,
+    ) -> None:
+        """With `history_kind`, draw only the requests for a history of that kind."""
+        self._is_history_only = history_kind is not None
         self._simulation, self._market, self._truth = simulation, simulation.market, true_scores
         seed = zlib.crc32((simulation.name + simulation.suffix).encode())
         self._random = random = np.random.default_rng(seed)
         self._tasks = list_tasks(self._market)
         self._seller_ids = sorted({key for x in self._tasks for mix in x.mixes for key in mix})
         self._history_seller_id = str(random.choice(self._seller_ids[:5]))
-        self._history_kind = _HISTORY_KINDS[random.integers(len(_HISTORY_KINDS))]
+        self._history_kind = history_kind or _HISTORY_KINDS[random.integers(len(_HISTORY_KINDS))]
         self._get_profile = functools.cache(self._build_profile)
 
     def iterate_requests(self) -> Iterator[Request]:
@@ -115,6 +125,11 @@ class RequestBuilder:
             mixes = [x for x in task.mixes if self._has_truth(task, x)]
             mixes.sort(key=lambda mix: random.random() * (len(mix) < MIN_DOZENS_SIZE))
             states: list[tuple[tuple[str, ...], EvidenceState]]
+            changed: list[tuple[tuple[str, ...], EvidenceState]]
+            changed = [(mix, self._history_kind) for mix in self._list_history_mixes(index, mixes)]
+            if self._is_history_only:
+                yield from self._build_requests(index, task, "validation", changed)
+                continue
             states = [(mix, "full") for mix in mixes[:_MAX_MIX_COUNT]]
             if random.random() < _SMALL_VALIDATION_SHARE:
                 yield from self._build_requests(index, task, "small_validation", states[:6])
@@ -123,8 +138,7 @@ class RequestBuilder:
             states += [
                 (mix, "projected") for mix in mixes if mix == ids[1:2] and self._is_projected
             ]
-            states += [(mix, self._history_kind) for mix in self._list_history_mixes(index, mixes)]
-            yield from self._build_requests(index, task, "validation", states)
+            yield from self._build_requests(index, task, "validation", states + changed)
 
     @property
     def _is_projected(self) -> bool:

@@ -123,6 +123,7 @@ def _build_evidence_terms(
         "larger_scale": spread * max(sellers.log_variance_ratio + sellers.variance_deficit, 0),
         "saturated_rows": max_score * sellers.saturated_share * task.unclipped_share,
         "erased_rows": max_score * sellers.erased_share**2 * outdated_share,
+        "unpiloted_erased_rows": max_score * sellers.erased_share**2 * covariates.unpiloted_share,
         "appended_rows": spread * sellers.linear_untrained_share,
         "appended_classes": (1 - score) * math.sqrt(sellers.mlp_untrained_share),
         "appended_random_labels": max_score * sellers.appended_error_share,
