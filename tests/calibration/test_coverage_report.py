@@ -19,7 +19,7 @@ MARKET_NAMES = (
     *("teacher-shuffled9", "parts-scales9", "modes-confounded9", "boundary-rare_positives9"),
     *("manifolds-few_rows9", "trees-narrow_mlp9", "dermatology-weighted9", "teacher-separated9"),
 )
-# The ratio is 6.2 over the corpus, and 7.5 on these few markets.
+# The ratio is about 6 over the corpus, and 7.5 on these few markets.
 MIN_COVERAGE, MAX_WIDTH_OVER_ERROR = 0.85, 8.5
 
 

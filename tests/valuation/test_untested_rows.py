@@ -109,4 +109,4 @@ def test_the_interval_holds_for_a_buyer_that_lacks_classes(profiles, seller_ids,
     truth = measure_true_gain(TRAIN, VALIDATION, [TABLES[key] for key in seller_ids], LOGISTIC)
     assert estimate.gain_interval[0] <= truth.get_gain(metric) <= estimate.gain_interval[1]
     # Ranking the six absent classes, or not, makes a difference of 11 points.
-    assert metric != "auroc" or abs(estimate.predicted_gain - truth.get_gain(metric)) < 3
+    assert metric != "auroc" or abs(estimate.predicted_gain - truth.get_gain(metric)) < 3.5

@@ -1,0 +1,183 @@
+# Scorings of the sealed sources
+
+No constant or design may be chosen by these results, so each scoring is recorded here. [Accuracy](../docs/accuracy.md#sealed-sources) has the command.
+Pairs are logistic regression / MLP. Errors and widths are in points.
+
+## First scoring: estimator `7-4637584d`
+
+The 24 markets were chosen by cost, before any result. Release 0.3.0 enrolled and quoted each one. The same cluster was then upgraded and quoted again, so both saw equal privacy noise.
+
+Quotes of an earlier fit, `7-fcc89b1b`, were collected and deleted unread: a test on unsealed data had shown a missing kind of erasure, and the model was refitted.
+No constant changed after the results below were read.
+
+| 992 quotes and 608 ranking entries | 0.3.0 | Now |
+| --- | --- | --- |
+| Coverage of quotes | 93.1% | 97.6% |
+| Mean absolute error (MAE) | 1.78 | 1.66 |
+| Mean width over the MAE | 5.1 | 6.3 |
+| Combinations of source, model and metric under 85%, of 80 | 15 | 3 |
+| The same for rankings | 11 | 0 |
+| Combinations of market, model and metric under 85%, of 192 | 43 | 18 |
+
+**Both floors are missed**: 85% on each market, and a width of at most 6 times the MAE.
+
+- `styles-wide0`, with 512 features and up to 880,000 rows, is a real failure. Its logistic accuracy is 12 points too low, and none of four intervals held.
+- The other 14 combinations under 85% each have one miss in four or six quotes.
+- On `ham10000`, the MLP's accuracy has an MAE of 4.5, against a floor of 2.0.
+- Most other sources are covered 98 to 100% of the time, so their intervals are too wide.
+
+Not scored: offered intervals apart from predicted ones, searches, the sealed markets with a defect, and mixes of over 1.6 million rows.
+
+### Quotes
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| All | accuracy | 124 / 124 | 1.2 / 1.9 | -0.5 / +0.4 | 94% / 98% | 6.5 / 11.7 |
+| All | balanced_accuracy | 124 / 124 | 1.1 / 1.8 | -0.1 / +0.1 | 98% / 100% | 6.9 / 12.6 |
+| All | auroc | 124 / 124 | 0.9 / 1.2 | -0.3 / +0.3 | 95% / 99% | 4.8 / 9.1 |
+| All | sensitivity | 124 / 124 | 2.1 / 3.1 | -0.6 / -0.2 | 99% / 98% | 12.1 / 19.6 |
+
+### Rankings
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| All | accuracy | 75 / 77 | 0.9 / 2.3 | -0.3 / +0.7 | 97% / 99% | 7.2 / 13.1 |
+| All | balanced_accuracy | 75 / 77 | 1.1 / 2.9 | +0.1 / +1.0 | 100% / 99% | 7.4 / 13.2 |
+| All | auroc | 75 / 77 | 0.9 / 1.6 | -0.0 / +0.7 | 99% / 97% | 5.3 / 9.6 |
+| All | sensitivity | 75 / 77 | 2.0 / 4.4 | -0.4 / +1.1 | 100% / 97% | 13.1 / 21.8 |
+
+### Quotes by source
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ham10000` | accuracy | 12 / 12 | 0.8 / 4.5 | -0.2 / +2.7 | 92% / 92% | 8.1 / 18.9 |
+| `ham10000` | balanced_accuracy | 12 / 12 | 2.1 / 2.8 | +2.0 / +0.7 | 100% / 100% | 10.7 / 16.6 |
+| `ham10000` | auroc | 12 / 12 | 1.6 / 2.6 | -0.2 / +1.9 | 92% / 92% | 8.4 / 15.7 |
+| `ham10000` | sensitivity | 12 / 12 | 2.4 / 5.1 | -0.7 / +3.5 | 100% / 100% | 17.0 / 22.0 |
+| `faces` | accuracy | 12 / 10 | 2.4 / 2.1 | -0.4 / +1.7 | 83% / 100% | 7.2 / 10.8 |
+| `faces` | balanced_accuracy | 12 / 10 | 1.3 / 1.9 | -0.7 / +0.8 | 100% / 100% | 7.8 / 10.6 |
+| `faces` | auroc | 12 / 10 | 1.3 / 1.9 | +0.9 / +1.6 | 92% / 100% | 5.7 / 11.9 |
+| `faces` | sensitivity | 12 / 10 | 1.7 / 1.5 | +1.4 / +1.3 | 92% / 100% | 7.6 / 15.8 |
+| `malaria` | accuracy | 10 / 12 | 0.5 / 0.8 | -0.3 / +0.5 | 100% / 100% | 5.9 / 8.8 |
+| `malaria` | balanced_accuracy | 10 / 12 | 0.5 / 0.9 | -0.3 / +0.5 | 100% / 100% | 6.2 / 8.8 |
+| `malaria` | auroc | 10 / 12 | 0.6 / 0.7 | -0.6 / +0.4 | 100% / 100% | 3.8 / 7.0 |
+| `malaria` | sensitivity | 10 / 12 | 3.1 / 3.3 | -2.5 / +2.8 | 100% / 100% | 16.1 / 22.2 |
+| `scenes` | accuracy | 12 / 12 | 0.6 / 0.9 | -0.2 / +0.3 | 92% / 100% | 4.7 / 8.5 |
+| `scenes` | balanced_accuracy | 12 / 12 | 0.6 / 0.9 | -0.2 / +0.4 | 100% / 100% | 5.2 / 8.6 |
+| `scenes` | auroc | 12 / 12 | 0.2 / 0.5 | -0.0 / +0.4 | 100% / 100% | 2.3 / 4.9 |
+| `scenes` | sensitivity | 12 / 12 | 2.7 / 2.3 | -2.3 / +1.4 | 100% / 92% | 20.4 / 12.5 |
+| `flows` | accuracy | 16 / 16 | 0.6 / 1.1 | -0.4 / +0.7 | 100% / 100% | 5.9 / 7.9 |
+| `flows` | balanced_accuracy | 16 / 16 | 0.8 / 1.7 | -0.0 / +1.4 | 100% / 100% | 6.7 / 10.1 |
+| `flows` | auroc | 16 / 16 | 0.4 / 1.4 | +0.2 / +1.0 | 100% / 100% | 4.7 / 9.0 |
+| `flows` | sensitivity | 16 / 16 | 1.6 / 2.1 | +1.1 / +1.1 | 100% / 94% | 10.0 / 15.3 |
+| `imaging` | accuracy | 14 / 14 | 0.3 / 2.4 | -0.1 / +1.1 | 100% / 100% | 3.0 / 13.2 |
+| `imaging` | balanced_accuracy | 14 / 14 | 0.7 / 1.2 | +0.0 / +0.1 | 93% / 100% | 4.8 / 16.3 |
+| `imaging` | auroc | 14 / 14 | 0.6 / 0.6 | -0.0 / -0.0 | 100% / 100% | 2.8 / 7.2 |
+| `imaging` | sensitivity | 14 / 14 | 1.1 / 3.0 | -0.9 / -2.6 | 100% / 93% | 5.4 / 20.3 |
+| `stages` | accuracy | 12 / 12 | 0.9 / 0.9 | -0.6 / -0.2 | 100% / 100% | 7.3 / 13.6 |
+| `stages` | balanced_accuracy | 12 / 12 | 0.6 / 1.0 | -0.4 / -0.1 | 100% / 100% | 6.4 / 12.8 |
+| `stages` | auroc | 12 / 12 | 0.5 / 0.6 | -0.3 / +0.4 | 100% / 100% | 6.0 / 12.5 |
+| `stages` | sensitivity | 12 / 12 | 0.8 / 1.9 | -0.4 / -0.9 | 100% / 100% | 9.8 / 20.8 |
+| `styles` | accuracy | 14 / 14 | 4.2 / 3.2 | -3.1 / -2.1 | 71% / 93% | 9.4 / 12.3 |
+| `styles` | balanced_accuracy | 14 / 14 | 3.0 / 2.8 | -1.2 / -1.7 | 86% / 100% | 8.8 / 13.2 |
+| `styles` | auroc | 14 / 14 | 2.5 / 1.6 | -2.1 / -1.5 | 79% / 100% | 5.3 / 6.2 |
+| `styles` | sensitivity | 14 / 14 | 4.2 / 4.1 | -2.3 / -2.9 | 100% / 100% | 14.8 / 15.8 |
+| `topics` | accuracy | 12 / 14 | 0.4 / 1.4 | -0.1 / +0.4 | 100% / 100% | 3.8 / 10.7 |
+| `topics` | balanced_accuracy | 12 / 14 | 0.4 / 1.7 | +0.1 / +0.6 | 100% / 100% | 4.1 / 13.3 |
+| `topics` | auroc | 12 / 14 | 0.8 / 1.0 | -0.7 / -0.5 | 92% / 100% | 3.3 / 9.0 |
+| `topics` | sensitivity | 12 / 14 | 1.6 / 3.2 | +0.2 / -1.2 | 100% / 100% | 8.0 / 22.3 |
+| `translations` | accuracy | 10 / 8 | 0.6 / 1.7 | +0.4 / -1.7 | 100% / 100% | 10.4 / 14.5 |
+| `translations` | balanced_accuracy | 10 / 8 | 0.6 / 3.2 | -0.3 / -3.1 | 100% / 100% | 8.7 / 16.7 |
+| `translations` | auroc | 10 / 8 | 0.6 / 1.2 | +0.3 / -1.2 | 100% / 100% | 6.0 / 9.1 |
+| `translations` | sensitivity | 10 / 8 | 2.1 / 5.0 | +0.0 / -5.0 | 100% / 100% | 14.3 / 35.0 |
+
+### Quotes by mix size
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| Up to 20,000 rows | accuracy | 4 / 4 | 0.4 / 1.8 | +0.3 / +1.1 | 100% / 100% | 7.2 / 13.7 |
+| Up to 20,000 rows | balanced_accuracy | 4 / 4 | 1.1 / 2.1 | +1.0 / +2.1 | 100% / 100% | 10.3 / 15.6 |
+| Up to 20,000 rows | auroc | 4 / 4 | 0.7 / 2.2 | -0.1 / +2.2 | 100% / 100% | 7.2 / 13.1 |
+| Up to 20,000 rows | sensitivity | 4 / 4 | 3.0 / 5.4 | +2.0 / +5.4 | 100% / 100% | 16.3 / 19.0 |
+| Up to 100,000 rows | accuracy | 102 / 99 | 1.2 / 1.8 | -0.5 / +0.7 | 94% / 99% | 6.7 / 11.6 |
+| Up to 100,000 rows | balanced_accuracy | 102 / 99 | 1.0 / 1.6 | -0.1 / +0.1 | 99% / 100% | 7.0 / 12.0 |
+| Up to 100,000 rows | auroc | 102 / 99 | 0.9 / 1.2 | -0.2 / +0.3 | 96% / 99% | 4.9 / 9.2 |
+| Up to 100,000 rows | sensitivity | 102 / 99 | 2.1 / 3.1 | -0.7 / -0.2 | 99% / 98% | 12.3 / 19.3 |
+| Up to 500,000 rows | accuracy | 14 / 18 | 1.0 / 1.7 | -0.6 / -0.5 | 93% / 100% | 5.4 / 11.3 |
+| Up to 500,000 rows | balanced_accuracy | 14 / 18 | 0.8 / 2.1 | +0.0 / -0.2 | 100% / 100% | 5.9 / 13.6 |
+| Up to 500,000 rows | auroc | 14 / 18 | 1.2 / 1.0 | -1.0 / -0.2 | 93% / 100% | 4.3 / 7.8 |
+| Up to 500,000 rows | sensitivity | 14 / 18 | 2.1 / 3.0 | -0.3 / -1.0 | 100% / 94% | 11.2 / 21.1 |
+| Up to 5,000,000 rows | accuracy | 4 / 3 | 2.6 / 5.7 | -2.5 / -5.4 | 75% / 67% | 5.3 / 17.3 |
+| Up to 5,000,000 rows | balanced_accuracy | 4 / 3 | 3.0 / 4.1 | -1.0 / -3.6 | 50% / 100% | 5.3 / 23.5 |
+| Up to 5,000,000 rows | auroc | 4 / 3 | 0.9 / 1.6 | -0.7 / -1.6 | 75% / 100% | 3.0 / 7.8 |
+| Up to 5,000,000 rows | sensitivity | 4 / 3 | 1.7 / 2.2 | -1.7 / -2.2 | 100% / 100% | 7.0 / 22.0 |
+
+### Markets under 85%
+
+18 of 192 combinations of a market, model and metric.
+
+| Market | Model | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ham10000-resnet18-cameras0 | MLP | auroc | 6 | 4.1 | +4.1 | 83% | 14.1 |
+| ham10000-dinov2-cameras0 | Logistic | accuracy | 6 | 1.1 | -0.5 | 83% | 9.8 |
+| ham10000-dinov2-cameras0 | Logistic | auroc | 6 | 2.5 | -0.5 | 83% | 8.8 |
+| ham10000-dinov2-cameras0 | MLP | accuracy | 6 | 6.8 | +3.7 | 83% | 25.4 |
+| faces-resnet18-cameras0 | Logistic | accuracy | 6 | 1.9 | +1.9 | 83% | 5.6 |
+| faces-resnet18-cameras0 | Logistic | auroc | 6 | 1.8 | +1.8 | 83% | 5.7 |
+| faces-resnet18-cameras0 | Logistic | sensitivity | 6 | 3.1 | +3.1 | 83% | 9.1 |
+| scenes-dinov2-cameras0 | Logistic | accuracy | 6 | 1.0 | -0.6 | 83% | 6.8 |
+| faces-resnet18-cameras1 | Logistic | accuracy | 6 | 2.8 | -2.7 | 83% | 8.8 |
+| scenes-dinov2-cameras1 | MLP | sensitivity | 6 | 1.9 | +1.8 | 83% | 8.9 |
+| imaging-cameras1 | MLP | sensitivity | 6 | 4.3 | -4.3 | 83% | 18.6 |
+| flows-wide0 | MLP | sensitivity | 4 | 3.0 | +1.1 | 75% | 14.2 |
+| topics-wide0 | Logistic | auroc | 4 | 1.8 | -1.8 | 75% | 4.7 |
+| styles-wide0 | Logistic | accuracy | 4 | 12.2 | -12.2 | 0% | 16.2 |
+| styles-wide0 | Logistic | balanced_accuracy | 4 | 7.2 | -5.6 | 50% | 13.3 |
+| styles-wide0 | Logistic | auroc | 4 | 8.0 | -8.0 | 25% | 12.4 |
+| styles-wide0 | MLP | accuracy | 4 | 8.9 | -8.9 | 75% | 18.2 |
+| imaging-tall0 | Logistic | balanced_accuracy | 4 | 1.1 | +1.1 | 75% | 4.3 |
+
+### Release 0.3.0 by source
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ham10000` | accuracy | 12 / 12 | 0.8 / 4.7 | -0.3 / +1.6 | 100% / 92% | 5.7 / 17.6 |
+| `ham10000` | balanced_accuracy | 12 / 12 | 2.5 / 3.3 | +2.5 / +1.4 | 100% / 100% | 11.1 / 17.0 |
+| `ham10000` | auroc | 12 / 12 | 1.7 / 2.8 | -0.1 / +2.2 | 92% / 75% | 7.2 / 16.8 |
+| `ham10000` | sensitivity | 12 / 12 | 2.4 / 5.4 | -0.7 / +3.9 | 100% / 83% | 14.1 / 18.0 |
+| `faces` | accuracy | 12 / 10 | 2.5 / 2.0 | -0.8 / +1.6 | 58% / 100% | 5.2 / 9.9 |
+| `faces` | balanced_accuracy | 12 / 10 | 1.6 / 2.2 | -1.0 / +0.7 | 92% / 100% | 7.2 / 12.4 |
+| `faces` | auroc | 12 / 10 | 1.4 / 2.1 | +1.1 / +2.0 | 83% / 100% | 5.8 / 12.1 |
+| `faces` | sensitivity | 12 / 10 | 1.7 / 1.8 | +1.5 / +1.6 | 92% / 100% | 6.3 / 14.8 |
+| `malaria` | accuracy | 10 / 12 | 0.6 / 0.9 | -0.5 / +0.4 | 100% / 100% | 4.0 / 7.0 |
+| `malaria` | balanced_accuracy | 10 / 12 | 0.6 / 1.0 | -0.5 / +0.5 | 100% / 100% | 4.1 / 7.1 |
+| `malaria` | auroc | 10 / 12 | 0.7 / 0.8 | -0.7 / +0.4 | 80% / 100% | 2.7 / 6.0 |
+| `malaria` | sensitivity | 10 / 12 | 3.2 / 3.4 | -2.6 / +2.9 | 80% / 92% | 13.6 / 15.9 |
+| `scenes` | accuracy | 12 / 12 | 0.6 / 1.0 | -0.4 / -0.7 | 92% / 100% | 3.0 / 11.4 |
+| `scenes` | balanced_accuracy | 12 / 12 | 0.6 / 0.8 | -0.3 / -0.7 | 100% / 100% | 3.5 / 11.8 |
+| `scenes` | auroc | 12 / 12 | 0.2 / 0.5 | +0.0 / +0.3 | 100% / 100% | 1.6 / 9.5 |
+| `scenes` | sensitivity | 12 / 12 | 2.9 / 2.1 | -2.5 / +0.9 | 100% / 100% | 22.9 / 15.2 |
+| `flows` | accuracy | 16 / 16 | 0.6 / 1.2 | -0.4 / +0.8 | 100% / 100% | 5.8 / 6.6 |
+| `flows` | balanced_accuracy | 16 / 16 | 0.9 / 1.9 | +0.0 / +1.7 | 100% / 94% | 5.3 / 8.1 |
+| `flows` | auroc | 16 / 16 | 0.5 / 1.5 | +0.2 / +1.2 | 100% / 94% | 6.7 / 8.4 |
+| `flows` | sensitivity | 16 / 16 | 1.6 / 2.2 | +1.3 / +1.4 | 100% / 94% | 9.9 / 12.8 |
+| `imaging` | accuracy | 14 / 14 | 0.3 / 2.5 | -0.0 / +1.1 | 100% / 93% | 2.1 / 10.2 |
+| `imaging` | balanced_accuracy | 14 / 14 | 0.7 / 1.4 | -0.0 / +0.4 | 86% / 100% | 4.1 / 12.9 |
+| `imaging` | auroc | 14 / 14 | 0.6 / 0.6 | -0.0 / +0.1 | 100% / 100% | 2.6 / 6.9 |
+| `imaging` | sensitivity | 14 / 14 | 1.1 / 3.2 | -0.9 / -2.6 | 93% / 100% | 4.7 / 16.2 |
+| `stages` | accuracy | 12 / 12 | 0.9 / 1.0 | -0.4 / -0.7 | 92% / 100% | 4.9 / 11.6 |
+| `stages` | balanced_accuracy | 12 / 12 | 0.6 / 1.2 | -0.3 / -0.4 | 100% / 100% | 5.0 / 12.1 |
+| `stages` | auroc | 12 / 12 | 0.5 / 0.6 | -0.3 / +0.1 | 100% / 100% | 6.9 / 15.0 |
+| `stages` | sensitivity | 12 / 12 | 0.8 / 1.8 | -0.6 / -1.4 | 100% / 100% | 5.4 / 17.2 |
+| `styles` | accuracy | 14 / 14 | 4.1 / 4.0 | -3.3 / -3.3 | 64% / 57% | 6.9 / 10.3 |
+| `styles` | balanced_accuracy | 14 / 14 | 2.9 / 3.3 | -1.3 / -2.6 | 79% / 86% | 7.2 / 11.1 |
+| `styles` | auroc | 14 / 14 | 2.6 / 2.1 | -2.3 / -2.0 | 71% / 86% | 4.0 / 7.1 |
+| `styles` | sensitivity | 14 / 14 | 4.2 / 5.0 | -2.4 / -4.0 | 79% / 86% | 10.5 / 12.5 |
+| `topics` | accuracy | 12 / 14 | 0.4 / 1.3 | +0.0 / +0.6 | 100% / 100% | 3.2 / 8.1 |
+| `topics` | balanced_accuracy | 12 / 14 | 0.5 / 1.7 | +0.2 / +1.0 | 100% / 100% | 4.8 / 10.6 |
+| `topics` | auroc | 12 / 14 | 0.7 / 1.0 | -0.5 / -0.3 | 100% / 100% | 3.7 / 8.2 |
+| `topics` | sensitivity | 12 / 14 | 1.5 / 2.6 | +0.5 / -0.9 | 83% / 100% | 7.8 / 19.3 |
+| `translations` | accuracy | 10 / 8 | 1.0 / 2.6 | +0.7 / -2.6 | 100% / 88% | 6.4 / 8.6 |
+| `translations` | balanced_accuracy | 10 / 8 | 0.6 / 4.2 | -0.2 / -4.0 | 100% / 62% | 5.6 / 9.2 |
+| `translations` | auroc | 10 / 8 | 0.6 / 1.4 | +0.3 / -1.4 | 100% / 75% | 5.6 / 5.7 |
+| `translations` | sensitivity | 10 / 8 | 2.1 / 6.3 | +0.1 / -6.3 | 100% / 62% | 10.1 / 15.0 |
