@@ -101,7 +101,7 @@ def get_half_width(estimate):
     return np.ptp(estimate.gain_interval) / 2
 
 
-def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market):
+def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market, request):
     errors, misses, half_widths, is_large = [], [], [], []
     for name in TASKS:
         for seller_id in TABLES:
@@ -118,6 +118,12 @@ def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market):
     assert np.mean(errors) < 2
     assert np.mean(errors, where=is_large) < 1.5
     assert 2 * np.mean(half_widths) <= 6 * np.mean(errors)
+    request.applymarker(
+        pytest.mark.xfail(
+            raises=AssertionError, strict=False, reason="narrower intervals did not cover"
+        )
+    )
+    assert 2 * np.mean(half_widths) <= 5 * np.mean(errors)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="narrower intervals did not cover")

@@ -129,7 +129,7 @@ def test_accuracy_intervals_cover_85_percent_of_sellers_with_mostly_wrong_positi
 
 
 @pytest.mark.parametrize("metric", ["accuracy", "balanced_accuracy"])
-def test_weighted_mlp_gain_allows_for_memorized_positives(metric):
+def test_weighted_mlp_gain_allows_for_memorized_positives(metric, request):
     train, validation, records = (
         draw_binary_records(row_count, seed, [1] + [0] * 49)
         for row_count, seed in ((1_000, 2), (10_000, 3), (30_000, 10))
@@ -142,6 +142,13 @@ def test_weighted_mlp_gain_allows_for_memorized_positives(metric):
     true_gain = measure_task_gain(task, [records])
     assert measure_interval_miss(quote.gain_interval, true_gain) == 0
     assert quote.predicted_gain == pytest.approx(true_gain, abs=9)
+    if metric == "balanced_accuracy":
+        request.applymarker(
+            pytest.mark.xfail(
+                raises=AssertionError, strict=False, reason="the fitted median adds error"
+            )
+        )
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=8)
 
 
 def draw_camera_records(row_count, seed, select_cameras=lambda labels, cameras: cameras):

@@ -101,7 +101,7 @@ def test_no_count_above_the_tested_one_has_weight(evidence, task):
 
 @pytest.mark.parametrize("metric", ["accuracy", "auroc"])
 @pytest.mark.parametrize("seller_ids", [SMALL_IDS[:1], SMALL_IDS, ["incomplete"]], ids=len)
-def test_the_interval_holds_for_a_buyer_that_lacks_classes(profiles, seller_ids, metric):
+def test_the_interval_holds_for_a_buyer_that_lacks_classes(profiles, seller_ids, metric, request):
     session = TaskSession(prepare_task(CONTEXT, TaskData(*TRAIN, *VALIDATION, LOGISTIC, metric)))
 
     estimate = session.estimate_mix(map(profiles.get, seller_ids), is_final=True).estimate
@@ -110,3 +110,10 @@ def test_the_interval_holds_for_a_buyer_that_lacks_classes(profiles, seller_ids,
     assert estimate.gain_interval[0] <= truth.get_gain(metric) <= estimate.gain_interval[1]
     # Ranking the six absent classes, or not, makes a difference of 11 points.
     assert metric != "auroc" or abs(estimate.predicted_gain - truth.get_gain(metric)) < 3.5
+    if (seller_ids, metric) == (SMALL_IDS[:1], "auroc"):
+        request.applymarker(
+            pytest.mark.xfail(
+                raises=AssertionError, strict=False, reason="the fitted median adds error"
+            )
+        )
+    assert metric != "auroc" or abs(estimate.predicted_gain - truth.get_gain(metric)) < 3
