@@ -18,7 +18,9 @@ class Settings:
     Attributes:
         validation_factor: Multiplies a validation row's weight in the prior.
         pooled_rows_per_feature: The weight of the pooled covariance in a component's.
-        has_pilot_labels: Whether the MLP pilot labels the rows. See journal/release-designs.md.
+        has_pilot_labels: Whether the MLP pilot labels the rows. It lowered the MLP error on
+            synthetic tuning sources by 0.6 points, so use it for non-linear families. It is off
+            because no reporting source was scored with it. See journal/release-designs.md.
     """
 
     validation_factor: float = 1.0
