@@ -39,9 +39,16 @@ a table whose `label` column shows that its rows are in another order; and maske
 
 If the only affordable seller declined, a search said `below_min_price` and hid that a larger budget would buy another. It now says `over_budget`, with that price.
 
-One issue remains. A clinic's minimum was its price alone, 310.00, and its share of the best mix was 255.45. A search for one seller gave 86.9, and
-one for two gave 85.3, because the clinic left that search. Offering it alone would repair this, but a clinic could then use its minimum to
-displace a competitor and raise its own amount, which the filter must never allow.
+A larger `max_seller_count` could give a worse model or none, for three reasons:
+
+- All clinics below their minimums left at once, although the last would have sold alone. They now leave one at a time. With three clinics whose
+  minimums are 1 or 100 times their prices alone, 7 of 8 combinations were not monotone. Keeping those that a smaller search selects left 3;
+  first removing those that also decline alone left none. A clinic that is sold never left, so its quote is the same as without its minimum.
+- The partners of a declining clinic were kept, although another seller was better alone. The search now continues among all sellers, for one
+  line fewer. With the same limit, it would put the remaining clinics into further mixes, which they could decline.
+- One clinic declines. Its minimum was its price alone, 310.00, and its share of the best mix was 255.45. A search for one seller gave 86.9, and
+  one for two gave 85.3. This case has no fix that keeps the quote for one seller: an offer of 86.9 needs that clinic and must pay it 310.00, so its minimum would raise its amount
+  from 255.45, and every clinic could displace its partners in that way.
 
 ## Integer column labels
 

@@ -2,13 +2,20 @@
 
 from dataclasses import replace
 from functools import partial
+from itertools import product
 
 import pytest
 
 from lattice_exchange.protocol.api_quotes import OmittedSeller
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.pricing.min_prices import apply_min_prices
-from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from lattice_exchange.valuation.types import (
+    Tariff,
+    TaskData,
+    Valuation,
+    ValuationLine,
+    ValuationRequest,
+)
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
 SELLER_CLASSES = {"a": range(9), "b": [*range(3), *range(6, 12)], "c": range(3, 12)}
@@ -67,10 +74,45 @@ def test_budget_that_only_a_declining_seller_meets_gets_the_next_price(value_req
     assert OmittedSeller(cheapest_id, "below_min_price") in valuation.omitted
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a seller that declines is excluded")
-def test_larger_seller_limit_gives_no_worse_model_under_minimum_prices(value_request):
+@pytest.mark.parametrize("factors", list(product([1, 100], repeat=3)), ids=str)
+def test_larger_seller_limit_gives_no_worse_model_under_minimum_prices(value_request, factors):
+    prices = {
+        key: factor * value_request(ValuationRequest((key,))).price_cents
+        for key, factor in zip(SELLER_CLASSES, factors, strict=True)
+    }
+
+    quotes = [value_request(replace(SEARCH, max_seller_count=x), **prices) for x in (1, 2, 3)]
+
+    gains = [quote.deliverable_gain for quote in quotes]
+    assert gains == sorted(gains)
+
+
+def test_partner_of_a_declining_seller_does_not_displace_a_better_seller():
+    offers = {("a", "b"): 30.0, ("a",): 20.0, ("c",): 15.0, ("b",): 5.0}
+
+    def search_offers(request):
+        for seller_ids, gain in offers.items():
+            if {*seller_ids} <= {*request.seller_ids} and (
+                len(seller_ids) <= request.max_seller_count
+            ):
+                lines = tuple(ValuationLine(x, x, 1, 1, 100, 0, list_cents=100) for x in seller_ids)
+                return Valuation(50, 0, None, deliverable_gain=gain, lines=lines)
+        return Valuation(50, 0, None)
+
+    for request in (SEARCH, replace(SEARCH, max_seller_count=2)):
+        quote = apply_min_prices(search_offers(request), request, {"a": 101}, search_offers)
+        assert quote.deliverable_gain == 15
+
+
+@pytest.mark.parametrize("max_seller_count", [None, 2, 3])
+@pytest.mark.parametrize("seller_id", SELLER_CLASSES)
+def test_own_minimum_never_raises_an_amount(value_request, seller_id, max_seller_count):
+    request = replace(NAMED, max_seller_count=max_seller_count)
     prices = {key: value_request(ValuationRequest((key,))).price_cents for key in SELLER_CLASSES}
 
-    single, mix = (value_request(replace(SEARCH, max_seller_count=x), **prices) for x in (1, 3))
-
-    assert mix.deliverable_gain >= single.deliverable_gain
+    for factors in product([0, 0.5, 1, 100], repeat=3):
+        minimums = {key: int(x * prices[key]) for key, x in zip(prices, factors, strict=True)}
+        quote = value_request(request, **minimums)
+        if any(line.seller_id == seller_id for line in quote.lines):
+            assert quote == value_request(request, **minimums | {seller_id: 0})
+        assert all(line.list_cents >= minimums[line.seller_id] for line in quote.lines)

@@ -7,9 +7,10 @@ removed, and never raises its amount or displaces a competitor.
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import replace
+from functools import cache
 
 from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller
-from lattice_exchange.valuation.types import Valuation, ValuationRequest
+from lattice_exchange.valuation.types import Valuation, ValuationLine, ValuationRequest
 
 _REASON: NoSaleReason = "below_min_price"
 _MAX_REPEATED_SEARCH_COUNT = 8
@@ -21,20 +22,29 @@ def apply_min_prices(
     min_prices: Mapping[str, int],
     value_request: Callable[[ValuationRequest], Valuation],
 ) -> Valuation:
-    """Return `valuation`, or that of its other lines if some list amounts are below `min_prices`.
+    """Return `valuation`, or a smaller mix if some list amounts are below `min_prices`.
 
-    If nothing remains, the request is repeated without the sellers that declined.
+    Sellers leave one at a time, because the others' amounts may then reach their minimums. A search
+    continues among all other sellers, for one line fewer. If nothing remains, the request is
+    repeated without the sellers that declined.
     """
-    result, declined_ids, search_count = valuation, set[str](), 0
-    while new_ids := {
-        x.seller_id for x in result.lines if x.list_cents < min_prices.get(x.seller_id, 0)
-    }:
-        declined_ids |= new_ids
-        kept_ids = {line.seller_id for line in result.lines} - declined_ids
-        result = value_request(_restrict_request(request, kept_ids))
+    value_request = cache(value_request)
+    result, current, declined_ids, search_count = valuation, request, set[str](), 0
+    while lines := [x for x in result.lines if x.list_cents < min_prices.get(x.seller_id, 0)]:
+        kept_count = len(result.lines) - 1
+        declined_ids.add(
+            _select_declining_seller(lines, current, kept_count, min_prices, value_request)
+        )
+        if request.is_search and kept_count:
+            current = _restrict_request(request, {*request.seller_ids} - declined_ids)
+            current = replace(current, max_seller_count=kept_count)
+        else:
+            current = _restrict_request(request, {x.seller_id for x in result.lines} - declined_ids)
+        result = value_request(current)
         if not result.lines and search_count < _MAX_REPEATED_SEARCH_COUNT:
             search_count += 1
-            result = value_request(_restrict_request(request, {*request.seller_ids} - declined_ids))
+            current = _restrict_request(request, {*request.seller_ids} - declined_ids)
+            result = value_request(current)
     if not declined_ids:
         return valuation
     if not request.is_search:  # The prediction covers every named seller, sold or not.
@@ -48,6 +58,31 @@ def apply_min_prices(
             learning_curve=valuation.learning_curve,
         )
     return _merge_omissions(valuation, result, request, declined_ids)
+
+
+def _select_declining_seller(
+    lines: list[ValuationLine],
+    request: ValuationRequest,
+    kept_count: int,
+    min_prices: Mapping[str, int],
+    value_request: Callable[[ValuationRequest], Valuation],
+) -> str:
+    """Return the seller of `lines` that a smaller mix is least likely to need.
+
+    That is one that also declines its price alone, else one that no smaller search selects. The
+    order of two sellers must not depend on a third one's minimum, or that could raise its amount.
+    """
+    lines = sorted(lines, key=lambda line: line.list_cents)
+    for seller_id in (line.seller_id for line in lines):
+        solo_request = ValuationRequest((seller_id,))
+        if len(lines) == 1 or value_request(solo_request).list_price_cents < min_prices[seller_id]:
+            return seller_id
+    for max_seller_count in sorted({1, kept_count}):
+        if request.is_search and len(lines) > 1:
+            smaller = value_request(replace(request, max_seller_count=max_seller_count))
+            selected_ids = {line.seller_id for line in smaller.lines}
+            lines = [line for line in lines if line.seller_id not in selected_ids] or lines
+    return lines[0].seller_id
 
 
 def _restrict_request(request: ValuationRequest, seller_ids: set[str]) -> ValuationRequest:
