@@ -42,7 +42,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--load", type=float, nargs="+", default=[], help="then these multiples of the peak")
     add("--seconds", type=float, nargs="+", default=[600.0], help="length of each or all periods")
     add("--drain-seconds", type=float, default=180, help="later answers count as unfinished")
-    add("--quotes-per-task", type=int, default=QUOTES_PER_TASK, help="0 never replaces a task")
+    add("--workload", choices=QUOTES_PER_TASK, default="narrow")
+    add("--quotes-per-task", type=int, help="replaces the workload's; 0 never replaces a task")
     add("--retry-seconds", type=float, help="replaces the SDK's default; 0 reports each HTTP 429")
     add("--reissue-rate", type=float, default=240, help="commitments replaced an hour")
     add("--purchase-rate", type=float, default=360, help="purchases an hour")
@@ -65,7 +66,10 @@ def parse_arguments() -> argparse.Namespace:
         "--start-at", type=float, nargs="+", help="Unix time at which all drivers start each period"
     )
     add("--output", type=Path, help="directory for each period's raw latencies")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.quotes_per_task is None:
+        arguments.quotes_per_task = QUOTES_PER_TASK[arguments.workload]
+    return arguments
 
 
 async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> bool:
@@ -168,6 +172,7 @@ def compute_rates(
             reissues=host_scale * arguments.reissue_rate if process_index == 0 else 0,
             purchases=scale * arguments.purchase_rate,
             flood=host_scale * arguments.flood_rate if is_flooding else 0,
+            workload_name=arguments.workload,
         )
         process_rates.append(rates)
     return process_rates

@@ -5,9 +5,9 @@ import gc
 import re
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import cycle
@@ -51,6 +51,7 @@ class Rates:
     purchases: float = 0.0
     flood: float = 0.0
     ranking_size: int = 0
+    workload_name: workload.Workload = "narrow"
 
 
 @dataclass
@@ -63,6 +64,13 @@ class Observations:
     latencies: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
     counts: Counter[str] = field(default_factory=Counter)
     misses: Counter[str] = field(default_factory=Counter)
+
+    @contextmanager
+    def record_latency(self, label: str) -> Iterator[None]:
+        """Record the duration of the block, unless it raises."""
+        started_at = time.monotonic()
+        yield
+        self.latencies[label].append(time.monotonic() - started_at)
 
     def add_observations(self, other: Self) -> None:
         """Include the observations of another driver."""
@@ -208,7 +216,7 @@ class LoadDriver:
         task = slot.get_initial_task()
         while not slot.task_id:
             try:
-                await self._create_task(slot, task)
+                await self._search_new_task(slot, await self._upload_task(slot, task))
             except LatticeError as error:
                 if error.code is not ErrorCode.RATE_LIMITED:
                     raise
@@ -217,14 +225,32 @@ class LoadDriver:
             self._sampled_task_ids.add(slot.task_id)
 
     async def _replace_task(self, slot: TaskSlot, period: _Period, rates: Rates) -> list[str]:
-        task = slot.draw_task()
-        await self._create_task(slot, task)
+        task = await asyncio.to_thread(slot.draw_task, rates.workload_name)
+        if rates.workload_name == "wide":
+            await self._request_first_answer(slot, task, period.observations)
+            return ["new_task", f"{slot.model.kind}_new_task"]
+        await self._search_new_task(slot, await self._upload_task(slot, task))
         if task.is_ranked:
-            period.start_operation("ranking", partial(self._rank_sellers, slot, rates.ranking_size))
+            rank_sellers = partial(self._rank_sellers, slot, slot.task_id, rates.ranking_size)
+            period.start_operation("ranking", rank_sellers)
         return ["new_task", *(["new_training_rows"] if task.has_new_training_rows else [])]
 
-    async def _create_task(self, slot: TaskSlot, task: workload.TaskVersion) -> None:
-        """Upload `task`, search the market for it once, and make it the task of `slot`."""
+    async def _request_first_answer(
+        self, slot: TaskSlot, task: workload.TaskVersion, observations: Observations
+    ) -> None:
+        """Upload `task`, rank the whole market and search it, each after the previous answer."""
+        with observations.record_latency("step_upload"):
+            task_id = await self._upload_task(slot, task)
+        try:
+            with observations.record_latency("step_ranking"):
+                await self._rank_sellers(slot, task_id, 0)
+        except LatticeError:
+            slot.set_task(task_id)
+            raise
+        with observations.record_latency("step_search"):
+            await self._search_new_task(slot, task_id)
+
+    async def _upload_task(self, slot: TaskSlot, task: workload.TaskVersion) -> str:
         created = await asyncio.to_thread(
             self._clients.buyers[slot.buyer_id].create_task,
             train=task.train,
@@ -234,10 +260,14 @@ class LoadDriver:
             weighting=task.weighting,
             name=self._name,
         )
+        return created.task_id
+
+    async def _search_new_task(self, slot: TaskSlot, task_id: str) -> None:
+        """Search the market once, and make `task_id` the task of `slot`."""
         try:
-            await self._request_quote(slot, workload.build_first_request(created.task_id))
+            await self._request_quote(slot, workload.build_first_request(task_id))
         finally:  # Keeping the old task after a refusal would flatter the caches under overload.
-            slot.task_id, slot.used_request_keys = created.task_id, set()
+            slot.set_task(task_id)
 
     async def _send_quote(self, slot: TaskSlot) -> list[str]:
         request = self._generator.draw_request(slot)
@@ -254,8 +284,8 @@ class LoadDriver:
             labels.append("healthy_mix")
         return labels
 
-    async def _rank_sellers(self, slot: TaskSlot, size: int) -> list[str]:
-        client, task_id = self._clients.buyers[slot.buyer_id], slot.task_id
+    async def _rank_sellers(self, slot: TaskSlot, task_id: str, size: int) -> list[str]:
+        client = self._clients.buyers[slot.buyer_id]
         seller_ids = self._random.permutation(self._seller_ids)[:size].tolist() if size else None
         ranking = await asyncio.to_thread(client.rank_sellers, task_id, seller_ids)
         self.checker.check_ranking(task_id, ranking, seller_ids)

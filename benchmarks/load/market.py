@@ -1,10 +1,12 @@
 """Writes the benchmark's market, with 64 features or with 768."""
 
 import argparse
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
+from benchmarks.load.workload import KEPT_ROW_SHARE
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.simulation.families import DEFAULT_FAMILY, FAMILIES
 from lattice_exchange.simulation.families.base import FeatureSampler, draw_normal
@@ -12,6 +14,8 @@ from lattice_exchange.simulation.generation import MarketSpec, generate_market
 
 _WIDE_FAMILY = "wide_dermatology"
 _NUISANCE_WIDTH = 192
+_WIDE_TRAINING_ROW_COUNTS = (2_000, 20_000)
+_DEFAULT_MAX_ROW_COUNTS = {64: 2_000_000, 768: 500_000}
 
 
 class WideFamily:
@@ -41,6 +45,20 @@ class WideFamily:
         return sample_features
 
 
+def set_wide_sizes(spec: MarketSpec) -> MarketSpec:
+    """Give the sellers Pareto sizes over their whole range, and the buyers large training sets."""
+    positions = np.log(np.arange(1, spec.seller_count + 1)) / np.log(max(2, spec.seller_count))
+    row_counts = spec.max_seller_rows * (spec.min_seller_rows / spec.max_seller_rows) ** positions
+    np.random.default_rng(spec.seed).shuffle(row_counts)
+    min_count, max_count = (round(count / KEPT_ROW_SHARE) for count in _WIDE_TRAINING_ROW_COUNTS)
+    return replace(
+        spec,
+        seller_row_counts=tuple(map(round, row_counts)),
+        min_train_rows=min_count,
+        max_train_rows=max_count,
+    )
+
+
 def main() -> None:
     """Generate the market that the command line describes."""
     parser = argparse.ArgumentParser(description=__doc__)
@@ -50,7 +68,7 @@ def main() -> None:
     add("--sellers", type=int, default=400)
     add("--buyers", type=int, default=60)
     add("--min-rows", type=int, default=20_000)
-    add("--max-rows", type=int, default=2_000_000)
+    add("--max-rows", type=int, help=f"default, by features: {_DEFAULT_MAX_ROW_COUNTS}")
     add("--seed", type=int, default=0)
     arguments = parser.parse_args()
     FAMILIES[_WIDE_FAMILY] = WideFamily
@@ -60,8 +78,10 @@ def main() -> None:
         seller_count=arguments.sellers,
         buyer_count=arguments.buyers,
         min_seller_rows=arguments.min_rows,
-        max_seller_rows=arguments.max_rows,
+        max_seller_rows=arguments.max_rows or _DEFAULT_MAX_ROW_COUNTS[arguments.features],
     )
+    if spec.family == _WIDE_FAMILY:
+        spec = set_wide_sizes(spec)
     generate_market(arguments.output, spec)
 
 

@@ -112,7 +112,7 @@ def main() -> None:
     add = parser.add_argument
     add("--market", type=Path, required=True)
     add("--buyers", nargs="+", help="each has two tasks; default: six, which cover all objectives")
-    add("--quotes", type=int, default=workload.QUOTES_PER_TASK, help="quotes of each task")
+    add("--quotes", type=int, default=workload.QUOTES_PER_TASK["wide"], help="quotes of each task")
     add("--ranked", type=int, default=20, help="sellers to rank for each task, from a cold cache")
     add("--seed", type=int, default=0)
     add("--output", type=Path, help="NPY file for the answers")

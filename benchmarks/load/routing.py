@@ -203,7 +203,8 @@ class Simulation:
         scenario = self._scenario
         (buyer_index,) = self._draw_indices(scenario.buyer_count, 1)
         slot = buyer_index, self._random.randrange(scenario.tasks_per_buyer)
-        version = (self._quote_counts[slot] + hash(slot)) // QUOTES_PER_TASK if scenario.skew else 0
+        quote_count = self._quote_counts[slot] + hash(slot)
+        version = quote_count // QUOTES_PER_TASK["narrow"] if scenario.skew else 0
         content = json.dumps(self._draw_indices(scenario.seller_count, scenario.mix_size)).encode()
         request = Request(CREATE_QUOTE, str(buyer_index), content, f"{self._seed} {slot} {version}")
         try:

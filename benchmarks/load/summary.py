@@ -3,7 +3,10 @@
 import json
 import sys
 
-_LATENCY_LABELS = ("quote", "quote_miss", "new_task", "ranking", "purchase_settled", "send_lag")
+_LATENCY_LABELS = (
+    *("quote", "quote_miss", "new_task", "step_upload", "step_ranking", "step_search"),
+    *("ranking", "purchase_settled", "send_lag"),
+)
 _MIN_REPORTED_MILLISECONDS = 0.3
 
 

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 
@@ -12,9 +13,11 @@ from lattice_exchange.protocol.specs import Metric, ModelSpec, Weighting
 from lattice_exchange.simulation.market_directory import MarketDirectory
 
 Rows = tuple[np.ndarray, np.ndarray]
+Workload = Literal["narrow", "wide"]
 
-QUOTES_PER_TASK = 83
-# Of this many new tasks, one has new training rows, and another gets a ranking of all sellers.
+QUOTES_PER_TASK = {"narrow": 83, "wide": 40}
+# In the narrow workload, of this many new tasks one has new training rows, and another gets a
+# ranking of all sellers. In the wide workload, every task has both.
 TASK_CYCLE_LENGTH = 10
 ZIPF_EXPONENT = 1.0
 SEARCH_SHARE = 0.25
@@ -23,12 +26,12 @@ MAX_MIX_SIZE = 36
 BURST_PERIOD_SECONDS = 30.0
 BURST_SECONDS = 2.0
 BURST_FACTOR = 2.0
+KEPT_ROW_SHARE = 0.9
 MODELS = (ModelSpec("logistic_regression"), ModelSpec("mlp", hidden_units=128, l2_penalty=5.0))
 
 _OBJECTIVES = list(
     itertools.product(("accuracy", "balanced_accuracy", "auroc"), ("pooled", "optimized"))
 )
-_KEPT_ROW_SHARE = 0.9
 
 
 @dataclass(frozen=True)
@@ -65,6 +68,10 @@ class TaskSlot:
         self._quote_count = int(random.integers(2**31))
         self._task_count = int(random.integers(TASK_CYCLE_LENGTH))
 
+    def set_task(self, task_id: str) -> None:
+        """Send later requests for `task_id`."""
+        self.task_id, self.used_request_keys = task_id, set()
+
     def count_quote(self, quotes_per_task: int) -> bool:
         """Count one served quote, and return whether the next task is due."""
         self._quote_count += 1
@@ -81,23 +88,24 @@ class TaskSlot:
         objective = _OBJECTIVES[self._objective_index]
         return TaskVersion(self._all_train, self._all_validation, *objective)
 
-    def draw_task(self) -> TaskVersion:
+    def draw_task(self, workload: Workload) -> TaskVersion:
         """Return a task with the next objective, on a new random subset of the validation set."""
         self._task_count += 1
         phase = self._task_count % TASK_CYCLE_LENGTH
-        if phase == 0:
+        if has_new_training_rows := workload == "wide" or phase == 0:
             self._train = self._draw_subset(self._all_train)
         return TaskVersion(
             self._train,
             self._draw_subset(self._all_validation),
             *_OBJECTIVES[(self._objective_index + self._task_count) % len(_OBJECTIVES)],
-            has_new_training_rows=phase == 0,
-            is_ranked=phase == TASK_CYCLE_LENGTH // 2,
+            has_new_training_rows=has_new_training_rows,
+            is_ranked=workload == "wide" or phase == TASK_CYCLE_LENGTH // 2,
         )
 
     def _draw_subset(self, rows: Rows) -> Rows:
-        is_kept = self._random.random(len(rows[1])) < _KEPT_ROW_SHARE
-        return rows[0][is_kept], rows[1][is_kept]
+        """Shuffle the rows too, so that no part of an upload equals an earlier one."""
+        indices = self._random.permutation(len(rows[1]))[: round(KEPT_ROW_SHARE * len(rows[1]))]
+        return rows[0][indices], rows[1][indices]
 
 
 def create_slots(

@@ -96,7 +96,7 @@ class HostDrivers:
                 "run_period",
                 Rates(
                     quotes=period.quotes_per_hour * sum(part.values()) / 3_600,
-                    quotes_per_task=QUOTES_PER_TASK,
+                    quotes_per_task=QUOTES_PER_TASK["narrow"],
                     purchases=purchase_rate * len(part),
                     ranking_size=period.ranking_size,
                 ),
