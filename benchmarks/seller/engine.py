@@ -60,7 +60,7 @@ def run_pilot(engine: Engine, hidden_units: int) -> None:
     )
     row_count = engine.store.count_rows()
     batch_ids = engine.state.get_segment(1).scope.source_batch_ids
-    session = TrainingSession(request, batch_ids, tuple(range(CLASS_COUNT)), row_count, rho=0.0)
+    session = TrainingSession(request, batch_ids, row_count, rho=0.0)
     architecture = Architecture(engine.schema.dimension, hidden_units, CLASS_COUNT)
     parameters = initialize_parameters(architecture, np.random.default_rng(0)).tobytes()
     for index in range(ROUND_COUNT):

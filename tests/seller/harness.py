@@ -243,7 +243,7 @@ class ScriptedGateway:
         self.frames, self.manifests, self.errors, self.policy_requests = [], [], [], []
         self.delisted_id = self.offered_receipt = None
         self.channel = self.heartbeat = self.checkpoint = self.commitment_id = None
-        self.versions, self.segments = {}, ()
+        self.versions, self.segments, self.stored_counts = {}, (), None
         self.stores_checkpoints, self.is_locked = True, False
         self.is_rate_limited = self.rejects_updates = False
         self.schema, self.redirect_url = SCHEMA, None
@@ -354,7 +354,8 @@ class ScriptedGateway:
         if request.previous_id == self.commitment_id:
             self.commitment_id = os.urandom(32).hex() if request.segments else None
             self.segments = request.segments
-        return messages.ListingState(self.commitment_id, self.segments)
+            self.stored_counts = request.stored_counts if request.segments else None
+        return messages.ListingState(self.commitment_id, self.segments, self.stored_counts)
 
     def _run_coroutine(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
@@ -399,6 +400,7 @@ class ScriptedGateway:
                     checkpoint=self.checkpoint,
                     heartbeat_interval_seconds=0.1,
                     delisted_id=self.delisted_id,
+                    stored_counts=self.stored_counts,
                 )
             case messages.Checkpoint():
                 if not self.stores_checkpoints:

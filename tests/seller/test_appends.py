@@ -123,7 +123,7 @@ def test_returning_patient_trains_with_the_weight_that_its_first_batch_pays_for(
     add_selection(state, [1, 2], labels=[0, 1], patients=["A", "B"])
     request = build_open_request("c", sampling_rate=1.0)
     session = TrainingSession(
-        request, tuple(list_batch_ids(state)), (0, 1), 2, rho=0.0, cost_shares=(0.25, 1.0)
+        request, tuple(list_batch_ids(state)), 2, rho=0.0, cost_shares=(0.25, 1.0)
     )
     trainer = Trainer(session, SCHEMA, RecordStore(state, SCHEMA), os.urandom)
 

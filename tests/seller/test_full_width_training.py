@@ -42,7 +42,6 @@ def run_step(store, cost_shares, parameters, learning_rates, residual_scale=1.0)
     session = TrainingSession(
         settings,
         harness.find_batch_ids(store.state, cost_shares),
-        class_ids=tuple(range(SCHEMA.class_count)),
         unit_count=1,
         rho=0.0,
         cost_shares=tuple(cost_shares.values()),

@@ -223,7 +223,7 @@ def test_training_reads_all_records_and_counts_each_patient_once(state):
     commit_selection(state)
     request = build_open_request("c", sampling_rate=1.0, noise_multiplier=1e-6, label_step_count=1)
     batch_ids = tuple(batch.batch_id for batch in state.get_all(Batch))
-    session = TrainingSession(request, batch_ids, (0, 1), unit_count=2_000, rho=0.0)
+    session = TrainingSession(request, batch_ids, unit_count=2_000, rho=0.0)
     trainer = Trainer(session, SCHEMA, RecordStore(state, SCHEMA), os.urandom)
 
     counts = np.concatenate([rows.record_counts for rows in trainer.sample_batch()])

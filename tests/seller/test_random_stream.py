@@ -61,7 +61,7 @@ def test_training_noise_differs_between_sessions(state, run_after_rollback):
     updates = []
     for pilot_id in ("first", "first", "second"):
         session = TrainingSession(
-            build_open_request("c", pilot_id), find_batch_ids(state, [1]), (0, 1), 600, rho=0.0
+            build_open_request("c", pilot_id), find_batch_ids(state, [1]), 600, rho=0.0
         )
         updates.append(run_after_rollback("train_round", session, build_round_request(0, pilot_id)))
 

@@ -20,6 +20,7 @@ from tests.seller.harness import (
     add_new_records,
     build_open_request,
     build_round_request,
+    erase_selection,
     find_batch_ids,
 )
 
@@ -27,9 +28,7 @@ from tests.seller.harness import (
 def run_step(state, batch_numbers, parameters, learning_rate, seed, **settings):
     """Return the noisy gradient sum of one step on all records of `batch_numbers`."""
     request = build_open_request("c", sampling_rate=1.0, **settings)
-    session = TrainingSession(
-        request, find_batch_ids(state, batch_numbers), class_ids=(0, 1), unit_count=1, rho=0.0
-    )
+    session = TrainingSession(request, find_batch_ids(state, batch_numbers), unit_count=1, rho=0.0)
     trainer = Trainer(
         session, SCHEMA, RecordStore(state, SCHEMA), np.random.default_rng(seed).bytes
     )
@@ -69,10 +68,10 @@ def test_update_has_the_stated_noise_and_no_low_bits(state):
     np.testing.assert_array_equal(first % 0.5, 0)
 
 
-def build_trainer(state, batch_numbers, class_ids=(0, 1), random_bytes=os.urandom, **settings):
+def build_trainer(state, batch_numbers, random_bytes=os.urandom, **settings):
     request = build_open_request("c", **settings)
     session = TrainingSession(
-        request, find_batch_ids(state, batch_numbers), class_ids, unit_count=300, rho=0.0
+        request, find_batch_ids(state, batch_numbers), unit_count=300, rho=0.0
     )
     return Trainer(session, SCHEMA, RecordStore(state, SCHEMA), random_bytes)
 
@@ -97,7 +96,8 @@ def test_rows_in_a_step_depend_on_the_noisy_count_only(state):
 
 def test_padding_has_no_gradient(state):
     add_new_records(state, 200, seed=1)
-    trainer = build_trainer(state, (1,), class_ids=(), sampling_rate=1.0, noise_multiplier=1e-9)
+    erase_selection(state, record_ids=list(map(str, range(200))))
+    trainer = build_trainer(state, (1,), sampling_rate=1.0, noise_multiplier=1e-9)
 
     update = trainer.run_round(build_round_request(0))
 

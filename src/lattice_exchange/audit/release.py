@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.protocol.seller_messages import StoredCounts
 from lattice_exchange.valuation.statistics.segments import add_sketches
 from lattice_exchange.valuation.types import ReleasedSketch
 
@@ -17,12 +18,14 @@ class ListingSketch:
     Attributes:
         erased_counts: Those of each segment that has any, by segment ID.
         segment_sequences: The enrollment rank of each of `segments` among all sellers' segments.
+        stored_counts: Unlike the rest, they are not audited.
     """
 
     segments: tuple[Sketch, ...]
     credited_row_count: int
     erased_counts: Mapping[str, Sequence[int]]
     segment_sequences: tuple[int, ...] = ()
+    stored_counts: StoredCounts | None = None
 
 
 def build_released_sketch(sketch: Sketch | ListingSketch, class_count: int) -> ReleasedSketch:

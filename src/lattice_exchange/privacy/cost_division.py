@@ -15,6 +15,15 @@ from lattice_exchange.protocol.message_types import TrainingPurpose
 
 # Keeps the rounded product of a share and a cost within a batch's remainder.
 _ROUNDING_MARGIN = 1 - 1e-12
+_GENERATION_BUDGET_SHARE = 0.6
+
+
+def compute_generation_share(mean_row_weight: float = 1.0) -> float:
+    """Return the share of the remaining pilot budget that one generation of solo pilots costs.
+
+    After a small append, the new rows keep more of their budget for the next generations.
+    """
+    return _GENERATION_BUDGET_SHARE * math.sqrt(mean_row_weight)
 
 
 @dataclass(frozen=True)

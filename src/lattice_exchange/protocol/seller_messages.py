@@ -43,6 +43,7 @@ MAX_BATCH_COUNT = 1_000
 # A restored node adds the batches of the history that it has lost to its own.
 MAX_CHECKPOINT_BATCH_COUNT = 2 * MAX_BATCH_COUNT
 MAX_STATEMENT_ENTRY_COUNT = 1_000
+MAX_STORED_COUNT = 2**21
 # The largest counter that a seller takes over from the exchange. It is far enough below the limit
 # of `Count` that the following values always decode.
 MAX_ADOPTED_VALUE = 2**48
@@ -176,6 +177,22 @@ class SegmentReference(Part, frozen=True):
 Segments = Annotated[tuple[SegmentReference, ...], Meta(max_length=MAX_SEGMENT_COUNT)]
 
 
+_ClassCounts = Annotated[
+    tuple[Annotated[int, Meta(ge=0, le=MAX_STORED_COUNT)], ...], Meta(max_length=4_096)
+]
+
+
+class StoredCounts(Part, frozen=True):
+    """The noisy number of records that training reads, for each class of the schema. Unproven.
+
+    Attributes:
+        deviations: The standard deviation of each count's noise.
+    """
+
+    counts: _ClassCounts
+    deviations: _ClassCounts
+
+
 # Requests from the seller
 
 
@@ -224,6 +241,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
         delisted_id: If nothing is listed, the last commitment that was, or "" if there is none.
         sequence_number: That of the newest `Heartbeat` from the seller's key.
         reference_class_counts: The public reference set's rows of each class.
+        stored_counts: Those of `commitment_id`.
     """
 
     schema_hash: Identifier
@@ -235,6 +253,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     delisted_id: Annotated[str, Meta(max_length=255)] | None = None
     sequence_number: Count = 0
     reference_class_counts: Annotated[tuple[Count, ...], Meta(max_length=4_096)] = ()
+    stored_counts: StoredCounts | None = None
 
 
 class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
@@ -291,7 +310,7 @@ class SegmentUpdate(Message, frozen=True):
     update: bytes
 
 
-class PublishListing(Message, frozen=True):
+class PublishListing(Message, frozen=True, omit_defaults=True):
     """List `segments` under a new ID, if `previous_id` is the listed ID. Reply: `ListingState`.
 
     This appends, updates or withdraws segments. The same segments reissue the listing, and none
@@ -300,13 +319,15 @@ class PublishListing(Message, frozen=True):
 
     previous_id: Identifier | None
     segments: Segments
+    stored_counts: StoredCounts | None = None
 
 
-class ListingState(Message, frozen=True):
+class ListingState(Message, frozen=True, omit_defaults=True):
     """The seller's listed commitment, if any, and its segments, oldest first."""
 
     commitment_id: Identifier | None = None
     segments: Segments = ()
+    stored_counts: StoredCounts | None = None
 
 
 class StatementRequest(Message, frozen=True):

@@ -63,7 +63,7 @@ class ListingService:
         if listing is None:
             return ListingState()
         commitment = await self.evidence.get_commitment(listing.commitment_id)
-        return ListingState(listing.commitment_id, commitment.segments)
+        return ListingState(listing.commitment_id, commitment.segments, commitment.stored_counts)
 
     async def accept_update(self, seller_id: str, encoded_update: bytes) -> None:
         """Verify and store a segment's new version. It is not listed until it is published."""
@@ -85,18 +85,19 @@ class ListingService:
         listed_id = previous.commitment_id if previous and previous.is_listed else None
         if request.previous_id == listed_id:
             if request.segments:
-                await self._replace_commitment(seller_id, previous, request.segments)
+                await self._replace_commitment(seller_id, previous, request)
             elif listed_id is not None:
                 await self.ledger.delist_commitment(seller_id, listed_id, "retired")
         return await self.get_listing_state(seller_id)
 
     async def _replace_commitment(
-        self, seller_id: str, previous: Listing | None, segments: Segments
+        self, seller_id: str, previous: Listing | None, request: PublishListing
     ) -> None:
         if previous is not None and not previous.is_listed:
             await self._check_relisting(previous)
         version = previous.version if previous else 0
-        commitment = await self._build_commitment(seller_id, segments)
+        commitment = await self._build_commitment(seller_id, request.segments)
+        commitment = msgspec.structs.replace(commitment, stored_counts=request.stored_counts)
         await self.evidence.record_commitment(commitment)
         try:
             await self.ledger.publish_commitment(seller_id, commitment.commitment_id, version + 1)

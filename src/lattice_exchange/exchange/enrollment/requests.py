@@ -98,6 +98,7 @@ class SellerRequestHandler:
             heartbeat_interval_seconds=self.config.heartbeat_interval_seconds,
             sequence_number=await self.consents.get_sequence_number(seller_id, session.key_hash),
             reference_class_counts=await self.schemas.count_reference_classes(),
+            stored_counts=listing.stored_counts,
         )
 
     async def _get_delisted_id(self, seller_id: str) -> str:

@@ -8,6 +8,7 @@ and has made no large erasure from them since.
 
 import asyncio
 import hashlib
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import dropwhile, islice
@@ -23,7 +24,11 @@ from lattice_exchange.audit.segment import SegmentVersion, build_enrolled_versio
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_messages import SegmentReference, derive_table_id
+from lattice_exchange.protocol.seller_messages import (
+    SegmentReference,
+    StoredCounts,
+    derive_table_id,
+)
 from lattice_exchange.store.base import DamagedStoreError, Document, Fence, Store
 from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.blobs import get_blob, put_blob
@@ -38,6 +43,8 @@ LOG_PREFIX = "evidence/log/"
 _MIN_COPIED_SHARE = 1 / 3
 # A class outdates evidence beyond both. The noise of an erased count stays below the row count.
 _MAX_ERASED_CLASS_SHARE, _MAX_ERASED_CLASS_ROW_COUNT = 1 / 3, 250
+# A class has outgrown a pilot at this factor, plus this many deviations of its stored counts.
+_MIN_STORED_GROWTH, _GROWTH_DEVIATION_COUNT = 1.5, 4
 _MAX_RECORD_ENTRY_COUNT = 256
 _BACKOFF_SECONDS = (0.02, 1.0)
 
@@ -108,6 +115,7 @@ class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
         erased_counts: The ID and `SegmentVersion.erased_counts` of each segment that has any.
         segment_classes: Those of each credited segment, if there are `erased_counts`. Release 0.2.0
             stored none.
+        stored_counts: The seller's own, if its records have patients. No price may read them.
     """
 
     commitment_id: str
@@ -117,6 +125,7 @@ class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
     erased_counts: tuple[tuple[str, tuple[int, ...]], ...] = ()
     format_version: int = 2
     segment_classes: tuple[SegmentClasses, ...] = ()
+    stored_counts: StoredCounts | None = None
 
     @property
     def segment_ids(self) -> list[str]:
@@ -269,6 +278,23 @@ class EvidenceStore:
         earlier_id = entry.listed_commitment_id or entry.commitment_ids[0]
         return self.has_large_erasure(earlier_id, commitment_id)
 
+    def is_pilot_outgrown(self, pilot_id: str, commitment_id: str) -> bool:
+        """Return whether the seller stores many more records than an ended solo pilot read."""
+        entry, commitment = self._pilots[pilot_id], self.find_commitment(commitment_id)
+        trained = self.find_commitment(entry.listed_commitment_id or entry.commitment_ids[0])
+        if entry.kind != "solo" or not (trained and commitment and commitment.stored_counts):
+            return False
+        old, new = trained.stored_counts, commitment.stored_counts
+        if old is None:
+            old = StoredCounts((trained.row_count,), (0,))
+            new = StoredCounts((sum(new.counts),), (round(math.hypot(*new.deviations)),))
+        return any(
+            count - _MIN_STORED_GROWTH * old_count > _GROWTH_DEVIATION_COUNT * math.hypot(*noise)
+            for count, old_count, *noise in zip(
+                new.counts, old.counts, new.deviations, old.deviations, strict=False
+            )
+        )
+
     def is_job_outdated(self, job: PilotEntry, commitment_ids: Sequence[str]) -> bool:
         """Return whether one of `commitment_ids` has erased too many of a training job's rows."""
         planned_ids = {self.get_table_id(key): key for key in job.job_commitment_ids}
@@ -285,7 +311,14 @@ class EvidenceStore:
 
     def get_solo_pilot_ids(self, commitment_id: str) -> tuple[str, ...]:
         """Return the usable solo pilots of this commitment's segments, oldest first."""
-        return self._list_pilot_ids("solo", commitment_id)
+        entries = [self._pilots[key] for key in self._list_pilot_ids("solo", commitment_id)]
+        latest = {(entry.commitment_ids, entry.hidden_units): entry for entry in entries}
+        return tuple(
+            entry.pilot_id
+            for entry in entries
+            if latest[entry.commitment_ids, entry.hidden_units] is entry
+            or not self.is_pilot_outgrown(entry.pilot_id, commitment_id)
+        )
 
     def count_generations(self, solo_pilot_id: str) -> int:
         """Count a solo pilot's generation and the later ones on its segments, even if withdrawn."""
@@ -365,6 +398,7 @@ class EvidenceStore:
             commitment.row_count,
             dict(commitment.erased_counts),
             tuple(sequences.get(x, self._next_sequence) for x in commitment.credited_segment_ids),
+            commitment.stored_counts,
         )
 
     async def get_segment_sketch(self, segment_id: str) -> Sketch:

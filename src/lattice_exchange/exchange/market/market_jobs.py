@@ -1,6 +1,7 @@
 """The worker jobs that build the market's cache files."""
 
 from collections.abc import Sequence, Set
+from functools import partial
 
 from lattice_exchange.audit.release import (
     ListingSketch,
@@ -24,6 +25,7 @@ from lattice_exchange.valuation.market.market import CopyPairs, summarize_market
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
+from lattice_exchange.valuation.market.stored_counts import build_profile_with_counts
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.statistics.segments import add_sketches, find_copied_segments
@@ -68,7 +70,8 @@ def write_profile(
     """
     context = load_shared_object(context_file)
     segments = build_segment_sketches(sketch, context.class_count)
-    profile = build_seller_profile(
+    build_profile = partial(
+        build_seller_profile,
         context,
         load_shared_object(prior_file),
         seller_id=seller_id,
@@ -79,6 +82,7 @@ def write_profile(
         segments=list(zip(sketch.segment_sequences, segments, strict=False)),
         pilot_sketches=_build_pilot_sketches(sketch, segments, solo_pilots),
     )
+    profile = build_profile_with_counts(build_profile, sketch.stored_counts)
     save_object(profile, output_file)
     return _get_class_indices(profile)
 

@@ -125,6 +125,7 @@ class PilotRunner:
                 is_complete
                 and entry.has_checkpoints
                 and not self.evidence.is_pilot_outdated(pilot_id, commitment_id)
+                and not self.evidence.is_pilot_outgrown(pilot_id, commitment_id)
             ):
                 return msgspec.structs.replace(plan, pilot_id=pilot_id)
         return None

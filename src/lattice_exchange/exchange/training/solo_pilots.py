@@ -111,6 +111,7 @@ class SoloPilotScheduler:
         row_count = evidence.get_row_count(evidence.get_table_id(commitment_id))
         return all(
             row_count >= GENERATION_GROWTH * evidence.get_row_count(entry.commitment_ids[0])
+            or evidence.is_pilot_outgrown(entry.pilot_id, commitment_id)
             for entry in map(evidence.get_pilot_entry, evidence.get_solo_pilot_ids(commitment_id))
             if entry is not None and entry.hidden_units == hidden_units
         )

@@ -62,7 +62,9 @@ class ListingService:
             if welcome.delisted_id and listing.published.commitment_id is None:
                 listing.replaced_ids.add(welcome.delisted_id)  # Release 0.2.0 stored none.
                 self._state.put_document(listing)
-            self.record_listing(ListingState(welcome.commitment_id, welcome.segments))
+            self.record_listing(
+                ListingState(welcome.commitment_id, welcome.segments, welcome.stored_counts)
+            )
 
     def has_unpublished_segment(self) -> bool:
         """Return whether the exchange may lack a segment that the next manifest must follow."""
@@ -91,7 +93,10 @@ class ListingService:
     async def publish_listing(self, channel: Channel) -> None:
         """Send the queued updates, and then the list of segments, until the exchange agrees."""
         while self._is_ready_to_publish():
-            if (segment := self._find_unsent_segment()) is None:
+            segment = self._find_unsent_segment()
+            if segment is None and segments.find_due_count_inputs(self._state):
+                await self._worker.run_job("update_stored_counts")
+            elif segment is None:
                 await self._send_segment_list(channel)
             elif segment.are_erasures_paid:
                 await self._send_update(segment, channel)
@@ -183,19 +188,22 @@ class ListingService:
                     settings.enrollment_problem = None
 
     async def _send_segment_list(self, channel: Channel) -> None:
+        await self._replicator.confirm_checkpoint(channel)  # The stored counts are a release.
         with self._state.open_transaction():
-            if self._find_unsent_segment():
+            if self._find_unsent_segment() or not self._is_ready_to_publish():
                 return
+            counts = segments.get_offered_counts(self._state)
             listing, references = (
                 self._state.get_listing(),
                 segments.list_offered_references(self._state),
             )
         previous_id = listing.published.commitment_id
-        if references == listing.published.segments and listing.reissued_id != previous_id:
+        is_unchanged = listing.published == ListingState(previous_id, references, counts)
+        if is_unchanged and listing.reissued_id != previous_id:
             previous_id = None  # This changes nothing, unless the exchange has delisted the node.
         try:
             published = await channel.send_request(
-                PublishListing(previous_id, references),
+                PublishListing(previous_id, references, counts),
                 ListingState,
                 timeout_seconds=REQUEST_TIMEOUT_SECONDS,
             )

@@ -27,7 +27,11 @@ from lattice_exchange.seller.node.worker import Worker
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Reservation, TrainingSession
-from lattice_exchange.seller.state.segments import find_listed_table, find_quotable_id
+from lattice_exchange.seller.state.segments import (
+    find_quotable_id,
+    find_table_batches,
+    list_source_batch_ids,
+)
 from lattice_exchange.seller.state.sessions import close_session
 
 
@@ -178,16 +182,16 @@ class TrainingService:
 
     def _reserve_session(self, request: OpenTraining) -> TrainingSession:
         # A purchase that was settled before a replacement is still delivered.
-        commitment = find_listed_table(self._state, request.commitment_id)
-        if commitment is None:
+        unit_counts = find_table_batches(self._state, request.commitment_id)
+        if unit_counts is None:
             raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
         step_count = request.step_count
-        expected_batch_size = request.sampling_rate * sum(commitment.unit_counts.values())
+        expected_batch_size = request.sampling_rate * sum(unit_counts.values())
         if step_count > MAX_STEP_COUNT or expected_batch_size > MAX_EXPECTED_BATCH_SIZE:
             raise RefusedError(RefusalCode.INVALID_REQUEST)
         cost = compute_training_curve(request.sampling_rate, request.noise_multiplier, step_count)
         budget = self._accountant.get_unreserved_budget()
-        division = CostDivision.from_budget(budget, request.purpose, commitment.unit_counts)
+        division = CostDivision.from_budget(budget, request.purpose, unit_counts)
         if not 0 < (rho := get_rho(cost, budget.order)) <= division.max_rho:
             raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
         batch_ids, shares = tuple(division.cost_shares), tuple(division.cost_shares.values())
@@ -199,11 +203,13 @@ class TrainingService:
         return TrainingSession(
             request,
             batch_ids=batch_ids,
-            class_ids=commitment.class_ids,
-            unit_count=sum(commitment.unit_counts.values()),
+            unit_count=sum(unit_counts.values()),
             rho=rho,
             cost_shares=shares,
             mean_row_weight=division.mean_row_weight,
+            later_batch_ids=tuple(
+                key for key in list_source_batch_ids(self._state) if key not in batch_ids
+            ),
         )
 
 

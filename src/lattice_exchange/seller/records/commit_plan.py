@@ -11,8 +11,10 @@ from lattice_exchange.audit.parameters import (
     compute_count_margin,
     compute_count_variance,
 )
-from lattice_exchange.privacy.accounting import get_rho
+from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
 from lattice_exchange.privacy.budget import PrivacyBudget
+from lattice_exchange.privacy.class_counts import plan_count_cost
+from lattice_exchange.privacy.cost_division import CostDivision, compute_generation_share
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan_enrollment
@@ -21,7 +23,7 @@ from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import find_masked_rows, find_segment_rows
 from lattice_exchange.seller.records.sketch_selection import find_sketch_rows
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
-from lattice_exchange.seller.state.segments import request_listing
+from lattice_exchange.seller.state.segments import list_training_batches, request_listing
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 
 _SAFE_PROBABILITY = 0.99
@@ -53,7 +55,9 @@ class CommitPlan(msgspec.Struct, frozen=True):
     Attributes:
         sketch_rho: The rho in the new segment's header, if there is one.
         cost_rho: The most that any batch pays.
-        spent_epsilon: The most that any batch will have spent, before further pilots.
+        spent_epsilon: The most that any batch will have spent, with the sketch.
+        epsilon_after_pilots: About the most that it will have spent before any further sale, with
+            the stored counts and the pilots that the exchange may start for the new records.
         missing_count: About how many more records the next segment needs.
         omissions: What the clinic must accept before anything is spent.
     """
@@ -62,6 +66,7 @@ class CommitPlan(msgspec.Struct, frozen=True):
     sketch_rho: float | None
     cost_rho: float
     spent_epsilon: float
+    epsilon_after_pilots: float
     listed_count: int
     buffered_count: int
     left_out_count: int
@@ -143,16 +148,9 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
     classes = _count_classes(store, is_listed, is_payable)
     if left_out_count := sum(entry.left_out_count for entry in classes):
         warnings.append(f"{left_out_count} records have no budget for another sketch")
-    if scope is None:
-        is_training_only = _find_training_only_rows(store)
-        buffered_batches = map(store.state.get_batch, plan.sizes)
-        if count := sum(int(is_training_only[x.row_range].sum()) for x in buffered_batches):
-            warnings.append(
-                f"training uses {count} of the training-only records only once their batches are "
-                "listed, and they do not count towards that segment"
-            )
     accountant = SketchAccountant(store.state)
     before, after = accountant.budget, accountant.predict_budget(plan.measured_ids, scope)
+    piloted = _add_automatic_costs(store, plan, after)
     batch_ids = [batch.batch_id for batch in store.state.get_all(Batch) if not batch.is_withdrawn]
     return CommitPlan(
         action=_name_action(plan, is_offered=store.state.get_listing().is_offered),
@@ -161,6 +159,7 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
             (_get_sketch_rho(after, i) - _get_sketch_rho(before, i) for i in batch_ids), default=0.0
         ),
         spent_epsilon=max(map(after.compute_spent_epsilon, batch_ids), default=0.0),
+        epsilon_after_pilots=max(map(piloted.compute_spent_epsilon, batch_ids), default=0.0),
         listed_count=sum(entry.listed_count for entry in classes),
         buffered_count=sum(entry.buffered_count for entry in classes),
         left_out_count=left_out_count,
@@ -170,6 +169,32 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
         warnings=warnings,
         omissions=omissions,
     )
+
+
+def _add_automatic_costs(
+    store: RecordStore, plan: EnrollmentPlan, budget: PrivacyBudget
+) -> PrivacyBudget:
+    """Add the stored counts and one generation of pilots, if `plan` gives training new records."""
+    state, batches = store.state, store.state.get_all(Batch)
+    unit_counts = list_training_batches(state, state.list_segments(*LIVE_STATES))
+    new_ids = (key for key in plan.measured_ids if not state.get_batch(key).is_committed)
+    if plan.is_due:
+        unit_counts |= plan.unit_counts
+    elif (store.select_labels(new_ids, unit_counts) == NO_LABEL).all():
+        return budget
+    if any(batch.max_records_per_patient for batch in batches):
+        paying_ids, rho = plan_count_cost(budget, unit_counts)
+        budget = budget.add_costs(
+            dict.fromkeys(paying_ids, compute_gaussian_curve(rho)), "training"
+        )
+    if "pilot" not in state.get_settings().policy.approved_purposes:
+        return budget
+    division = CostDivision.from_budget(budget, "pilot", unit_counts)
+    rho = compute_generation_share(division.mean_row_weight) * division.max_rho
+    costs = {
+        key: compute_gaussian_curve(share * rho) for key, share in division.cost_shares.items()
+    }
+    return budget.add_costs(costs, "pilot")
 
 
 def _name_action(plan: EnrollmentPlan, *, is_offered: bool) -> Action:

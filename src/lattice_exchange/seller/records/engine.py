@@ -30,6 +30,7 @@ from lattice_exchange.seller.records.recovery import recover_store
 from lattice_exchange.seller.records.segment_store import SegmentStore, find_segment_rows
 from lattice_exchange.seller.records.sketch_selection import find_sketch_rows
 from lattice_exchange.seller.records.source_file import SourceFile
+from lattice_exchange.seller.records.stored_counts import update_stored_counts
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Segment, TrainingSession
@@ -65,6 +66,10 @@ class Engine:
         with self.state.open_transaction():
             plan = plan_enrollment(self.store, includes_uncommitted=True)
             SketchAccountant(self.state).commit_batches(plan.measured_ids)
+
+    def update_stored_counts(self) -> None:
+        """Count the stored records by class, if that is due."""
+        update_stored_counts(self.store)
 
     def commit_records(
         self, seller_id: str, sequence_number: int, duplicate_allowance: float

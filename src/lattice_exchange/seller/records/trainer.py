@@ -24,7 +24,11 @@ from lattice_exchange.protocol.training_messages import (
 from lattice_exchange.seller.records.keys import find_first_indices
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.subnormals import flush_subnormals
-from lattice_exchange.seller.records.unit_sampler import UnitSampler, select_rows_per_unit
+from lattice_exchange.seller.records.unit_sampler import (
+    MAX_ROWS_PER_UNIT,
+    UnitSampler,
+    select_rows_per_unit,
+)
 from lattice_exchange.seller.state.documents import TrainingSession
 
 # The noisy number of units plus this many of its deviations is above the true number.
@@ -69,14 +73,16 @@ class Trainer:
         self._random_bytes = random_bytes
         self._rows = store.map_rows()
         self._residuals = store.map_full_width_rows()[:, : self._architecture.residual_width]
-        self._labels = store.select_labels(session.batch_ids)
+        self._labels = store.select_labels(
+            (*session.batch_ids, *session.later_batch_ids), session.batch_ids
+        )
         self._row_weights = _build_row_weights(session, store)
-        row_indices = np.flatnonzero(np.isin(self._labels, session.class_ids)).astype(np.int32)
+        class_ids = session.class_ids or range(schema.class_count)
+        row_indices = np.flatnonzero(np.isin(self._labels, class_ids)).astype(np.int32)
         margin = _PADDING_DEVIATION_COUNT * math.sqrt(ROW_COUNT_VARIANCE * len(session.batch_ids))
         padded_count = _bound_unit_count(session, store) + math.ceil(margin)
-        sizes = (store.state.get_batch(key).noisy_size for key in session.batch_ids)
         rows_per_unit = min(
-            select_rows_per_unit(size.unit_size_histogram for size in sizes if size),
+            _estimate_rows_per_unit(session, store),
             self._compute_affordable_row_count(padded_count),
         )
         patients, labels = store.map_metadata()["patient"][row_indices], self._labels[row_indices]
@@ -133,6 +139,15 @@ class Trainer:
         return parameters
 
 
+def _estimate_rows_per_unit(session: TrainingSession, store: RecordStore) -> int:
+    """Return a unit's usual size from noisy releases. Only the counts include later records."""
+    sizes = (store.state.get_batch(key).noisy_size for key in session.batch_ids)
+    initial_size = select_rows_per_unit(size.unit_size_histogram for size in sizes if size)
+    stored = store.state.get_listing().published.stored_counts
+    mean_size = sum(stored.counts) // session.unit_count if stored else 0
+    return max(initial_size, min(mean_size, MAX_ROWS_PER_UNIT))
+
+
 def _bound_unit_count(session: TrainingSession, store: RecordStore) -> int:
     """Return a noisy upper bound on the session's units, from sizes that are already paid for.
 
@@ -143,7 +158,9 @@ def _bound_unit_count(session: TrainingSession, store: RecordStore) -> int:
     if not any(batch.is_erased for batch in batches):
         return session.unit_count
     sizes = (batch.noisy_size for batch in batches if not batch.is_erased)
-    return max(session.unit_count, sum(size.record_count for size in sizes if size))
+    later_sizes = (store.state.get_batch(key).noisy_size for key in session.later_batch_ids)
+    later_count = sum(max(size.unit_count, 0) for size in later_sizes if size)
+    return max(session.unit_count, sum(size.record_count for size in sizes if size)) + later_count
 
 
 def _build_row_weights(session: TrainingSession, store: RecordStore) -> FloatArray:

@@ -17,7 +17,8 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.seller.records.keys import Keys
 from lattice_exchange.seller.records.record_index import NO_PATIENT
 
-_UNIT_SIZES = 2 ** np.arange(11)
+MAX_ROWS_PER_UNIT = 1_024
+_UNIT_SIZES = 2 ** np.arange(MAX_ROWS_PER_UNIT.bit_length())
 # Padding costs only time, so it lowers a size's utility less than omitted records do.
 _PADDING_EXPONENT = 0.25
 # Probabilities are integer multiples of 1 / _CERTAINTY, so no unit affects another's rounding.

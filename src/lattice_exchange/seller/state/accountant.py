@@ -32,6 +32,7 @@ from lattice_exchange.seller.state.documents import (
     LIVE_STATES,
     PENDING_STATES,
     Batch,
+    CountedRows,
     LostSpending,
     Reservation,
     UnreportedBatches,
@@ -263,6 +264,7 @@ class Accountant:
             self.mark_batches_released(own_ids & {entry.batch_id for entry in new_entries})
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
+            self._state.delete_document(CountedRows, "")
             self._discard_enrollment(local.spending, spending, paid_ids)
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)

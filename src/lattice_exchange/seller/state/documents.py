@@ -13,6 +13,7 @@ from lattice_exchange.protocol.seller_messages import (
     SegmentReference,
     Spending,
     Statement,
+    StoredCounts,
 )
 from lattice_exchange.protocol.training_messages import OpenTraining, PilotCopy
 
@@ -228,22 +229,57 @@ class Listing(msgspec.Struct):
     is_retired: bool = False
 
 
+class CountInputs(msgspec.Struct, frozen=True):
+    """Identifies a state of the counted table, by values that depend on no record."""
+
+    erasure_count: int
+    sequence_numbers: tuple[int, ...]
+    source_batch_ids: tuple[int, ...]
+
+
+class CountRelease(msgspec.Struct):
+    """The paid `counts` of `inputs`. It exists once a batch with patients is committed."""
+
+    inputs: CountInputs | None = None
+    counts: StoredCounts | None = None
+
+
+class CountedRows(msgspec.Struct):
+    """What the node needs to test whether the `CountRelease` is outdated.
+
+    Attributes:
+        packed_mask: One bit for each stored row: whether it was counted.
+        paying_ids: The batches that have paid `rho`.
+        erased_counts: The sum of each segment's erased counts then, by sequence number.
+        bound_exponents: See `NoisyClassCounts`.
+        threshold_noise: Secret. See `ChangeTest`.
+    """
+
+    packed_mask: bytes
+    paying_ids: tuple[int, ...]
+    erased_counts: dict[int, int]
+    rho: float
+    bound_exponents: tuple[int, ...]
+    threshold_noise: int
+
+
 class TrainingSession(msgspec.Struct):
     """A pilot or training job. It is kept after closing, so that it cannot be reopened.
 
     Attributes:
-        batch_ids: The batches that pay for it and are trained on.
+        batch_ids: The batches that pay for it. It trains on the records of their units.
         unit_count: Their noisy number of privacy units.
         latest_update: The answer to round `next_round_index - 1`.
         cost_shares: The share of the session's cost that each batch pays; empty for all of it.
             A row's weight is the square root of its batch's share.
         mean_row_weight: The mean of those weights over the noisy units.
         unsent_erasure_count: The `erasure_count` of `latest_update`, until that is first sent.
+        later_batch_ids: Other batches, in which it reads those units' further records.
+        class_ids: Empty for all classes. Sessions of 0.3.0 and earlier read only sketched ones.
     """
 
     request: OpenTraining
     batch_ids: tuple[int, ...]
-    class_ids: tuple[int, ...]
     unit_count: int
     rho: float
     next_round_index: int = 0
@@ -252,6 +288,8 @@ class TrainingSession(msgspec.Struct):
     cost_shares: tuple[float, ...] = ()
     mean_row_weight: float = 1.0
     unsent_erasure_count: int | None = None
+    later_batch_ids: tuple[int, ...] = ()
+    class_ids: tuple[int, ...] = ()
 
 
 class StoredPilotCopy(msgspec.Struct):

@@ -12,7 +12,7 @@ from lattice_exchange.protocol.training_messages import (
 )
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import StoredPilotCopy, TrainingSession
-from lattice_exchange.seller.state.segments import find_listed_table
+from lattice_exchange.seller.state.segments import find_table_batches
 
 
 def store_pilot_copy(state: SellerState, copy: PilotCopy) -> None:
@@ -42,7 +42,7 @@ def list_pilot_copies(state: SellerState) -> list[PilotCopy]:
             raise RefusedError(RefusalCode.PAUSED)
         copies = []
         for item in state.get_all(StoredPilotCopy) if state.get_listing().is_offered else ():
-            if find_listed_table(state, item.copy.table_id) is None:
+            if find_table_batches(state, item.copy.table_id) is None:
                 state.delete_document(StoredPilotCopy, item.sequence_number)
             else:
                 copies.append(item.copy)

@@ -5,12 +5,18 @@ from dataclasses import dataclass
 
 from lattice_exchange.privacy.accounting import add_curves
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA
-from lattice_exchange.protocol.seller_messages import SegmentReference, derive_table_id
+from lattice_exchange.protocol.seller_messages import (
+    SegmentReference,
+    StoredCounts,
+    derive_table_id,
+)
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     LIVE_STATES,
     PENDING_STATES,
     Batch,
+    CountInputs,
+    CountRelease,
     Listing,
     Segment,
 )
@@ -34,23 +40,51 @@ def combine_segments(segments: list[Segment]) -> ListedTable:
     )
 
 
-def find_listed_table(state: SellerState, table_id: str) -> ListedTable | None:
-    """Return the offered segments that `table_id` names. Later appends do not affect it."""
+def find_table_batches(state: SellerState, table_id: str) -> dict[int, int] | None:
+    """Return `list_training_batches` of the offered segments that `table_id` names, if any."""
     segment_ids = [reference.segment_id for reference in list_offered_references(state)]
     for count in range(len(segment_ids), 0, -1):
         if derive_table_id(segment_ids[:count]) == table_id:
-            table = combine_segments(state.list_segments("verified")[:count])
-            unit_counts = _omit_erased_batches(state, table.unit_counts)
-            # An erased batch still pays for its patients' records in later batches.
-            paying_ids = [
-                batch.batch_id
-                for batch in state.get_all(Batch)
-                if batch.is_erased and batch.max_records_per_patient and not batch.is_withdrawn
-                if batch.batch_id < max(unit_counts, default=0)
-            ]
-            unit_counts = dict.fromkeys(paying_ids, 0) | unit_counts
-            return ListedTable(table.class_ids, unit_counts) if unit_counts else None
+            return list_training_batches(state, state.list_segments("verified")[:count]) or None
     return None
+
+
+def list_training_batches(state: SellerState, segments: list[Segment]) -> dict[int, int]:
+    """Return the noisy number of units of each batch that pays for training on `segments`."""
+    unit_counts = _omit_erased_batches(state, combine_segments(segments).unit_counts)
+    # An erased batch still pays for its patients' records in later batches.
+    paying_ids = [
+        batch.batch_id
+        for batch in state.get_all(Batch)
+        if batch.is_erased and batch.max_records_per_patient and not batch.is_withdrawn
+        if batch.batch_id < max(unit_counts, default=0)
+    ]
+    return dict.fromkeys(paying_ids, 0) | unit_counts
+
+
+def list_source_batch_ids(state: SellerState) -> tuple[int, ...]:
+    """Return the batches in which training reads the records of listed units."""
+    return tuple(x.batch_id for x in state.get_all(Batch) if x.is_committed and not x.is_erased)
+
+
+def find_due_count_inputs(state: SellerState) -> CountInputs | None:
+    """Return the table's state, if the stored counts can and must be checked against it now."""
+    release, settings = state.get_document(CountRelease), state.get_settings()
+    if release is None or settings.policy.paused or not list_offered_references(state):
+        return None
+    is_enrolling = settings.is_enrollment_requested or state.list_segments(*PENDING_STATES)
+    if is_enrolling or state.get_store_version().pending_step == "prove":
+        return None
+    inputs = _read_count_inputs(state)
+    return None if inputs == release.inputs else inputs
+
+
+def get_offered_counts(state: SellerState) -> StoredCounts | None:
+    """Return the stored counts to list. Unsent ones are withheld once the table has changed."""
+    release = state.get_document(CountRelease)
+    if release and list_offered_references(state) and release.inputs == _read_count_inputs(state):
+        return release.counts
+    return state.get_listing().published.stored_counts
 
 
 def list_offered_references(state: SellerState) -> tuple[SegmentReference, ...]:
@@ -98,6 +132,8 @@ def is_publication_pending(state: SellerState) -> bool:
     return (
         not listing.is_confirmed
         or published.segments != list_offered_references(state)
+        or published.stored_counts != get_offered_counts(state)
+        or find_due_count_inputs(state) is not None
         or (listing.reissued_id is not None and listing.reissued_id == published.commitment_id)
     )
 
@@ -238,6 +274,14 @@ def list_segments_of_batch(live_segments: list[Segment], batch_id: int) -> list[
         for segment in live_segments
         if batch_id in segment.unit_counts or batch_id in segment.covered_batch_ids
     ]
+
+
+def _read_count_inputs(state: SellerState) -> CountInputs:
+    return CountInputs(
+        state.get_settings().erasure_count,
+        tuple(segment.sequence_number for segment in state.list_segments("verified")),
+        list_source_batch_ids(state),
+    )
 
 
 def _omit_erased_batches(state: SellerState, unit_counts: dict[int, int]) -> dict[int, int]:

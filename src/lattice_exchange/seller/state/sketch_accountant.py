@@ -15,7 +15,7 @@ from lattice_exchange.privacy.budget import PURPOSES, PrivacyBudget
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA, MAX_SKETCH_SHARE
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, Segment, SketchScope
+from lattice_exchange.seller.state.documents import Batch, CountRelease, Segment, SketchScope
 from lattice_exchange.seller.state.sketch_costs import (
     SketchCosts,
     compute_size_cost,
@@ -83,6 +83,8 @@ class SketchAccountant:
                 batch.is_committed, totals[batch.batch_id] = True, batch.buffered_cost
                 erased_ids.update(batch.noisy_size.erased_batch_ids if batch.noisy_size else ())
                 self._state.put_document(batch, batch.batch_id)
+                if batch.max_records_per_patient and not self._state.get_document(CountRelease):
+                    self._state.put_document(CountRelease())
         if totals:
             self._accountant.charge_batches(self._spread_totals(totals), "sketch", release_count=0)
         self._accountant.charge_unit_counts(erased_ids)

@@ -74,13 +74,24 @@ class TaskSession:
         if (key := (stage, mix.key)) not in self._mixes:
             if self.task.weighting == "optimized":
                 mix = self._optimize_weights(mix)
-            self._mixes[key] = EstimatedMix(mix, self._get_estimate(mix, stage))
+            predicted = self._include_stored_rows(mix) if is_final else mix
+            self._mixes[key] = EstimatedMix(mix, self._get_estimate(predicted, stage))
         return self._mixes[key]
 
     def screen_seller(self, profile: SellerProfile) -> Estimate:
         """Return the screening estimate of `profile` alone, under pooled weighting."""
         mix = Mix((profile,), (1.0,), len(self.task.train.labels))
         return self._get_estimate(mix, SCREENING_STAGES[self.task.model.kind])
+
+    def _include_stored_rows(self, mix: Mix) -> Mix:
+        """Return `mix` with the sellers' whole tables. Optimized weights keep their loss shares."""
+        if not any(profile.stored_profile for profile in mix.profiles):
+            return mix
+        profiles = (profile.get_stored_profile() for profile in mix.profiles)
+        pooled = Mix.from_profiles(profiles, mix.buyer_row_count)
+        if self.task.weighting == "pooled":
+            return pooled
+        return pooled.reweight_sources(mix.loss_shares, 1 - float(mix.loss_shares.sum()))
 
     def _get_screening_gain(self, mix: Mix) -> float:
         return self._get_estimate(mix, SCREENING_STAGES[self.task.model.kind]).predicted_gain

@@ -86,6 +86,8 @@ class SellerProfile:
         pilot_share_errors: The result of `compute_share_error` for each kind that has a pilot.
         sketch_model: The logistic model of this sketch without the market prior, which would
             credit the seller with the other sellers' evidence.
+        stored_profile: The same evidence with the unproven class counts of all stored records, if
+            the sketches read only a part of them. No price, cap or rank may read it.
     """
 
     seller_id: str
@@ -115,6 +117,11 @@ class SellerProfile:
     pilot_share_errors: dict[ModelKind, float]
     pilots: SellerPilots
     sketch_model: FullWidthModel
+    stored_profile: "SellerProfile | None" = None
+
+    def get_stored_profile(self) -> "SellerProfile":
+        """Return the profile of the whole table, for a prediction that decides no price or rank."""
+        return self.stored_profile or self
 
     def get_sold_pilots(self) -> SellerPilots:
         """Return the pilots that are priced and delivered: none if one contradicts the sketch."""
@@ -137,11 +144,13 @@ def build_seller_profile(
     pilots: Sequence[PilotResult],
     segments: Sequence[tuple[int, ReleasedSketch]] = (),
     pilot_sketches: Mapping[str, ReleasedSketch] | None = None,
+    class_row_counts: FloatArray | None = None,
 ) -> SellerProfile:
     """Denoise `sketch` and attach the best pilot of each kind that ran on this commitment alone.
 
     `segments` are the parts of `sketch`. See `build_table_splits`. `pilot_sketches` has, by pilot
-    ID, the part of `sketch` that a pilot from before an append trained on.
+    ID, the part of `sketch` that a pilot from before an append trained on. `class_row_counts`
+    replaces its counts, but not its noise.
 
     Raises:
         LatticeError: `numerical_failure` if the sketch gives no finite model.
@@ -149,6 +158,8 @@ def build_seller_profile(
     noisy = decode_sketch(sketch)
     moments = denoise_moments(noisy, prior)
     fingerprint = build_fingerprint(noisy, moments, context.reference_moments)
+    if class_row_counts is not None:
+        moments = ClassMoments(class_row_counts, moments.means, moments.covariances)
     operator_task = context.operator_task
     weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
@@ -168,7 +179,7 @@ def build_seller_profile(
     error_share = estimate_appended_error_share(seller_pilots, sketch, pilot_sketches or {})
     sketch_model = train_sketch_model(context, noisy)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
-    class_row_counts = sketch.counts.astype(np.float64)
+    class_row_counts = moments.counts
     return SellerProfile(
         seller_id=seller_id,
         commitment_id=commitment_id,
@@ -250,6 +261,7 @@ def _remove_constant_pilots(pilots: SellerPilots, class_means: FloatArray) -> Se
 def _hash_evidence(moments: ClassMoments, pilots: SellerPilots) -> str:
     digest = hashlib.sha256(moments.means.tobytes())
     digest.update(moments.covariances.tobytes())
+    digest.update(moments.counts.tobytes())
     for pilot in pilots.get_models().values():
         digest.update(
             repr((pilot.pilot_id, pilot.effective_row_count, pilot.label_counts)).encode()

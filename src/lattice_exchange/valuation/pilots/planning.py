@@ -21,6 +21,7 @@ from lattice_exchange.privacy.accounting import (
     calibrate_noise_multiplier,
     compute_training_rho,
 )
+from lattice_exchange.privacy.cost_division import compute_generation_share
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.protocol.training_messages import MAX_ROUND_WORK
 from lattice_exchange.valuation.pilots.coordinator import (
@@ -43,10 +44,9 @@ MIN_RHO = 1e-3
 # Every fully credited append reaches this factor.
 GENERATION_GROWTH = 1.15
 
-_SOLO_BUDGET_SHARE = 0.6
 _OUTCOME_BUDGET_SHARE = 0.12
 # The least share of a row's budget that remains after a generation and the audits of its pilots.
-MIN_GENERATION_REMAINDER = (1 - _SOLO_BUDGET_SHARE) * (1 - _OUTCOME_BUDGET_SHARE) ** 2
+MIN_GENERATION_REMAINDER = (1 - compute_generation_share()) * (1 - _OUTCOME_BUDGET_SHARE) ** 2
 _JOB_BUDGET_SHARE = 0.25
 # The linear pilot's part of a generation's cost. The sketch already gives a linear model of the
 # table's columns, so this rises with the share of the features that the projection drops.
@@ -107,8 +107,7 @@ def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[Pi
     """Plan one generation of pilots on one listing alone: `linear`, and then the MLP."""
     dropped_share = 1 - linear.dimension / max(linear.residual_width, linear.dimension)
     linear_share = _MIN_LINEAR_SHARE + (_MAX_LINEAR_SHARE - _MIN_LINEAR_SHARE) * dropped_share
-    # After a small append, the new rows keep more of their budget for the next generations.
-    budget_share = _SOLO_BUDGET_SHARE * math.sqrt(candidate.mean_row_weight)
+    budget_share = compute_generation_share(candidate.mean_row_weight)
     plans = [
         _plan_training(
             f"solo/{candidate.commitment_id}",

@@ -1,0 +1,1 @@
+"""Clinics with many records a patient, from enrollment to delivery."""
