@@ -78,7 +78,6 @@ async def test_lost_last_commits_are_reported_until_they_are_replaced(store, tmp
     assert await compare_with_archive({"": store}, str(path)) == []
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only changed rows are copied")
 async def test_archiver_replaces_a_lost_object(store, tmp_path):
     await store.put_document("model", bytes(100_000))
     await write_backup(store, path := tmp_path / "archive")

@@ -116,7 +116,9 @@ def archive_stores(
     """Copy each change of the stores into an archive, until SIGTERM or SIGINT."""
     location = _require_location(location, config_file)
     if is_single_update:
-        update = partial(_update_archive, config_file, location, accepts_data_loss)
+        update = partial(
+            _update_archive, config_file, location, accepts_data_loss, scrubs_archive=False
+        )
         snapshot = _run_on_stores(config_file, update)
         head = read_saved_head(snapshot)
         summary = {"entry_count": head.journal_sequence, "journal_hash": head.journal_hash}
@@ -209,11 +211,21 @@ def import_receipts(
 
 
 async def _update_archive(
-    config_file: Path, location: str, accepts_data_loss: bool, stores: Stores
+    config_file: Path,
+    location: str,
+    accepts_data_loss: bool,
+    stores: Stores,
+    *,
+    scrubs_archive: bool = True,
 ) -> Snapshot:
     if names := set((await read_store_assignments(stores[""])).values()) - stores.keys():
         raise _build_missing_store_error(config_file, min(names))
-    return await write_backup(stores, open_objects(location), accepts_data_loss=accepts_data_loss)
+    return await write_backup(
+        stores,
+        open_objects(location),
+        accepts_data_loss=accepts_data_loss,
+        scrubs_archive=scrubs_archive,
+    )
 
 
 async def _restore_market(

@@ -30,7 +30,8 @@ from lattice_exchange.store.archive.markers import (
     ArchiveProgress,
     build_marker_key,
 )
-from lattice_exchange.store.archive.objects import ObjectStore
+from lattice_exchange.store.archive.objects import DamagedArchiveError, ObjectStore
+from lattice_exchange.store.archive.scrub import Damage, scrub_snapshot
 from lattice_exchange.store.archive.snapshot import Snapshot
 from lattice_exchange.store.archive.writer import ArchiveWriter
 from lattice_exchange.store.base import (
@@ -50,6 +51,9 @@ _ACTIVE_PERIOD_SECONDS = 1.0
 # An idle archive commits this often, so that its position stays within the stores' change logs.
 _MAX_COMMIT_INTERVAL_SECONDS = 600.0
 _MERGE_STEP_SECONDS = 0.05
+_SCRUB_INTERVAL_SECONDS = 60.0
+_SCRUB_BYTES_PER_SECOND = 4 * 1024 * 1024
+_SCRUB_OBJECTS_PER_SECOND = 16
 
 _logger = structlog.get_logger()
 
@@ -68,7 +72,11 @@ class Archiver:
         self._objects = objects
         self._accepts_data_loss = accepts_data_loss
         self._writer = ArchiveWriter(objects)
-        self._head = read_saved_head(self._writer.snapshot)
+        try:
+            self._head = read_saved_head(self._writer.snapshot)
+        except DamagedArchiveError as error:
+            self._head = decode_journal_end(None)
+            self._writer.record_damage(Damage("", error))
         # What has been read since the last commit, for each store whose latest read succeeded.
         self._captures: dict[str, StoreCapture] = {}
         self._marker_conditions: dict[str, dict[str, str | None]] = {}
@@ -86,6 +94,12 @@ class Archiver:
             )
         return archiver
 
+    def scrub_archive(self) -> None:
+        """Read all of the last state, so that the next update repairs any damage. It blocks."""
+        for result in scrub_snapshot(self._writer.snapshot):
+            if isinstance(result, Damage):
+                self._writer.record_damage(result)
+
     async def update_archive(self) -> Snapshot:
         """Archive every write that was acknowledged before this call, and return the new state."""
         for store in self._stores.values():
@@ -95,8 +109,8 @@ class Archiver:
         await asyncio.to_thread(self._commit_captures)
         with suppress(StoreError):  # A store with a full disk needs a backup too.
             await self._write_markers(names)
-        await self._capture_stores()
         await asyncio.to_thread(self._writer.merge_runs, math.inf)
+        await self._capture_stores()
         with suppress(CommitConflictError):  # A running archiver then archives the markers.
             await asyncio.to_thread(self._commit_captures)
         if errors:
@@ -108,9 +122,32 @@ class Archiver:
 
         Nodes confirm payments on the progress, so only their own archive `publishes_progress`.
         """
+        while True:
+            scrub = asyncio.create_task(self._wait_for_damage())
+            try:
+                await self._follow_until(scrub, publishes_progress)
+            finally:
+                scrub.cancel()
+            _logger.error("archive_damaged", error=str(scrub.result().error))
+            await asyncio.to_thread(self._writer.record_damage, scrub.result())
+
+    async def _wait_for_damage(self) -> Damage:
+        """Read the last state repeatedly at a bounded rate, and return the first new damage."""
+        while True:
+            known_names = set(self._writer.damaged_names)
+            results = scrub_snapshot(self._writer.snapshot)
+            while (result := await asyncio.to_thread(next, results, None)) is not None:
+                if isinstance(result, int):
+                    transfer_seconds = result / _SCRUB_BYTES_PER_SECOND
+                    await asyncio.sleep(max(transfer_seconds, 1 / _SCRUB_OBJECTS_PER_SECOND))
+                elif result.store_name not in known_names:
+                    return result
+            await asyncio.sleep(_SCRUB_INTERVAL_SECONDS)
+
+    async def _follow_until(self, scrub: asyncio.Task[Damage], publishes_progress: bool) -> None:
         heartbeat_time = entry_time = -math.inf
         commit_deadline = time.monotonic() + 2 * _HEARTBEAT_INTERVAL_SECONDS
-        while True:
+        while not scrub.done():
             start_time, sequence = time.monotonic(), self._head.journal_sequence
             errors = await self._capture_stores()
             names, has_changes = list(self._captures), self._has_changes()
@@ -165,7 +202,10 @@ class Archiver:
                 await capture.read_changes()
                 if self._may_undo_history(name, capture):
                     await self._require_history(name)
-                return capture
+                return (
+                    await self._scan_store(name) if name in self._writer.damaged_names else capture
+                )
+        await self._require_history(name)
         return await self._scan_store(name)
 
     def _may_undo_history(self, name: str, capture: StoreCapture) -> bool:
@@ -176,7 +216,8 @@ class Archiver:
             return True
         if name or head is None:
             return False
-        return decode_journal_end(head.value).journal_sequence < self._head.journal_sequence
+        sequence = decode_journal_end(head.value).journal_sequence
+        return head.value is None or sequence < self._head.journal_sequence
 
     async def _require_history(self, name: str) -> None:
         """Raise if the store `name` is being restored, or lacks changes that the archive has."""
@@ -192,17 +233,24 @@ class Archiver:
             )
 
     async def _scan_store(self, name: str) -> StoreCapture:
-        """Find the changes that the store's log lacks, unless the store itself has lost some."""
-        store, snapshot = self._stores[name], self._writer.snapshot
-        await self._require_history(name)
+        """Find the changes that the store's log lacks, or copy all if the archive is damaged."""
+        store, is_base = self._stores[name], name in self._writer.damaged_names
         await store.check_integrity()
-        capture = StoreCapture(store, self._objects, await store.get_change_position())
-        await capture.scan_store(snapshot.iterate_rows(name))
+        position = await store.get_change_position()
+        capture = StoreCapture(store, self._objects, position, is_base=is_base)
+        try:
+            await capture.scan_store(self._writer.snapshot.iterate_rows(name, skips_damage=is_base))
+        except DamagedArchiveError as error:
+            if is_base:
+                raise
+            await asyncio.to_thread(self._writer.record_damage, Damage(name, error))
+            return await self._scan_store(name)
         return capture
 
     def _has_changes(self) -> bool:
-        return any(
+        return None in self._writer.damaged_names or any(
             name not in self._writer.snapshot.commit.stores
+            or capture.is_base
             or capture.runs
             or any(not key.startswith(MARKER_PREFIX) for key in capture.rows)
             for name, capture in self._captures.items()
@@ -244,8 +292,17 @@ class Archiver:
 
 
 async def write_backup(
-    stores: Mapping[str, Store], objects: ObjectStore, *, accepts_data_loss: bool = False
+    stores: Mapping[str, Store],
+    objects: ObjectStore,
+    *,
+    accepts_data_loss: bool = False,
+    scrubs_archive: bool = True,
 ) -> Snapshot:
-    """Bring the archive in `objects` up to date once, and return its new state."""
+    """Bring the archive in `objects` up to date once, and return its new state.
+
+    Without `scrubs_archive`, it repairs only damage in the objects that the update reads.
+    """
     archiver = await Archiver.open(stores, objects, accepts_data_loss=accepts_data_loss)
+    if scrubs_archive:
+        await asyncio.to_thread(archiver.scrub_archive)
     return await archiver.update_archive()

@@ -18,6 +18,7 @@ from lattice_exchange.store.archive.runs import (
     RunCompactor,
     RunWriter,
     create_row,
+    load_document,
     write_run,
 )
 from lattice_exchange.store.base import ChangeBatch, Document, Store
@@ -45,6 +46,7 @@ class StoreCapture:
     Attributes:
         runs: Stored changes, oldest first.
         rows: The newest changes by key, which are only in memory.
+        is_base: Whether it has every document, and so replaces the archived state.
     """
 
     def __init__(
@@ -53,7 +55,10 @@ class StoreCapture:
         objects: ObjectStore,
         position: str,
         convert_document: Callable[[Document], Document | None] = omit_runtime_document,
+        *,
+        is_base: bool = False,
     ) -> None:
+        self.is_base = is_base
         self.position = position
         self.runs: list[Run] = []
         self.rows: dict[str, Row] = {}
@@ -97,11 +102,19 @@ class StoreCapture:
         self, writer: RunWriter, pairs: Iterator[tuple[str, Document | None, Row | None]]
     ) -> None:
         for key, document, archived in pairs:
-            if (row := self._create_row(key, document)) == archived:
-                continue
+            row = self._create_row(key, document)
             # With an equal checksum, the archive has the intact copy of the damaged document.
-            is_same_write = archived is not None and archived.checksum == row.checksum
-            if not (is_same_write and document is not None and document.is_damaged):
+            if (
+                archived is not None
+                and archived != row
+                and archived.checksum == row.checksum
+                and document is not None
+                and document.is_damaged
+                and not load_document(self._objects, archived).is_damaged
+            ):
+                row = archived
+            is_required = row.value is not None if self.is_base else row != archived
+            if is_required:
                 writer.add_row(row)
 
     def _create_row(self, key: str, document: Document | None) -> Row:

@@ -1,6 +1,7 @@
 """Immutable named objects, in a directory or an S3-compatible bucket."""
 
 import hashlib
+import itertools
 import os
 import tempfile
 from abc import ABC, abstractmethod
@@ -39,20 +40,30 @@ class ObjectStore(ABC):
         """Return the last path component of each object and directory in `directory_name`."""
 
     def put_content(self, content: bytes) -> str:
-        """Store `content` under its SHA-256 digest unless it is stored, and return the digest."""
-        name = _build_content_name(digest := compute_digest(content))
-        if not self.has_object(name):
-            self.create_object(name, content)
+        """Store `content` under its SHA-256 digest unless it is stored, and return the digest.
+
+        No object is overwritten, so a damaged one is followed by a numbered copy.
+        """
+        digest = compute_digest(content)
+        for copy_index in itertools.count():
+            stored = self.find_object(name := _build_content_name(digest, copy_index))
+            if stored is None:
+                self.create_object(name, content)
+            if stored in (None, content):
+                break
         return digest
 
     def get_content(self, digest: str) -> bytes:
         """Return what `put_content` stored under `digest`, or raise `DamagedArchiveError`."""
-        content = self.find_object(name := _build_content_name(digest))
-        if content is None:
-            raise DamagedArchiveError(self.location, f"{name} is missing")
-        if compute_digest(content) != digest:
-            raise DamagedArchiveError(self.location, f"{name} does not match its hash")
-        return content
+        cause = "is missing"
+        for copy_index in itertools.count():
+            if (content := self.find_object(_build_content_name(digest, copy_index))) is not None:
+                if compute_digest(content) == digest:
+                    return content
+                cause = "does not match its hash"
+            elif copy_index > 0:
+                break
+        raise DamagedArchiveError(self.location, f"{_build_content_name(digest, 0)} {cause}")
 
 
 class DirectoryObjects(ObjectStore):
@@ -109,5 +120,5 @@ def compute_digest(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()
 
 
-def _build_content_name(digest: str) -> str:
-    return f"objects/{digest[:2]}/{digest}"
+def _build_content_name(digest: str, copy_index: int) -> str:
+    return f"objects/{digest[:2]}/{digest}" + (f".{copy_index}" if copy_index else "")

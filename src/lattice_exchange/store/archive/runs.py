@@ -5,6 +5,7 @@ import heapq
 import time
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from operator import attrgetter, itemgetter
 
 import msgspec
@@ -78,11 +79,19 @@ def sort_rows(rows: Iterable[Row]) -> list[Row]:
 
 
 def merge_rows(
-    objects: ObjectStore, runs: Sequence[Run], newest_rows: Iterable[Row] = (), start_key: str = ""
+    objects: ObjectStore,
+    runs: Sequence[Run],
+    newest_rows: Iterable[Row] = (),
+    start_key: str = "",
+    *,
+    skips_damage: bool = False,
 ) -> Iterator[Row]:
-    """Yield the newest row of each key from `start_key` on. `runs` are ordered oldest first."""
+    """Yield the newest row of each key from `start_key` on. `runs` are ordered oldest first.
+
+    With `skips_damage`, the rows of an unreadable page are omitted or have earlier values.
+    """
     sources: list[Iterable[Row]] = [sort_rows(row for row in newest_rows if row.key >= start_key)]
-    sources += [_iterate_run(objects, run, start_key) for run in reversed(runs)]
+    sources += [_iterate_run(objects, run, start_key, skips_damage) for run in reversed(runs)]
     previous_key = None
     for row in heapq.merge(*sources, key=attrgetter("key")):  # Equal keys keep the sources' order.
         if row.key != previous_key:
@@ -172,12 +181,26 @@ class RunCompactor:
         self._runs[start_index:end_index] = writer.finish_run()
 
 
-def _iterate_run(objects: ObjectStore, run: Run, start_key: str) -> Iterator[Row]:
-    content = zlib.decompress(objects.get_content(run.index_digest))
-    index = msgspec.msgpack.decode(content, type=list[tuple[str, str]])
-    for _, digest in index[bisect.bisect_left(index, start_key, key=itemgetter(0)) :]:
-        rows = msgspec.msgpack.decode(zlib.decompress(objects.get_content(digest)), type=list[Row])
-        yield from rows[bisect.bisect_left(rows, start_key, key=attrgetter("key")) :]
+def decode_index(content: bytes) -> list[tuple[str, str]]:
+    """Return the last key and the digest of each page of a run."""
+    return msgspec.msgpack.decode(zlib.decompress(content), type=list[tuple[str, str]])
+
+
+def decode_page(content: bytes) -> list[Row]:
+    """Return the rows of a page."""
+    return msgspec.msgpack.decode(zlib.decompress(content), type=list[Row])
+
+
+def _iterate_run(
+    objects: ObjectStore, run: Run, start_key: str, skips_damage: bool
+) -> Iterator[Row]:
+    ignored_errors = [DamagedArchiveError] if skips_damage else []
+    with suppress(*ignored_errors):
+        index = decode_index(objects.get_content(run.index_digest))
+        for _, digest in index[bisect.bisect_left(index, start_key, key=itemgetter(0)) :]:
+            with suppress(*ignored_errors):
+                rows = decode_page(objects.get_content(digest))
+                yield from rows[bisect.bisect_left(rows, start_key, key=attrgetter("key")) :]
 
 
 def _compress_value(value: object) -> bytes:

@@ -60,11 +60,14 @@ class Snapshot:
         """Return the names of the stores in order."""
         return sorted(self.commit.stores)
 
-    def iterate_rows(self, store_name: str, prefix: str = "") -> Iterator[Row]:
+    def iterate_rows(
+        self, store_name: str, prefix: str = "", *, skips_damage: bool = False
+    ) -> Iterator[Row]:
         """Like `iterate_documents`, but without reading the large values."""
         if (store := self.commit.stores.get(store_name)) is None:
             return iter(())
-        rows = merge_rows(self.objects, store.runs, self.tails[store_name].values(), prefix)
+        tail = self.tails[store_name].values()
+        rows = merge_rows(self.objects, store.runs, tail, prefix, skips_damage=skips_damage)
         rows = itertools.takewhile(lambda row: row.key.startswith(prefix), rows) if prefix else rows
         return (row for row in rows if row.value is not None)
 

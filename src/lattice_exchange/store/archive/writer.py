@@ -14,6 +14,7 @@ from lattice_exchange.store.archive.commits import (
 )
 from lattice_exchange.store.archive.objects import DamagedArchiveError, ObjectStore
 from lattice_exchange.store.archive.runs import Run, RunCompactor, write_run
+from lattice_exchange.store.archive.scrub import Damage
 from lattice_exchange.store.archive.snapshot import Snapshot, load_snapshot
 
 # A reader requests this many commits at most, however old the archive is.
@@ -27,13 +28,16 @@ class ArchiveWriter:
 
     Attributes:
         snapshot: The state at the last commit.
+        damaged_names: The `Damage.store_name` of each damage that no commit has repaired yet.
+            A store needs a capture that `is_base`. The commits' rows are still in memory.
     """
 
     def __init__(self, objects: ObjectStore) -> None:
         self.snapshot = load_snapshot(objects, find_commit_number(objects))
+        self.damaged_names: set[str | None] = set()
         self._objects = objects
         self._runs: dict[str, list[Run]] = {}
-        self._compactors: list[RunCompactor] = []
+        self._compactors: dict[str, RunCompactor] = {}
         for name, store in self.snapshot.commit.stores.items():
             self._get_runs(name).extend(store.runs)
         tails = self.snapshot.tails.values()
@@ -44,18 +48,23 @@ class ArchiveWriter:
         previous, tails = self.snapshot.commit, dict(self.snapshot.tails)
         number, tail_start = previous.number + 1, previous.tail_start
         if (
-            any(capture.runs for capture in captures.values())
+            any(capture.runs or capture.is_base for capture in captures.values())
+            or None in self.damaged_names
             or number - tail_start >= _MAX_TAIL_COMMIT_COUNT
             or self._tail_bytes >= MAX_BUFFER_BYTES
         ):
             for name, tail in tails.items():
                 self._get_runs(name).extend(write_run(self._objects, tail.values()))
             tails, tail_start, self._tail_bytes = {name: {} for name in tails}, number, 0
+            self.damaged_names.discard(None)
         stores = {
             name: StoreCommit(store.position, list(self._get_runs(name)), [])
             for name, store in previous.stores.items()
         }
         for name, capture in captures.items():
+            if capture.is_base:
+                self._runs.pop(name, None)
+                self.damaged_names.discard(name)
             (runs := self._get_runs(name)).extend(capture.runs)
             stores[name] = StoreCommit(capture.position, list(runs), list(capture.rows.values()))
             tails[name] = tails.get(name, {}) | capture.rows
@@ -72,8 +81,18 @@ class ArchiveWriter:
 
     def merge_runs(self, timeout_seconds: float) -> None:
         """Compact each store's runs for at most `timeout_seconds`. The next commit names them."""
-        for compactor in self._compactors:
-            compactor.merge_runs(timeout_seconds)
+        for name, compactor in self._compactors.items():
+            try:
+                if name not in self.damaged_names:
+                    compactor.merge_runs(timeout_seconds)
+            except DamagedArchiveError as error:
+                self.record_damage(Damage(name, error))
+
+    def record_damage(self, damage: Damage) -> None:
+        """Add to `damaged_names`, or raise if the whole archive is absent, as after an unmount."""
+        if damage.store_name not in self.damaged_names:
+            self.require_last_commit()
+            self.damaged_names.add(damage.store_name)
 
     def require_last_commit(self) -> None:
         """Raise if the archive was emptied or unmounted, or another process has continued it."""
@@ -85,5 +104,5 @@ class ArchiveWriter:
     def _get_runs(self, name: str) -> list[Run]:
         if name not in self._runs:
             runs = self._runs[name] = []
-            self._compactors.append(RunCompactor(self._objects, runs, keeps_deletions=False))
+            self._compactors[name] = RunCompactor(self._objects, runs, keeps_deletions=False)
         return self._runs[name]
