@@ -508,6 +508,7 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(node.refresh_restored_pilots, _REFRESH_DELAY_SECONDS),
             run_periodically(router.connect_to_next_peer, DIAL_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
+            run_periodically(auditor.poll_stored_seeds, possession.SEED_POLL_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(stalled.schedule_pilots, stalled_pilots.SCHEDULE_INTERVAL_SECONDS),
             _run_on_one_node(node, "payments", node.run_payment_sweeps),

@@ -497,3 +497,21 @@ async def test_checkpoint_that_the_clinic_could_not_adopt_is_not_stored(market, 
         await seller.send_request(checkpoint, messages.Checkpoint)
 
     assert (await seller.send_request(messages.Hello(), messages.Welcome)).checkpoint is None
+
+
+@run_with_market(node_count=2)
+async def test_seed_that_a_former_gateway_stores_is_sent_before_the_next_greeting(market):
+    seller, former = await market.add_listed_seller(node_index=1), market.nodes[0]
+    # A write that a partition has delayed until after the seller's failover.
+    audit = await former.challenger.store_seed(seller.seller_id, seller.commitment_id, "payment")
+
+    async def is_answered():
+        return await former.store.get_document(f"audit/pending/{seller.seller_id}") is None
+
+    await wait_until(is_answered)
+    former.challenger.clock = lambda: audit.pending.due_at + 1
+    former.outages.measure_recovery = lambda *_: float("inf")
+    await seller.connect_to_gateway(node_index=0)
+
+    assert seller.list_requests(PossessionChallenge)[0].seed == audit.pending.challenge.seed
+    assert not former.router.sessions[seller.seller_id].is_audit_overdue

@@ -38,6 +38,8 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.store.base import MarketClock, Put, Store
 
+_PENDING_PREFIX = "audit/pending/"
+
 
 class PendingAudit(msgspec.Struct, frozen=True):
     """A challenge that has no verdict yet. It also applies to the successors of its commitment.
@@ -95,6 +97,21 @@ class Challenger:
         is_late = self.clock() > pending.due_at and not self._is_deadline_extended(pending)
         session.set_audit_overdue(is_superseded or is_late)
         session.has_pending_audit = True
+
+    async def list_challenged_sellers(self) -> list[str]:
+        """Return the IDs of the sellers that have a stored seed. The result may be stale."""
+        keys: list[str] = []
+        while page := await self.store.scan_documents(
+            _PENDING_PREFIX, after=keys[-1] if keys else None, allow_stale=True
+        ):
+            keys += [document.key for document in page]
+        return [key.removeprefix(_PENDING_PREFIX) for key in keys]
+
+    async def refresh_pending_flag(self, session: SellerSession) -> None:
+        """Have any stored seed sent. The seller may never have received it, so it is not late."""
+        async with session.listing_lock:
+            if await self._find_pending(session.seller_id) is not None:
+                session.has_pending_audit = True
 
     def record_silence(
         self, session: SellerSession, audit: StoredAudit, error: SellerUnresponsiveError
@@ -231,4 +248,4 @@ def _find_proof_error(
 
 
 def _build_pending_key(seller_id: str) -> str:
-    return f"audit/pending/{seller_id}"
+    return _PENDING_PREFIX + seller_id

@@ -28,6 +28,7 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.seller_messages import RefusalCode
 
 SCHEDULE_INTERVAL_SECONDS = 1.0
+SEED_POLL_INTERVAL_SECONDS = 2.0
 
 _VERDICT_WAIT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.25
@@ -108,6 +109,18 @@ class PossessionAuditor:
             commitment_id = presence.heartbeat.commitment_id
             if commitment_id is not None and (is_drawn or session.has_pending_audit):
                 self._start_audit(seller_id, self._get_progress(seller_id, commitment_id), "random")
+
+    async def poll_stored_seeds(self) -> None:
+        """Find the seeds that other nodes have stored. Call every `SEED_POLL_INTERVAL_SECONDS`.
+
+        A former gateway's write can commit after the seller's greeting, as after a partition.
+        """
+        if not self.router.sessions:
+            return
+        for seller_id in await self.challenger.list_challenged_sellers():
+            session = self.router.sessions.get(seller_id)
+            if session is not None and not session.has_pending_audit:
+                session.tasks.start_task("seed", self.challenger.refresh_pending_flag, session)
 
     async def close(self) -> None:
         """Cancel running audits. Their stored seeds remain to be answered."""
