@@ -1,15 +1,23 @@
 """A receipt gives its payment its final state once, whatever the restored ledger made of it."""
 
+import itertools
 from types import SimpleNamespace
 
 import pytest
 
-from lattice_exchange.exchange.recovery.receipt_import import find_lost_receipts
+from lattice_exchange.exchange.recovery.receipt_import import ReceiptImporter, find_lost_receipts
 from lattice_exchange.ledger.committer import Committer
 from lattice_exchange.ledger.payment_rules import HoldPayment
 from lattice_exchange.ledger.receipt_rules import ImportReceipt
-from lattice_exchange.ledger.types import Account, JournalPosition, PaymentStatus
+from lattice_exchange.ledger.types import (
+    Account,
+    JournalPosition,
+    PaymentLine,
+    PaymentStatus,
+    derive_payment_id,
+)
 from lattice_exchange.ledger.verification import verify_store
+from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode
 from tests.ledger import test_service
 from tests.ledger.test_service import (
@@ -88,3 +96,86 @@ async def test_receipt_waits_for_a_lost_deposit(ledger, store):
 
     assert await import_receipt(store, "settled")
     assert (await verify_store(store)).problems == []
+
+
+def build_hold(quote_id, credit_cents, list_cents, task_id=None):
+    """Return the hold of a quote for seller x alone."""
+    lines = (PaymentLine("x", LINES[0].commitment_id, cents := max(list_cents - credit_cents, 0)),)
+    return HoldPayment(
+        "b", quote_id, quote_id, 4e9, cents, lines, 4e9, task_id, {"x": credit_cents}
+    )
+
+
+async def import_settlement(store, hold):
+    command = ImportReceipt(hold, PaymentStatus.SETTLED, POSITION)
+    assert await Committer(store, lambda: 50.0).submit_command(command)
+
+
+async def hold_repurchase(ledger, store, list_cents):
+    credit_cents = (await ledger.get_credit("b")).cents_by_seller.get("x", 0)
+    hold = build_hold("repurchase", credit_cents, list_cents)
+    return (await Committer(store, lambda: 50.0).submit_command(hold)).payment_id
+
+
+async def assert_total_paid(ledger, store, expected_cents):
+    assert await ledger.get_account(BUYER) == Account(BUYER, 1000 - expected_cents)
+    assert await ledger.get_account("seller:x") == Account("seller:x", expected_cents)
+    assert (await ledger.get_credit("b")).cents_by_seller == {"x": expected_cents}
+    assert (await verify_store(store)).problems == []
+
+
+@pytest.mark.parametrize("list_cents", [0, 120, 200])
+@pytest.mark.parametrize("steps", list(itertools.permutations(["first", "second", "repurchase"])))
+async def test_lost_payments_and_a_repurchase_cost_the_highest_list_price(
+    ledger, store, steps, list_cents
+):
+    lost_holds = {"first": build_hold("first", 0, 100), "second": build_hold("second", 100, 150)}
+    for step in steps:
+        if step in lost_holds:
+            await import_settlement(store, lost_holds[step])
+        else:
+            payment_id = await hold_repurchase(ledger, store, list_cents)
+            await ledger.settle_payment(payment_id, AUDITED_IDS)
+            await ledger.release_credits(payment_id, {})
+
+    await assert_total_paid(ledger, store, max(150, list_cents))
+
+
+@pytest.mark.parametrize("is_import_released_first", [False, True])
+@pytest.mark.parametrize(("refund_cents", "expected_cents"), [(0, 100), (100, 70)])
+async def test_repurchase_that_is_held_during_the_import_is_charged_once(
+    ledger, store, is_import_released_first, refund_cents, expected_cents
+):
+    payment_id = await hold_repurchase(ledger, store, 100)
+    await import_settlement(store, build_hold("quote", 0, 100, "task"))
+    await ledger.settle_payment(payment_id, AUDITED_IDS)
+
+    releases = [(payment_id, {"x": refund_cents}), (PAYMENT_ID, {"x": 30})]
+    for release in reversed(releases) if is_import_released_first else releases:
+        await ledger.release_credits(*release)
+
+    await assert_total_paid(ledger, store, expected_cents)
+
+
+async def test_receipts_of_release_0_3_0_add_up_and_cover_a_repurchase(ledger, store):
+    payment_id = await hold_repurchase(ledger, store, 150)
+    await ledger.settle_payment(payment_id, AUDITED_IDS)
+    await ledger.release_credits(payment_id, {})
+    receipts = [
+        Receipt(
+            payment_id=derive_payment_id(quote_id),
+            quote_id=quote_id,
+            buyer_id="b",
+            status="settled",
+            amount_cents=100,
+            lines=build_hold(quote_id, 0, 100).lines,
+            journal_sequence=99,
+            journal_hash="lost",
+            replica_count=3,
+        )
+        for quote_id in ("first", "second")
+    ]
+
+    await ReceiptImporter({"": store}).import_receipts(receipts)
+
+    await assert_total_paid(ledger, store, 200)

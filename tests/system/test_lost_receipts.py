@@ -82,3 +82,15 @@ def test_lost_payments_are_never_denied_and_are_imported_once(tmp_path):
         assert [buyer.get_payment(x.payment_id).receipt for x in payments] == [
             x.receipt for x in payments
         ]
+
+        restore_backup("--ignore-archive")
+        new_quote = buyer.request_quote(create_buyer_task(cluster, buyer, name="lost"), ["s0001"])
+        repurchase = buyer.settle_quote(new_quote)
+        paid_cents = repurchase.amount_cents - buyer.wait_for_delivery(repurchase).refunded_cents
+        buyer_file.write_bytes(msgspec.json.encode(payments[1]))
+
+        assert run_command("import-receipts", buyer_file).returncode == 0
+
+        expected_cents = max(paid_cents, payments[1].amount_cents)
+        assert buyer.get_account().available_cents == deposit_cents - expected_cents
+        assert buyer.get_payment(payments[1].payment_id).receipt == payments[1].receipt

@@ -2,6 +2,7 @@
 
 A price depends on the buyer's credit with the quote's sellers. At most one of a buyer's payments to
 a seller is open at a time, so no credit changes between a payment's hold and its settlement.
+Only an imported receipt breaks that rule, and `refund_duplicate_charges` corrects for it.
 """
 
 from collections import Counter
@@ -19,6 +20,7 @@ from lattice_exchange.ledger.types import (
     PaymentStatus,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.formatting import format_cents
 
 _SECONDS_PER_DAY = 86_400
@@ -36,6 +38,14 @@ class FreeDeliveryQuotaError(LatticeError):
 def list_credit_keys(buyer_id: str) -> list[str]:
     """Return the keys that the other functions read."""
     return [keys.CREDIT_PREFIX + buyer_id, keys.ACTIVITY_PREFIX + buyer_id]
+
+
+def list_open_payment_keys(
+    rows: Mapping[str, bytes | None], buyer_id: str, lines: Sequence[PaymentLine]
+) -> list[str]:
+    """Return the further keys that `refund_duplicate_charges` reads, given the `rows` so far."""
+    encoded = rows.get(keys.ACTIVITY_PREFIX + buyer_id)
+    return _select_open_keys(decode_record(encoded, BuyerActivity), lines) if encoded else []
 
 
 def find_credit_conflict(
@@ -94,6 +104,46 @@ def record_payment_change(state: LedgerState, previous: Payment | None, payment:
         credit = BuyerCredit(dict(cents_by_seller), state.head.journal_sequence)
         state.put_row(keys.CREDIT_PREFIX + payment.buyer_id, credit)
     _update_activity(state, payment)
+
+
+def refund_duplicate_charges(
+    state: LedgerState, payment: Payment, refunds: Mapping[str, int]
+) -> dict[str, int]:
+    """Return `refunds` plus what other payments have paid of `payment`, which is being released.
+
+    A line pays for raising its seller's credit from the quoted value. The seller keeps only what
+    the released payments lack of the highest such credit, so the order of releases is irrelevant.
+    """
+    if payment.quoted_credits is None:
+        return dict(refunds)
+    activity = _get_activity(state, payment.buyer_id)
+    released_cents = Counter(_get_credit(state, payment.buyer_id).cents_by_seller)
+    for key in _select_open_keys(activity, payment.lines):
+        if (open_payment := state.get_row(key, Payment)) is not None:
+            released_cents.subtract(open_payment.earned_cents)
+    proven_credits, total_refunds = dict(activity.proven_credits), {}
+    for line in payment.lines:
+        seller_id = line.seller_id
+        earned_cents = line.amount_cents - refunds.get(seller_id, 0)
+        credit_cents = payment.quoted_credits.get(seller_id, 0) + earned_cents
+        credit_cents = max(credit_cents, proven_credits.pop(seller_id, 0))
+        unpaid_cents = max(credit_cents - released_cents[seller_id], 0)
+        if unpaid_cents > earned_cents:
+            proven_credits[seller_id] = credit_cents
+        if refund_cents := line.amount_cents - min(earned_cents, unpaid_cents):
+            total_refunds[seller_id] = refund_cents
+    activity = replace(activity, proven_credits=proven_credits)
+    state.put_row(keys.ACTIVITY_PREFIX + payment.buyer_id, activity)
+    return total_refunds
+
+
+def _select_open_keys(activity: BuyerActivity, lines: Sequence[PaymentLine]) -> list[str]:
+    line_ids = {line.seller_id for line in lines}
+    return [
+        keys.PAYMENT_PREFIX + payment_id
+        for payment_id, seller_ids in activity.open_payments.items()
+        if line_ids.intersection(seller_ids)
+    ]
 
 
 def _update_activity(state: LedgerState, payment: Payment) -> None:

@@ -10,7 +10,9 @@ from lattice_exchange.ledger.account_rules import require_active_account, requir
 from lattice_exchange.ledger.credit_rules import (
     charge_free_delivery,
     list_credit_keys,
+    list_open_payment_keys,
     record_payment_change,
+    refund_duplicate_charges,
     require_quoted_credits,
 )
 from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
@@ -70,9 +72,14 @@ class HoldPayment(msgspec.Struct, frozen=True):
                 f"lines sum to {total_cents} cents, but amount_cents={self.amount_cents}",
             )
 
+    @property
+    def positive_credits(self) -> dict[str, int]:
+        """The entries of `credits` that are not zero."""
+        return {seller_id: cents for seller_id, cents in self.credits.items() if cents}
+
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         payment_key = keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id)
-        party_keys = _list_party_keys(self.buyer_id, self.lines)
+        party_keys = _list_party_keys(rows, self.buyer_id, self.lines)
         return [self._build_outcome_key(), payment_key, *party_keys]
 
     def apply_to_state(self, state: LedgerState) -> Payment:
@@ -121,6 +128,8 @@ class HoldPayment(msgspec.Struct, frozen=True):
             hold_sequence=receipt.journal_sequence,
             receipt=receipt,
             task_id=self.task_id,
+            quoted_credits=self.positive_credits,
+            is_credit_signed=True,
         )
         state.put_row(keys.HELD_PREFIX + payment_id, payment_id)
         for owner_id in (self.buyer_id, None):
@@ -147,7 +156,7 @@ class _PaymentCommand(msgspec.Struct, frozen=True):
             # If a hold in this batch creates the payment, it reads the same parties.
             return [payment_key]
         payment = decode_record(encoded, Payment)
-        return [payment_key, *_list_party_keys(payment.buyer_id, payment.lines)]
+        return [payment_key, *_list_party_keys(rows, payment.buyer_id, payment.lines)]
 
     def _get_payment(self, state: LedgerState) -> Payment:
         payment = state.get_row(keys.PAYMENT_PREFIX + self.payment_id, Payment)
@@ -217,7 +226,7 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
         payment = self._get_payment(state)
         if payment.is_released:
             return payment
-        refunds = self._validate_refunds(payment)
+        refunds = refund_duplicate_charges(state, payment, self._validate_refunds(payment))
         if refunds:
             _refund_buyer(state, payment, refunds)
         postings = []
@@ -274,10 +283,13 @@ def credit_sellers(state: LedgerState, payment: Payment, details: dict[str, str]
     return _store_payment(state, replace(payment, status=PaymentStatus.SETTLED, receipt=receipt))
 
 
-def _list_party_keys(buyer_id: str, lines: Sequence[PaymentLine]) -> list[str]:
+def _list_party_keys(
+    rows: Mapping[str, bytes | None], buyer_id: str, lines: Sequence[PaymentLine]
+) -> list[str]:
     return [
         keys.ACCOUNT_PREFIX + build_buyer_account_id(buyer_id),
         *list_credit_keys(buyer_id),
+        *list_open_payment_keys(rows, buyer_id, lines),
         *[keys.ACCOUNT_PREFIX + build_seller_account_id(line.seller_id) for line in lines],
         *[keys.LISTING_PREFIX + line.seller_id for line in lines],
         *[keys.POLICY_PREFIX + line.seller_id for line in lines],

@@ -34,11 +34,13 @@ class ImportReceipt(msgspec.Struct, frozen=True):
     The receipt proves that every condition held at `position`, so only the funds are checked.
     A lost void holds none, because its buyer may have spent them since.
     Without `hold.task_id` no delivery can follow, and a settlement is released at once.
+    The release refunds what the buyer has paid the same sellers again since the loss.
     """
 
     hold: HoldPayment
     status: PaymentStatus
     position: JournalPosition
+    is_credit_signed: bool = True
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return self.hold.list_required_keys(rows)
@@ -54,7 +56,13 @@ class ImportReceipt(msgspec.Struct, frozen=True):
         escrow_cents = 0 if is_lost_void else self.hold.amount_cents
         if payment is None or payment.status is PaymentStatus.VOIDED:
             payment = self._hold_funds(state, payment, escrow_cents, details)
-        payment = replace(payment, task_id=self.hold.task_id, imported_receipt=self.position)
+        payment = replace(
+            payment,
+            task_id=self.hold.task_id,
+            imported_receipt=self.position,
+            quoted_credits=self.hold.positive_credits,
+            is_credit_signed=self.is_credit_signed,
+        )
         if self.status is PaymentStatus.VOIDED:
             return_escrow(state, payment, escrow_cents, IMPORT_VOID_REASON, None)
             return True

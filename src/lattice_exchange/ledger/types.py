@@ -116,11 +116,14 @@ class BuyerActivity(msgspec.Struct, frozen=True):
         open_payments: The seller IDs of each payment that is held or undelivered, by payment ID.
         free_delivery_count: The payments of zero cents that were held on `day_index` (days since
             the Unix epoch) and not voided.
+        proven_credits: By seller ID, a credit that an imported receipt proves, while the released
+            payments add up to less because an earlier one is still lost.
     """
 
     open_payments: dict[str, tuple[str, ...]] = {}
     day_index: int = 0
     free_delivery_count: int = 0
+    proven_credits: dict[str, int] = {}
 
 
 class Payment(msgspec.Struct, frozen=True):
@@ -133,6 +136,9 @@ class Payment(msgspec.Struct, frozen=True):
         is_released: Whether delivery has unlocked the sellers' credits.
         refunds: Cents that each seller returned to the buyer at delivery.
         imported_receipt: The lost entry that the signed receipt names, if that was imported.
+        quoted_credits: The buyer's credit with each seller that the price assumes, if positive.
+            Releases before 0.4.0 stored none.
+        is_credit_signed: Whether the signed receipt names `quoted_credits`.
     """
 
     payment_id: str
@@ -152,6 +158,8 @@ class Payment(msgspec.Struct, frozen=True):
     void_seller_id: str | None = None
     task_id: str | None = None
     imported_receipt: JournalPosition | None = None
+    quoted_credits: dict[str, int] | None = None
+    is_credit_signed: bool = False
 
     @property
     def is_purchase_lost(self) -> bool:

@@ -35,6 +35,8 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
         replica_count: Number of replicas in the store.
         quorum_size: At least this many acknowledged the payment. Absent if the payment ended
             under release 0.2.0 or earlier.
+        credits: The buyer's credit with each seller that the price assumes, in cents, if positive.
+            Absent if the payment began before release 0.4.0.
     """
 
     format_version: int = 1
@@ -48,6 +50,7 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     journal_hash: str
     replica_count: int
     quorum_size: int | msgspec.UnsetType = msgspec.UNSET
+    credits: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Payment(msgspec.Struct, frozen=True, kw_only=True):

@@ -145,6 +145,7 @@ def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> P
         journal_hash=position.journal_hash,
         replica_count=position.replica_count,
         quorum_size=position.quorum_size if position.is_quorum_signed else UNSET,
+        credits=(payment.quoted_credits or {}) if payment.is_credit_signed else UNSET,
     )
     is_final = payment.status is not ledger_types.PaymentStatus.HELD
     return Payment(

@@ -1,6 +1,7 @@
 """Imports signed receipts of payments that the store has lost."""
 
 import json
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
@@ -102,13 +103,31 @@ class ReceiptImporter:
         is_settled = payment is not None and payment.status is PaymentStatus.SETTLED
         needs_delivery = receipt.status == "settled" and not is_settled
         task_id = await self._prepare_delivery(receipt) if needs_delivery else None
+        command = _build_command(receipt, task_id, await self._get_quoted_credits(receipt))
         try:
-            is_new = await self._committer.submit_command(_build_command(receipt, task_id))
+            is_new = await self._committer.submit_command(command)
         except LatticeError as error:
             if error.code is not ErrorCode.INSUFFICIENT_FUNDS:
                 raise
-            return ImportResult(*fields, "refused", f"{error.message}; repeat the lost deposit")
+            remedy = "repeat the lost deposit, or deposit the difference if none was lost"
+            return ImportResult(*fields, "refused", f"{error.message}; {remedy}")
         return ImportResult(*fields, "imported" if is_new else "already_present")
+
+    async def _get_quoted_credits(self, receipt: Receipt) -> dict[str, int]:
+        """A receipt without `credits` adds to the payments of releases before 0.4.0 alone."""
+        if receipt.credits is not msgspec.UNSET:
+            return receipt.credits
+        credits: Counter[str] = Counter()
+        cursor = None
+        while True:
+            page = await self._reader.list_payments(receipt.buyer_id, cursor=cursor)
+            for payment in page.items:
+                if not payment.is_credit_signed:
+                    credits.update(payment.earned_cents)
+                    if payment.imported_receipt is not None:  # A later payment has paid its refund.
+                        credits.update(payment.refunds)
+            if (cursor := page.next_cursor) is None:
+                return {line.seller_id: credits[line.seller_id] for line in receipt.lines}
 
     async def _prepare_delivery(self, receipt: Receipt) -> str | None:
         """Retain what a delivery needs and return its task ID, or None if some of it is lost."""
@@ -131,7 +150,7 @@ class ReceiptImporter:
         return quote.task_id
 
 
-def _build_command(receipt: Receipt, task_id: str | None) -> ImportReceipt:
+def _build_command(receipt: Receipt, task_id: str | None, credits: dict[str, int]) -> ImportReceipt:
     hold = HoldPayment(
         buyer_id=receipt.buyer_id,
         idempotency_key=receipt.payment_id,
@@ -143,6 +162,7 @@ def _build_command(receipt: Receipt, task_id: str | None) -> ImportReceipt:
         ),
         hold_seconds=0.0,
         task_id=task_id,
+        credits=credits,
     )
     position = JournalPosition(
         receipt.journal_sequence,
@@ -151,4 +171,5 @@ def _build_command(receipt: Receipt, task_id: str | None) -> ImportReceipt:
         quorum_size=receipt.quorum_size or 0,
         is_quorum_signed=receipt.quorum_size is not msgspec.UNSET,
     )
-    return ImportReceipt(hold, PaymentStatus(receipt.status), position)
+    is_credit_signed = receipt.credits is not msgspec.UNSET
+    return ImportReceipt(hold, PaymentStatus(receipt.status), position, is_credit_signed)
