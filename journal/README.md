@@ -5,6 +5,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 
 - [A continuous archive instead of snapshot backups](archive.md)
 - [An independent review of the archive](archive-review.md)
+- [Archive repair, repurchases and unsent seeds](fault-repairs.md)
 - [The audit protocol](audit-protocol.md)
 - [Enrollment speed](audit-speed.md)
 - [The baseline](baseline.md)
