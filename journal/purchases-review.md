@@ -52,6 +52,9 @@ A larger `max_seller_count` could give a worse model or none, for three reasons:
 
 ## Integer column labels
 
-A `ColumnTransformer` with feature names assumes that every data frame has text labels. A step that renames only integer labels would need this package
-to unpickle, and dropping the names would accept reordered columns silently. So the default remains a known issue, and
-`feature_names=frame.columns` now selects by index if the labels are 0, 1 and so on.
+A `ColumnTransformer` with feature names assumes that every data frame has text labels. Dropping the names would accept reordered columns silently.
+Two `FunctionTransformer` steps, `pandas.DataFrame` and its `rename`, convert the labels without this package. But the first discards the names of a Polars frame:
+with reversed columns, 62% of the predictions became wrong, without an error. No library function was found that changes only pandas frames.
+
+So a task records that its upload had integer labels, and only its estimator gets those steps, as does one with `feature_names=frame.columns`.
+The latter used to select by index, which misread reordered columns. A frame with integer labels still fails for a task that was uploaded otherwise.

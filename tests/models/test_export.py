@@ -4,6 +4,7 @@ import dataclasses
 import io
 import pickle
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pytest
@@ -12,8 +13,12 @@ from sklearn.linear_model import LogisticRegression
 from sklearn.neural_network import MLPClassifier
 
 from lattice_exchange.client import load_estimator
+from lattice_exchange.datasets.feature_order import validate_name_pattern
+from lattice_exchange.datasets.uploads import read_task_datasets
+from lattice_exchange.exchange.settlement.model_labels import apply_label_spellings
 from lattice_exchange.models import export
 from lattice_exchange.models.network import Architecture, compute_activations, split_layers
+from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import LatticeError
 
 INPUT_WIDTH, DIMENSION = 12, 5
@@ -145,7 +150,7 @@ def test_estimator_takes_a_frame_with_integer_column_labels(feature_names):
 
     estimator = load_estimator(model_file, feature_names=feature_names)
 
-    for rows in (pd.DataFrame(features), features):
+    for rows in (pd.DataFrame(features), pd.DataFrame(features).iloc[:, ::-1], features):
         np.testing.assert_allclose(estimator.predict_proba(rows), probabilities, atol=1e-9)
 
 
@@ -169,3 +174,24 @@ def test_damaged_file_is_refused(damage, code):
 
     with pytest.raises(LatticeError, match=code):
         export.decode_model(damage(model_file))
+
+
+@pytest.mark.parametrize("has_label_column", [False, True])
+def test_estimator_takes_the_integer_column_labels_of_its_task(has_label_column):
+    model_file, features, probabilities = build_model(0, ("0", "1", "2"))
+    frame, labels = pd.DataFrame(features), probabilities.argmax(axis=1)
+    source = frame.assign(label=labels) if has_label_column else (frame, labels)
+    *datasets, spelling = read_task_datasets(source, source, get_schema=pytest.fail)
+    validate_name_pattern(spelling.feature_name_pattern)
+    request = msgspec.msgpack.encode(TaskRequest(*datasets))
+
+    pickled = pickle.dumps(
+        load_estimator(apply_label_spellings(model_file, "012", request, spelling))
+    )
+
+    assert b"lattice_exchange" not in pickled
+    estimator = pickle.loads(pickled)
+    for rows in (frame, frame.iloc[:, ::-1], frame.assign(label=labels), features):
+        np.testing.assert_allclose(estimator.predict_proba(rows), probabilities, atol=1e-9)
+    with pytest.raises(ValueError, match=r"columns are missing.*'3'"):
+        estimator.predict(frame.rename(columns={3: 99}))

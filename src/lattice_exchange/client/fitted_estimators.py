@@ -3,6 +3,8 @@
 import re
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from importlib import import_module
+from importlib.util import find_spec
 from typing import Any
 
 import numpy as np
@@ -11,6 +13,7 @@ from sklearn.compose import ColumnTransformer
 from sklearn.linear_model import LogisticRegression
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import Pipeline
+from sklearn.preprocessing import FunctionTransformer
 
 from lattice_exchange.datasets.feature_order import expand_name_pattern, find_feature_order
 from lattice_exchange.models.export import ExportedModel
@@ -23,16 +26,32 @@ def build_estimator(model: ExportedModel, feature_names: Iterable[str] | None = 
     width = len(model.layers[0][0])
     names: Sequence[str] = model.feature_names or expand_name_pattern(_DEFAULT_NAME_PATTERN, width)
     labels: list[object] | None = None if feature_names is None else list(feature_names)
-    if labels == list(range(width)):  # scikit-learn does not treat integer labels as names.
-        names = ()
+    steps: list[tuple[str, Any]] = []
+    if labels == list(range(width)) or (labels is None and model.has_integer_columns):
+        names, steps = list(map(str, range(width))), _build_label_conversion()
     elif labels is not None:
         names = list(map(str, labels))
         names = [names[index] for index in find_feature_order(names, width, model.feature_names)]
-    steps = [
+    steps += [
         ("columns", _build_column_selector(width, names)),
         ("classifier", _build_classifier(model)),
     ]
     return Pipeline(steps)
+
+
+def _build_label_conversion() -> list[tuple[str, Any]]:
+    """Return steps that convert integer column labels to the strings that scikit-learn requires.
+
+    They discard the names of a Polars frame, so a model with named features must not have them.
+    """
+    if find_spec("pandas") is None:  # Only pandas has integer column labels.
+        return []
+    frame_type = import_module("pandas").DataFrame
+    steps = {
+        "frame": FunctionTransformer(frame_type),
+        "labels": FunctionTransformer(frame_type.rename, kw_args={"columns": str}),
+    }
+    return [(name, step.set_output(transform="default")) for name, step in steps.items()]
 
 
 def _build_column_selector(width: int, names: Sequence[str]) -> ColumnTransformer:
@@ -42,8 +61,7 @@ def _build_column_selector(width: int, names: Sequence[str]) -> ColumnTransforme
     """
     selector = ColumnTransformer([("features", "passthrough", list(range(width)))])
     selector.set_output(transform="default").fit(np.zeros((1, width)))
-    if names:
-        selector.feature_names_in_ = np.array(names, dtype=object)
+    selector.feature_names_in_ = np.array(names, dtype=object)
     return selector
 
 

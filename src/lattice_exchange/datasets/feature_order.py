@@ -18,6 +18,8 @@ from lattice_exchange.datasets.table import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
+# The pattern of a data frame whose columns have the integer labels 0, 1 and so on.
+INTEGER_COLUMN_PATTERN = "{int}"
 _MAX_PATTERN_LENGTH = 100
 
 
@@ -163,8 +165,8 @@ def expand_name_pattern(pattern: str, width: int) -> tuple[str, ...]:
 
 
 def validate_name_pattern(pattern: str) -> None:
-    """Refuse an untrusted `pattern` that is neither empty nor a result of `find_name_pattern`."""
-    if pattern and not (
+    """Refuse an untrusted `pattern` that no upload can have."""
+    if pattern not in ("", INTEGER_COLUMN_PATTERN) and not (
         len(pattern) <= _MAX_PATTERN_LENGTH + 1 and expand_name_pattern(pattern, 1)
     ):
         raise LatticeError(

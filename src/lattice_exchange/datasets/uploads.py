@@ -12,6 +12,7 @@ from lattice_exchange.datasets.column_checks import (
     require_excluded_columns,
 )
 from lattice_exchange.datasets.feature_order import (
+    INTEGER_COLUMN_PATTERN,
     align_features,
     find_feature_order,
     find_name_pattern,
@@ -99,7 +100,14 @@ def read_task_datasets(
             ErrorCode.INVALID_REQUEST,
             "train has a third array of groups, but gains by group need it in validation",
         )
+    if name_pattern == "{0}" and any(map(_has_integer_columns, (train, validation))):
+        name_pattern = INTEGER_COLUMN_PATTERN
     return train_dataset, validation_dataset, TaskSpelling(has_text_labels, name_pattern)
+
+
+def _has_integer_columns(source: DataSource) -> bool:
+    frame = source[0] if isinstance(source, tuple | list) else source
+    return any(isinstance(label, int | np.integer) for label in getattr(frame, "columns", ()))
 
 
 def read_reference_dataset(

@@ -32,12 +32,14 @@ class ExportedModel:
         layers: (weights of shape (inputs, outputs), biases) for each layer.
         feature_names: The name of each input, or empty if the market's features are only numbered.
         has_text_labels: The labels are strings, even if `class_names` spell numbers or booleans.
+        has_integer_columns: The task's data frames had the column labels 0, 1 and so on.
     """
 
     class_names: tuple[str, ...]
     layers: tuple[Layer, ...]
     feature_names: tuple[str, ...] = ()
     has_text_labels: bool = False
+    has_integer_columns: bool = False
 
     def compute_logits(self, features: FloatArray) -> FloatArray:
         """Return logits of shape (class_count, row_count)."""
@@ -64,6 +66,8 @@ def encode_model(model: ExportedModel) -> bytes:
         arrays["feature_names"] = np.array(model.feature_names)
     if model.has_text_labels:
         arrays["has_text_labels"] = np.array(True)
+    if model.has_integer_columns:
+        arrays["has_integer_columns"] = np.array(True)
     for index, (weights, biases) in enumerate(model.layers):
         arrays |= {f"weights_{index}": weights, f"biases_{index}": biases}
     buffer = io.BytesIO()
@@ -91,7 +95,8 @@ def decode_model(source: bytes | str | Path) -> ExportedModel:
         feature_names = tuple(map(str, arrays.get("feature_names", ())))
         class_names = tuple(map(str, arrays["class_names"]))
         has_text_labels = bool(arrays.get("has_text_labels", False))
-        model = ExportedModel(class_names, layers, feature_names, has_text_labels)
+        has_integers = bool(arrays.get("has_integer_columns", False))
+        model = ExportedModel(class_names, layers, feature_names, has_text_labels, has_integers)
         _validate_shapes(model)
     except (OSError, KeyError, TypeError, ValueError, EOFError, zipfile.BadZipFile) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"not a model file: {error!r}") from None

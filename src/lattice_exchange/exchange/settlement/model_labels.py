@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from lattice_exchange.datasets.feature_order import expand_name_pattern
+from lattice_exchange.datasets.feature_order import INTEGER_COLUMN_PATTERN, expand_name_pattern
 from lattice_exchange.datasets.labels import normalize_label
 from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.models.export import ExportedModel, decode_model, encode_model
@@ -28,6 +28,7 @@ def apply_label_spellings(
     is_text = has_text_labels and any(normalize_label(name) in spellings for name in label_names)
     names = expand_name_pattern(name_pattern, len(model.layers[0][0])) or model.feature_names
     changes = {"class_names": class_names, "feature_names": names, "has_text_labels": is_text}
+    changes["has_integer_columns"] = has_integers = name_pattern == INTEGER_COLUMN_PATTERN
     if all(getattr(model, name) == value for name, value in changes.items()):
         return model_file
-    return encode_model(ExportedModel(class_names, model.layers, names, is_text))
+    return encode_model(ExportedModel(class_names, model.layers, names, is_text, has_integers))
