@@ -27,6 +27,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Pilots at the encoder's full width](full-width-pilots.md)
 - [The delivered model](fusion.md)
 - [A quote that describes the delivered model](readable-quote.md)
+- [The interval of the delivered score](score-interval.md)
 - [Sellers that stay reachable through a node's faults](gateway-faults.md)
 - [The SDK's retries, the local cluster and the console](interfaces.md)
 - [Intervals that hold](intervals.md)

@@ -65,16 +65,16 @@ def compare_quote(
 
 def measure_market(path: Path, seed: int) -> Iterator[dict[str, object]]:
     site, networks = SiteMarket(path, seed), {}
-    context, test_features = site.market.context, site.features[site.test]
+    context = site.market.context
     forest = RandomForestClassifier(random_state=seed).fit(*site.get_rows(site.train))
     columns = np.eye(context.class_count, dtype=np.float32)[forest.classes_]
 
     def predict_test_rows(layers) -> np.ndarray:
-        return compute_softmax(apply_layers(layers, test_features).astype(float)).T
+        return compute_softmax(apply_layers(layers, site.features[site.test]).astype(float)).T
 
     for task in site.iterate_tasks():
         trained = networks.setdefault(task.model, {})
-        fits = list_task_fits(task.model, test_features.shape[1])
+        fits = list_task_fits(task.model, site.features.shape[1])
         free_models = run_task_fits(context, task, fits, trained)
         baselines = [
             x for fit, x in free_models.items() if not (fit.has_reference or fit.tuned_kind)
@@ -84,7 +84,7 @@ def measure_market(path: Path, seed: int) -> Iterator[dict[str, object]]:
             if current_name == "forest":
                 scores = forest.predict_proba(task.validation_features) @ columns
                 data = replace(task, current_model=CurrentModel(scores.argmax(axis=1), scores))
-                current = [forest.predict_proba(test_features) @ columns]
+                current = [forest.predict_proba(site.features[site.test]) @ columns]
             valuator = Valuator(prepare_task(context, data, free_models, trained))
             if not (quote := site.market.request_quote(valuator, **request)).lines:
                 continue

@@ -57,12 +57,19 @@ class SiteMarket:
         return self.features[indices], self.labels[indices]
 
     def iterate_tasks(self) -> Iterator[TaskData]:
-        """Yield each model and metric. Sensitivity is that of the most frequent class."""
-        rows = *self.get_rows(self.train), *self.get_rows(self.validation)
-        point = OperatingPoint(int(np.bincount(rows[-1]).argmax()), 0.95)
-        groups = self.groups[self.validation]
+        """Yield each model and metric. Sensitivity is that of the most frequent class.
+
+        Each task divides `validation` and `test` anew, so that its sampling error is its own.
+        """
+        held_out = np.concatenate([self.validation, self.test])
+        point = OperatingPoint(int(np.bincount(self.labels[held_out]).argmax()), 0.95)
         for model in MODELS:
             for metric in get_args(Metric):
+                self.validation, self.test = np.split(
+                    self._rng.permutation(held_out), [len(self.validation)]
+                )
+                rows = *self.get_rows(self.train), *self.get_rows(self.validation)
+                groups = self.groups[self.validation]
                 yield TaskData(
                     *rows, model, metric, validation_groups=groups, operating_point=point
                 )

@@ -165,17 +165,13 @@ class Valuator:
         """Add the fields of a quote that a ranking does not have."""
         fusion, breakdown = offer.deliverable, self.breakdown
         intervals = predict_delivered_intervals(self.session, fusion, selection_bias)
-        lower, upper = (
-            round_figure(min(max(self.session.task.baseline_score + gain, 0), 100))
-            for gain in intervals.score
-        )
         gains = breakdown.measure_gains(fusion.logits, fusion.distillation_loss)
         class_gains, group_gains = breakdown.describe_gains(gains)
         margin = valuation.deliverable_gain - valuation.free_alternative.gain
         return replace(
             valuation,
             deliverable_interval=self._round_interval(*intervals.gain),
-            delivered_score_interval=(lower, upper),
+            delivered_score_interval=intervals.score,
             delivered_class_gains=class_gains,
             delivered_group_gains=group_gains,
             overfitting_deduction=round_figure(margin - round_figure(offer.margin)),

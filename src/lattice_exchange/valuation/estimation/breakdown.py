@@ -89,7 +89,7 @@ class Breakdown:
         """Return the ends of the 90% intervals on new rows (Newcombe, 1998, for paired rows)."""
         gains, current = np.rint(gains), self.current_scores
         (current_down, current_up), (down, up) = (
-            _compute_wilson_margins(np.clip(scores, 0, 100), self.effective_row_counts)
+            compute_wilson_margins(np.clip(scores, 0, 100), self.effective_row_counts)
             for scores in (current, current + gains)
         )
         lower = gains - _subtract_errors(down, current_up)
@@ -147,7 +147,7 @@ def _compute_effective_row_counts(subset_scorer: SubsetScorer) -> FloatArray:
     return np.asarray(1 / (np.array(variances) * (1 + len(whole.labels) / NEW_ROW_COUNT)))
 
 
-def _compute_wilson_margins(
+def compute_wilson_margins(
     scores: FloatArray, row_counts: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
     """Return the distances from `scores` to the lower and upper ends of their Wilson intervals."""

@@ -17,7 +17,7 @@ from lattice_exchange.models.stacking import (
     compute_expected_gain,
 )
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
-from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.specs import RANKING_METRICS, ModelSpec
 from lattice_exchange.valuation.estimation.free_ensemble import (
     FreeEnsemble,
     compute_gain,
@@ -133,7 +133,9 @@ class TaskFusion:
             fusion.combine_mix(free, self.ensemble.logits, terms, stack)
             + self.ensemble.decision_offsets
         )
-        freedom = free.stack.weight_freedom + free.stack.intercept_freedom
+        freedom = free.stack.weight_freedom
+        if self.task.scorer.metric not in RANKING_METRICS:  # An intercept keeps its class's ranks.
+            freedom += free.stack.intercept_freedom
         freedom += fusion.compute_mix_freedom(free, [fit for fit, _ in fitted], terms, stack)
         optimism = _OPTIMISM_FACTOR * self.ensemble.row_deviation * freedom
         gain = compute_gain(self.task, logits) if selected else self.ensemble.gain

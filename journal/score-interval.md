@@ -1,0 +1,46 @@
+# The interval of the delivered score
+
+## Problem
+
+The 90% interval held on 84% of 173 purchases: 59% for blood cells, and 70% for CIFAR-100.
+Those purchases had only ten pairs of validation and test sets, so one unlucky pair decided half of an image set's figure.
+Each task now divides these rows anew. The unchanged interval then held on 95% of 148 purchases for blood cells, but three faults remained.
+
+## Causes
+
+The tuning set has 834 purchases without training jobs: blood cells, Fashion-MNIST, a binary form of each, GTSRB and CIFAR-100.
+
+| Case | Held before | After | Cause and change |
+| --- | --- | --- | --- |
+| CIFAR-100, AUROC | 55% of 56 | 80% | Every miss was above the interval. The optimism counted an intercept for each class, which hardly changes ranks: it was 0.36 points, and the real drop 0.00. For ranking metrics it now omits them, which gives 0.05 |
+| Binary, sensitivity at a specificity of 0.95 or 0.99 | 66% of 44 | 93% | A factor of 1.6 stood for the threshold's error, which depends on the number of negatives and the ROC curve's slope. It is now read from that curve, at the ends of the specificity's interval |
+| A validation score of 100 | No width | | Wald's interval became Wilson's, for the row count of a proportion with the metric's variance |
+
+The intercepts cancel in a margin, so the list price of a mix is the same. Three smaller changes were measured only together with these:
+a class's variance is shrunk towards that around the score and not around 100; the distillation allowance widens the interval, because
+students lost 0.05 points of CIFAR-100's AUROC where it deducted 0.8; and both ends are rounded outwards.
+
+## Options
+
+| On the tuning set | Coverage | Mean half-width |
+| --- | --- | --- |
+| Before: Wald, 1.9 standard errors | 91% | 4.3 |
+| **Wilson, 1.645 standard errors** | 93% | 3.6 |
+| Wilson, 1.9 standard errors | 96% | 4.0 |
+
+These figures add the distillation allowance to both ends in quadrature. The product adds all of it to the upper end, which is then that of the undistilled model.
+Taking the rows' deviation from the fused model instead of the free one moved each metric's optimism by under 0.1 points, and was dropped.
+The first guess, too little optimism from stacking, was wrong: most misses were above. Clustered rows were not tested, because each image has one view here.
+
+For CIFAR-100's sensitivity, which has few positives, the score dropped by 4.3 points on new rows, and the optimism is now 1.0. A likely cause is
+that only favorable validation sets give a sale. The interval still held on 95% of 39.
+
+A sensitivity quote scores the rows three more times. Its width now depends on the ROC curve near the operating point; what that adds to the
+labels that unpaid quotes reveal was not measured.
+
+## On other markets
+
+The [published figures](../docs/delivered-model.md#measured-coverage) are for two new seeds. With an unfinished third, there were 338 purchases.
+The old interval held on 93% of them and the new one on 94%, at a mean width of 8.7 and 6.9 points. So most of the earlier 84% was the measurement's own noise.
+CIFAR-100 rose from 81% to 97% of 32, and the lowest set was binary CIFAR-10, with 86% and 85% of 59.
+Subgroup intervals, which did not change, held on 94% of 1,198, but for sensitivity on 82% of 118. They still use the factor of 1.6, as does `deliverable_interval`.
