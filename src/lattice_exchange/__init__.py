@@ -7,13 +7,14 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec
 
 if TYPE_CHECKING:
     from lattice_exchange.client import Client, OperatorClient, Quote, SellerClient
 
 __version__ = "0.4.0"
 __all__ = [
+    "BoostingSpec",
     "Client",
     "ErrorCode",
     "LatticeError",

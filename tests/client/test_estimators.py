@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 from sklearn.decomposition import PCA
-from sklearn.ensemble import RandomForestClassifier
+from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
 from sklearn.linear_model import LogisticRegression, LogisticRegressionCV
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import Pipeline, make_pipeline
 from sklearn.preprocessing import MinMaxScaler, StandardScaler
 
-from lattice_exchange import ModelSpec
+from lattice_exchange import BoostingSpec, ModelSpec
 from lattice_exchange.client import InputError, build_model_spec
 from lattice_exchange.client.estimators import SUPPORTED_PARAMETERS
 
@@ -17,6 +17,11 @@ from lattice_exchange.client.estimators import SUPPORTED_PARAMETERS
 HONORED_VALUES = {
     LogisticRegression: {"C": 0.25, "class_weight": "balanced"},
     MLPClassifier: {"hidden_layer_sizes": 32, "alpha": 0.5, "batch_size": 256},
+    HistGradientBoostingClassifier: {
+        **{"learning_rate": 0.3, "max_iter": 20, "max_leaf_nodes": 8, "max_depth": 3},
+        **{"min_samples_leaf": 5, "l2_regularization": 2.0, "early_stopping": False},
+        "class_weight": "balanced",
+    },
 }
 REFUSED_VALUES = {
     StandardScaler: {"with_mean": False, "with_std": False},
@@ -28,6 +33,12 @@ REFUSED_VALUES = {
         **{"activation": "tanh", "solver": "sgd", "learning_rate_init": 1e-6, "shuffle": False},
         **{"beta_1": 0.1, "beta_2": 0.1, "epsilon": 1.0, "warm_start": True},
         **{"early_stopping": True, "max_iter": 2, "n_iter_no_change": 1, "tol": 0.5},
+    },
+    HistGradientBoostingClassifier: {
+        **{"loss": "exponential", "max_features": 0.5, "max_bins": 16, "warm_start": True},
+        **{"categorical_features": np.array([0, 1]), "monotonic_cst": [1, 0, 0], "tol": 0.5},
+        **{"interaction_cst": "pairwise", "scoring": "accuracy", "validation_fraction": 0.5},
+        "n_iter_no_change": 1,
     },
 }
 IRRELEVANT_VALUES = {
@@ -43,6 +54,7 @@ IRRELEVANT_VALUES = {
         **{"learning_rate": "invscaling", "power_t": 2.0, "momentum": 0.1, "max_fun": 1},
         **{"nesterovs_momentum": False, "validation_fraction": 0.5, "verbose": True},
     },
+    HistGradientBoostingClassifier: {"random_state": 7, "verbose": 1},
 }
 
 
@@ -60,7 +72,7 @@ def build_spec(estimator):
     return build_model_spec(estimator, train_row_count=1_000)
 
 
-@pytest.mark.parametrize("step_type", [StandardScaler, LogisticRegression, MLPClassifier])
+@pytest.mark.parametrize("step_type", list(REFUSED_VALUES))
 def test_every_parameter_is_classified(step_type):
     tables = (HONORED_VALUES, REFUSED_VALUES, IRRELEVANT_VALUES)
     tested_names = {name for table in tables for name in table.get(step_type, ())}
@@ -119,10 +131,17 @@ def test_unlisted_parameter_must_have_its_default(monkeypatch):
         (make_pipeline("passthrough", None, LogisticRegression()), ModelSpec()),
         (MLPClassifier((64,), alpha=0.512, batch_size=256), ModelSpec("mlp", 64, 2.0)),
         (MLPClassifier(np.array([32]), alpha=0.5, random_state=1), ModelSpec("mlp", 32, 2.5)),
+        (MLPClassifier([64, 32, 16], alpha=0.2), ModelSpec("mlp", hidden_layer_sizes=(64, 32, 16))),
     ],
 )
 def test_supported_estimator_keeps_its_architecture_and_penalty(step, expected_spec):
     assert build_spec(build_pipeline(step)) == expected_spec
+
+
+def test_boosted_trees_need_no_scaler():
+    expected_spec = ModelSpec("gradient_boosting", l2_penalty=0, boosting=BoostingSpec(max_iter=30))
+
+    assert build_spec(HistGradientBoostingClassifier(max_iter=30)) == expected_spec
 
 
 @pytest.mark.parametrize(
@@ -138,7 +157,10 @@ def test_supported_estimator_keeps_its_architecture_and_penalty(step, expected_s
         (build_pipeline(LogisticRegression(class_weight={0: 2.0})), "class_weight"),
         (build_pipeline(LogisticRegression(C=float("inf"))), "C=inf"),
         (build_pipeline(LogisticRegression(C="1")), "C='1'"),
-        (build_pipeline(MLPClassifier((64, 64))), "hidden_layer_sizes"),
+        (build_pipeline(MLPClassifier((64, 64, 64, 64))), "hidden_layer_sizes"),
+        (build_pipeline(MLPClassifier((64, 4))), r"hidden_layer_sizes\[1\]"),
+        (HistGradientBoostingClassifier(max_leaf_nodes=None), "max_leaf_nodes"),
+        (HistGradientBoostingClassifier(max_iter=10**6), "max_iter"),
         (build_pipeline(MLPClassifier(4)), "hidden_units"),
         (build_pipeline(MLPClassifier(batch_size=8)), "batch_size"),
     ],

@@ -11,7 +11,7 @@ from typing import Any
 from lattice_exchange.client.errors import InputError, classify_errors
 from lattice_exchange.models.export import decode_model
 from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.specs import MAX_HIDDEN_LAYER_COUNT, BoostingSpec, ModelSpec
 
 _AUTO_BATCH_SIZE = 200  # MLPClassifier's value of batch_size="auto".
 
@@ -51,7 +51,10 @@ SUPPORTED_PARAMETERS: dict[str, dict[str, tuple[str, _Check]]] = {
         **_accept_any_value("intercept_scaling", "n_jobs", "random_state", "verbose", "warm_start"),
     },
     "MLPClassifier": {
-        "hidden_layer_sizes": ("one layer", lambda value: len(_list_layer_sizes(value)) == 1),
+        "hidden_layer_sizes": (
+            f"1 to {MAX_HIDDEN_LAYER_COUNT} layers",
+            lambda value: 1 <= len(_list_layer_sizes(value)) <= MAX_HIDDEN_LAYER_COUNT,
+        ),
         "activation": _accept_values("relu"),
         "alpha": ("a finite, positive number", lambda value: 0 < value < math.inf),
         "solver": _accept_values("adam"),
@@ -71,6 +74,24 @@ SUPPORTED_PARAMETERS: dict[str, dict[str, tuple[str, _Check]]] = {
         **_accept_any_value("learning_rate", "power_t", "momentum", "nesterovs_momentum"),
         **_accept_any_value("max_fun", "validation_fraction"),
         # A quote is for the mean over seeds.
+        **_accept_any_value("random_state", "verbose"),
+    },
+    "HistGradientBoostingClassifier": {
+        # `BoostingSpec` checks the ranges of its fields, which have the same names.
+        **_accept_any_value(*BoostingSpec.__struct_fields__),
+        "l2_regularization": ("a finite number, at least 0", lambda value: 0 <= value < math.inf),
+        "class_weight": _accept_values(None, "balanced"),
+        "loss": _accept_values("log_loss"),
+        "max_features": _accept_values(1.0),
+        "max_bins": _accept_values(255),
+        "categorical_features": _accept_values("from_dtype", None),
+        "monotonic_cst": _accept_values(None),
+        "interaction_cst": _accept_values(None),
+        "warm_start": _accept_values(False),
+        "scoring": _accept_values("loss"),
+        "validation_fraction": _accept_values(0.1),
+        "n_iter_no_change": _accept_values(10),
+        "tol": _accept_values(1e-7),
         **_accept_any_value("random_state", "verbose"),
     },
 }
@@ -100,6 +121,8 @@ def load_estimator(
 def build_model_spec(estimator: Any, *, train_row_count: int) -> ModelSpec:
     """Describe a pipeline of a `StandardScaler` and a `LogisticRegression` or `MLPClassifier`.
 
+    A `HistGradientBoostingClassifier` needs no scaler.
+
     Args:
         estimator: Fitted or not.
         train_row_count: Size of the buyer's training set. `MLPClassifier` applies `alpha` to each
@@ -110,16 +133,20 @@ def build_model_spec(estimator: Any, *, train_row_count: int) -> ModelSpec:
     """
     *scalers, classifier = list(_iterate_steps(estimator)) or [estimator]
     type_name = _get_type_name(classifier)
-    if type_name not in ("LogisticRegression", "MLPClassifier"):
+    if type_name not in ("LogisticRegression", "MLPClassifier", "HistGradientBoostingClassifier"):
         raise _build_error(
-            f"the type {type_name} is not supported; expected a ModelSpec, or a pipeline of a "
-            "StandardScaler and a LogisticRegression or an MLPClassifier"
+            f"the type {type_name} is not supported; expected a ModelSpec, a "
+            "HistGradientBoostingClassifier, or a pipeline of a StandardScaler and a "
+            "LogisticRegression or an MLPClassifier"
         )
     for step_name in map(_get_type_name, scalers):
         if step_name != "StandardScaler":
             raise _build_error(f"the step {step_name} is not supported; expected a StandardScaler")
     for step in (classifier, *scalers):
         _validate_parameters(step)
+    if type_name == "HistGradientBoostingClassifier":
+        with classify_errors():
+            return _build_boosting_spec(classifier)
     if not scalers:
         raise _build_error(
             f"the exchange standardizes features, and this {type_name} does not: pass "
@@ -164,10 +191,22 @@ def _list_layer_sizes(sizes: Any) -> list[int]:
 
 
 def _build_mlp_spec(classifier: Any, train_row_count: int) -> ModelSpec:
-    (hidden_units,) = _list_layer_sizes(classifier.hidden_layer_sizes)
+    sizes = tuple(_list_layer_sizes(classifier.hidden_layer_sizes))
     batch_size = _AUTO_BATCH_SIZE if classifier.batch_size == "auto" else classifier.batch_size
     l2_penalty = float(classifier.alpha * max(1.0, train_row_count / batch_size))
-    return ModelSpec(kind="mlp", hidden_units=hidden_units, l2_penalty=l2_penalty)
+    if len(sizes) > 1:
+        return ModelSpec(kind="mlp", hidden_layer_sizes=sizes, l2_penalty=l2_penalty)
+    return ModelSpec(kind="mlp", hidden_units=sizes[0], l2_penalty=l2_penalty)
+
+
+def _build_boosting_spec(classifier: Any) -> ModelSpec:
+    parameters = {name: getattr(classifier, name) for name in BoostingSpec.__struct_fields__}
+    return ModelSpec(
+        kind="gradient_boosting",
+        l2_penalty=float(classifier.l2_regularization),
+        class_weight=classifier.class_weight,
+        boosting=BoostingSpec(**parameters),
+    )
 
 
 def _build_error(cause: str) -> InputError:

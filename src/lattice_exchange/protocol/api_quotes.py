@@ -19,6 +19,7 @@ from lattice_exchange.protocol.api import (
 )
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import (
+    EstimateKind,
     Metric,
     ModelKind,
     ModelSpec,
@@ -92,7 +93,11 @@ def encode_task_request(
 
 def _get_set_fields(struct: msgspec.Struct) -> dict[str, object]:
     fields = msgspec.structs.asdict(struct)
-    return {name: value for name, value in fields.items() if value is not None}
+    return {
+        name: value
+        for name, value in fields.items()
+        if value is not None and value is not msgspec.UNSET
+    }
 
 
 def derive_task_id(encoded_request: bytes) -> str:
@@ -301,6 +306,12 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         subset_prices: The list prices of the parts of the mix that limit the credit's discount.
         cents_per_point: The tariff of this quote, with `reserve_share`.
         budget_cents: The request's, as is `max_seller_count`. Release 0.2.0 did not record them.
+        estimate: What gave the gains of pooled training. The price and the delivery are the same.
+        fast_offered_gain: If `estimate` is `simulated`, the `offered_gain` of the fast estimate.
+        delivered_model: If the task's model has no fast estimate, the nearest one that has. The
+            search and the price are for it, and the buyer receives a model of its kind.
+        delivered_baseline_score: That model's score on the buyer's rows alone. If it is set, the
+            deliverable, surrogate, reference, free and fast gains are over it.
     """
 
     EARLIER_VERSIONS: ClassVar[tuple[int, ...]] = (1, 2)
@@ -352,6 +363,10 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     max_seller_count: int | None = None
     list_price_cents: int = 0
     subset_prices: tuple[SubsetPrice, ...] = ()
+    estimate: EstimateKind = "fast"
+    fast_offered_gain: float | None = None
+    delivered_model: ModelSpec | None = None
+    delivered_baseline_score: float | None = None
 
     def __post_init__(self) -> None:
         if not self.list_price_cents:
@@ -382,6 +397,27 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
             return self.predicted_gain, self.gain_interval
         return self.offered_gain, self.offered_interval
 
+    def get_fast_offered_gain(self) -> float:
+        """Return the offered gain that a delivery is planned by, whatever the `estimate`."""
+        gain = self.fast_offered_gain
+        return self.get_offered_gain()[0] if gain is None else gain
+
+    def get_delivered_baseline_score(self) -> float:
+        """Return the score that the gains of the delivered and free models are over."""
+        score = self.delivered_baseline_score
+        return self.baseline_score if score is None else score
+
+    def list_mix_seller_ids(self) -> list[str]:
+        """Return the sellers that the request named, or those that its search chose."""
+        is_search = self.max_seller_count is not None or self.budget_cents is not None
+        unsold_ids = [] if is_search else [seller.seller_id for seller in self.omitted]
+        return [line.seller_id for line in self.lines] + unsold_ids
+
+    @property
+    def has_delivered_breakdown(self) -> bool:
+        """Whether the delivered model is compared with the buyer's by class and subgroup."""
+        return self.has_current_scores or self.delivered_model is None
+
     @property
     def free_gain(self) -> float:
         """The gain that is not priced."""
@@ -399,11 +435,10 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
             self.current_score if self.has_current_scores else add_gain(self.baseline_score, 0)
         )
         msgspec.structs.force_setattr(self, "current_score", current_score)
-        msgspec.structs.force_setattr(
-            self, "free_score", add_gain(self.baseline_score, self.free_gain)
-        )
+        baseline_score = self.get_delivered_baseline_score()
+        msgspec.structs.force_setattr(self, "free_score", add_gain(baseline_score, self.free_gain))
         if self.lines:
-            score = add_gain(self.baseline_score, self.deliverable_gain)
+            score = add_gain(baseline_score, self.deliverable_gain)
             is_clear = min(self.delivered_score_interval or [score]) > current_score
             improvement = "none" if score <= current_score else "clear" if is_clear else "uncertain"
             msgspec.structs.force_setattr(self, "delivered_score", score)
@@ -434,7 +469,12 @@ class RankedSeller(msgspec.Struct, frozen=True):
 
 
 class Ranking(msgspec.Struct, frozen=True):
-    """Sellers in descending order of predicted gain. The scores are those of `Quote`."""
+    """Sellers in descending order of predicted gain. The scores are those of `Quote`.
+
+    Attributes:
+        ranked_model: If the task's model has no fast estimate, the nearest one that has. All
+            figures are then for it, and `current_score` is null without `current_scores`.
+    """
 
     task_id: str
     baseline_score: float
@@ -442,6 +482,7 @@ class Ranking(msgspec.Struct, frozen=True):
     omitted: list[OmittedSeller]
     current_score: float | None = None
     free_score: float | None = None
+    ranked_model: ModelSpec | None = None
 
 
 class ValuationJobRequest(RequestBody, frozen=True):

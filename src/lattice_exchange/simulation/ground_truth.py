@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import msgspec
 import numpy as np
+from sklearn.ensemble import HistGradientBoostingClassifier
 from sklearn.exceptions import ConvergenceWarning
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score, roc_curve
@@ -71,7 +72,7 @@ class FittedModels:
     """The buyer's scaler, and one fitted estimator for each seed."""
 
     scaler: StandardScaler
-    estimators: Sequence[LogisticRegression | MLPClassifier]
+    estimators: Sequence[LogisticRegression | MLPClassifier | HistGradientBoostingClassifier]
 
     @property
     def classes(self) -> IntArray:
@@ -142,7 +143,7 @@ def fit_models(
         model: The buyer's model.
         seller_weights: Each seller's share of the loss, as in a quote's lines; the buyer has the
             rest. Sample weights sum to the row count. By default all rows count equally.
-        seeds: An MLP is fitted once for each seed.
+        seeds: An MLP or boosted trees are fitted once for each seed.
     """
     scaler = StandardScaler().fit(train[0].astype(np.float32))
     sources = [train, *sellers]
@@ -165,6 +166,14 @@ def fit_models(
     if model.kind == "logistic_regression":
         estimator = LogisticRegression(C=1 / model.l2_penalty, max_iter=_MAX_LBFGS_ITERATIONS)
         estimators = [estimator.fit(features, labels, sample_weight=sample_weight)]
+    elif model.boosting:
+        parameters = msgspec.structs.asdict(model.boosting)
+        estimators = [
+            HistGradientBoostingClassifier(
+                **parameters, l2_regularization=model.l2_penalty, random_state=seed
+            ).fit(features, labels, sample_weight=sample_weight)
+            for seed in seeds
+        ]
     else:
         estimators = [fit_mlp(features, labels, model, sample_weight, seed) for seed in seeds]
     return FittedModels(scaler, estimators)
@@ -183,7 +192,7 @@ def fit_mlp(
     epoch_count = max(_MIN_EPOCH_COUNT, math.ceil(_MIN_STEP_COUNT / steps_per_epoch))
     final_epoch_count = epoch_count // 4
     estimator = MLPClassifier(
-        hidden_layer_sizes=(model.hidden_units,),
+        hidden_layer_sizes=model.hidden_layer_sizes or (model.hidden_units,),
         # scikit-learn divides `alpha` by the batch size, not by the number of rows.
         alpha=model.l2_penalty * batch_size / len(labels),
         batch_size=batch_size,

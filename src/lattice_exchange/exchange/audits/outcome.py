@@ -156,7 +156,10 @@ class OutcomeAuditor:
         """Return the void reason and the seller ID of a line that does not pass, or None."""
         task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
         verdicts = await asyncio.gather(
-            *(self._audit_line(payment, quote, line, task.model.kind) for line in lines)
+            *(
+                self._audit_line(payment, quote, line, task.model.get_nearest_fast_model().kind)
+                for line in lines
+            )
         )
         for line, verdict in zip(lines, verdicts, strict=True):
             if verdict in _VOID_REASONS:

@@ -66,6 +66,8 @@ class QuoteService:
         validate_quote_request(request)
         with self.metrics.time_quote_stage("task"):
             cached = await self.tasks.load_task(buyer_id, request.task_id)
+        if not cached.task.model.has_fast_estimate:
+            raise LatticeError(ErrorCode.INVALID_REQUEST, "the task's model has no fast estimate")
         with self.metrics.time_quote_stage("selection"):
             selection, credit = await asyncio.gather(
                 self.selector.select_sellers(
@@ -123,13 +125,17 @@ class QuoteService:
         sellers.sort(key=lambda seller: -seller.predicted_gain)
         first = results[0][0]
         baseline_score, current_score = first.baseline_score, first.current_score
+        model = cached.task.model
+        if current_score is None and model.has_fast_estimate:
+            current_score = add_gain(baseline_score, 0)
         return Ranking(
             request.task_id,
             baseline_score,
             sellers,
             selection.omitted,
-            current_score=add_gain(baseline_score, 0) if current_score is None else current_score,
+            current_score=current_score,
             free_score=add_gain(baseline_score, first.free_alternative.gain),
+            ranked_model=None if model.has_fast_estimate else model.get_nearest_fast_model(),
         )
 
     async def _value_selection(

@@ -34,6 +34,7 @@ class DeliveryReader:
         purchase = await self._purchases.get_purchase(_require_delivery(payment).payment_id)
         quote, job = purchase.decode_quote(), purchase.job
         result = purchase.result if payment.is_released else None
+        breakdown = result if quote.has_delivered_breakdown else None
         return Delivery(
             payment_id=payment.payment_id,
             status=_get_delivery_status(payment, purchase),
@@ -43,9 +44,9 @@ class DeliveryReader:
             realized_gain=None if result is None else result.realized_gain,
             realized_score=None
             if result is None
-            else add_gain(quote.baseline_score, result.realized_gain),
-            realized_class_gains={} if result is None else result.class_gains,
-            realized_group_gains={} if result is None else result.group_gains,
+            else add_gain(quote.get_delivered_baseline_score(), result.realized_gain),
+            realized_class_gains={} if breakdown is None else breakdown.class_gains,
+            realized_group_gains={} if breakdown is None else breakdown.group_gains,
             model_source=None if result is None else result.model_source,
             refunded_cents=payment.refunded_cents,
             completed_round_count=await self.runner.count_completed_rounds(job) if job else 0,

@@ -49,7 +49,7 @@ class TrainingJobService:
 
         A line that costs nothing spends none of its seller's budget, so it joins no job.
         """
-        if quote.get_offered_gain()[0] - quote.deliverable_gain < _MIN_JOB_HEADROOM:
+        if quote.get_fast_offered_gain() - quote.deliverable_gain < _MIN_JOB_HEADROOM:
             return None
         if not (lines := [line for line in quote.lines if line.amount_cents]):
             return None
@@ -80,7 +80,8 @@ class TrainingJobService:
 
     async def get_job_width(self, quote: Quote) -> int:
         """Return the hidden units of a job for the task of `quote`; 0 for logistic regression."""
-        return get_pilot_width((await self.tasks.get_task(quote.buyer_id, quote.task_id)).model)
+        task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
+        return get_pilot_width(task.model.get_nearest_fast_model())
 
     async def list_finished_jobs(
         self, commitment_ids: Sequence[str], hidden_units: int

@@ -62,7 +62,7 @@ class TaskPreparer:
         if trained_file := await self._find_networks(buyer_id, key):
             trained_files = [trained_file]
         else:
-            fits = list_task_fits(request.model, schema.input_width)
+            fits = list_task_fits(request.model.get_nearest_fast_model(), schema.input_width)
             trained_files = await gather_or_cancel(self._run_fit(buyer_id, upload, x) for x in fits)
         group_names, has_new_networks = await self.workers.run_for_buyer(
             buyer_id,
@@ -96,5 +96,6 @@ class TaskPreparer:
 
 def _derive_training_key(buyer_id: str, request: TaskRequest) -> str:
     """Include `buyer_id`, because a fast upload would reveal that another buyer has the rows."""
-    content = msgspec.msgpack.encode([request.train, request.label_groups, request.model])
+    model = request.model.get_nearest_fast_model()
+    content = msgspec.msgpack.encode([request.train, request.label_groups, model])
     return f"networks/{buyer_id}/{hashlib.sha256(content).hexdigest()}"

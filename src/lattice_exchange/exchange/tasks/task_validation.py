@@ -46,7 +46,10 @@ class _TaskLabels:
 def decode_task(
     request: TaskRequest, input_width: int, class_names: Sequence[str]
 ) -> tuple[TaskData, list[str]]:
-    """Return the data of the untrusted `request`, and its subgroup names by group index."""
+    """Return the data of the untrusted `request`, and its subgroup names by group index.
+
+    Its `model` is the nearest one with a fast estimate.
+    """
     labels = _TaskLabels.from_request(request, class_names)
 
     def decode_rows(dataset: Dataset, parameter: str) -> tuple[FloatArray, IntArray]:
@@ -59,7 +62,7 @@ def decode_task(
     data = TaskData(
         *train,
         *validation,
-        model=request.model,
+        model=request.model.get_nearest_fast_model(),
         metric=request.metric,
         weighting=request.weighting,
         validation_groups=group_indices,
