@@ -75,8 +75,9 @@ def parse_arguments() -> argparse.Namespace:
 async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> bool:
     """Print the summary of each period, and then the checks. Return whether all of them passed."""
     with closing(MarketClients(state, arguments.retry_seconds)) as clients:
-        # The workload creates far more tasks than the default daily quota allows.
-        update = SettingsUpdate(default_quota=Quota(1_000_000, free_deliveries_per_day=1_000_000))
+        # The workload exceeds the default daily quotas, whose fields depend on the release.
+        limits = {name: 1_000_000 for name in Quota.__struct_fields__ if name.endswith("_per_day")}
+        update = SettingsUpdate(default_quota=Quota(**limits))
         await asyncio.to_thread(clients.operator.update_settings, update)
         seller_ids = await list_sellers_by_popularity(clients)
         faults = SellerFaults(state, seller_ids, arguments.faulty_share)
