@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+os.environ["ORT_DISABLE_TELEMETRY"] = "1"  # For tests that import ONNX Runtime directly.
+
 TESTS_DIRECTORY = Path(__file__).parent
 # An idle replica set uses half a core, so two of them on a small machine starve each other.
 REPLICATED_PATHS = (

@@ -13,7 +13,9 @@ from testing.cli import call_lattice, run_lattice
 
 @pytest.mark.parametrize("group_name", COMMAND_GROUPS)
 def test_every_group_has_commands(group_name):
-    assert "Commands" in call_lattice(group_name, "--help").stdout
+    expected = "--output" if group_name == "embed" else "Commands"
+
+    assert expected in call_lattice(group_name, "--help").stdout
 
 
 def test_root_help_imports_no_group_and_no_heavy_library():

@@ -27,7 +27,7 @@ from lattice_exchange.store import base, blobs
 from lattice_exchange.store.archive import markers
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
-# None marks a document whose value is empty.
+# None marks a document whose value is empty or raw bytes.
 DOCUMENT_TYPES = {
     "archive/*": markers.ArchiveMarker,
     "archiver/progress": markers.ArchiveProgress,
@@ -72,6 +72,7 @@ DOCUMENT_TYPES = {
     "purchase/*": Purchase,
     "purchased-model/*": PurchasedModel,
     "quote/*": SignedDocument,
+    "schema/chunk/*": None,
     "schema/current": Schema,
     "seller-checkpoint/*": checkpoints._StoredCheckpoint,
     "task-history/*": Task,

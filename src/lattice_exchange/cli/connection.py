@@ -10,6 +10,17 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ClientT = TypeVar("ClientT", bound=BaseClient)
 
+ApiUrlsOption = Annotated[
+    list[str] | None,
+    typer.Option("--api-url", envvar="LATTICE_API_URLS", help="Repeat for each node."),
+]
+ApiKeyOption = Annotated[
+    str | None,
+    typer.Option(envvar="LATTICE_API_KEY", help="Prefer the variable: arguments are public."),
+]
+CaFileOption = Annotated[
+    Path | None, typer.Option(envvar="LATTICE_CA_FILE", help="The market's root certificate.")
+]
 LimitOption = Annotated[int, typer.Option(min=1, help="The most entries to list.")]
 DEFAULT_LIMIT = 50
 
@@ -24,17 +35,9 @@ class ConnectionOptions(NamedTuple):
 
 def store_connection_options(
     context: typer.Context,
-    api_urls: Annotated[
-        list[str] | None,
-        typer.Option("--api-url", envvar="LATTICE_API_URLS", help="Repeat for each node."),
-    ] = None,
-    api_key: Annotated[
-        str | None,
-        typer.Option(envvar="LATTICE_API_KEY", help="Prefer the variable: arguments are public."),
-    ] = None,
-    ca_file: Annotated[
-        Path | None, typer.Option(envvar="LATTICE_CA_FILE", help="The market's root certificate.")
-    ] = None,
+    api_urls: ApiUrlsOption = None,
+    api_key: ApiKeyOption = None,
+    ca_file: CaFileOption = None,
 ) -> None:
     """Keep the group's options for `connect_client`."""
     context.obj = ConnectionOptions(api_urls, api_key, ca_file)

@@ -17,11 +17,14 @@ class CommandGroup(NamedTuple):
 
     summary: str
     extra: str
+    is_single_command: bool = False
 
 
 COMMAND_GROUPS = {
     "buyer": CommandGroup("Create tasks, request quotes, pay and download models.", "buyer"),
     "seller": CommandGroup("Join a market and run a seller node.", "seller"),
+    "embed": CommandGroup("Compute the features of image files.", "images", is_single_command=True),
+    "encoder": CommandGroup("Download the encoder, or check your own pipeline.", "files"),
     "operator": CommandGroup("Manage buyers, sellers, funds and tariffs.", "buyer"),
     "exchange": CommandGroup("Configure and run an exchange node.", "exchange"),
     "replica": CommandGroup("Run a store replica.", "replica"),
@@ -29,6 +32,7 @@ COMMAND_GROUPS = {
     "market": CommandGroup("Generate a market directory, or partition a feature file.", "all"),
     "cluster": CommandGroup("Start and stop a whole market on this machine.", "all"),
 }
+_IMAGE_MODULES = ("PIL", "google", "onnx", "onnxruntime", "pydicom")
 
 
 def build_app(invoked_group_name: str | None) -> typer.Typer:
@@ -44,7 +48,10 @@ def build_app(invoked_group_name: str | None) -> typer.Typer:
         commands = import_module(f"{__package__}.{name}").app if is_invoked else typer.Typer()
         for command in commands.registered_commands:
             command.cls = CheckedCommand
-        app.add_typer(commands, name=name, help=group.summary, no_args_is_help=True)
+        if is_invoked and group.is_single_command:
+            app.registered_commands += commands.registered_commands
+        else:
+            app.add_typer(commands, name=name, help=group.summary, no_args_is_help=True)
     return app
 
 
@@ -71,7 +78,8 @@ def main() -> None:
     except ModuleNotFoundError as error:
         if group_name not in COMMAND_GROUPS or str(error.name).startswith("lattice_exchange"):
             raise
+        extra = "images" if error.name in _IMAGE_MODULES else COMMAND_GROUPS[group_name].extra
         sys.exit(
             f"error: module {error.name!r} is not installed; install lattice-exchange with the "
-            f"extra [{COMMAND_GROUPS[group_name].extra}]"
+            f"extra [{extra}]"
         )

@@ -37,6 +37,12 @@ def publish_schema(
     reference: Annotated[Path, typer.Argument(help="The public reference set.")],
     encoder: Annotated[str, typer.Option(help="The model that computes the features.")],
     encoder_version: str = "1",
+    encoder_file: Annotated[
+        Path | None, typer.Option(help="The ONNX file that `lattice embed` downloads.")
+    ] = None,
+    probe_directory: Annotated[
+        Path | None, typer.Option("--probes", help="A directory of up to 32 public images.")
+    ] = None,
     class_names: ClassNamesOption = None,
     max_dimension: Annotated[
         int | None, typer.Option(help="Columns of the sketch, up to 256.")
@@ -46,12 +52,14 @@ def publish_schema(
     as_json: JsonOption = False,
 ) -> None:
     """Fit the market's public transform on a reference set. A market has one schema."""
-    with show_progress("Fitting the transform"):
+    with show_progress("Publishing the schema"):
         schema = connect_client(context, OperatorClient).publish_schema(
             reference,
             class_names=class_names,
             encoder=encoder,
             encoder_version=encoder_version,
+            encoder_file=encoder_file,
+            probe_directory=probe_directory,
             max_dimension=max_dimension,
             label_column=label_column,
             excluded_columns=excluded_columns or (),

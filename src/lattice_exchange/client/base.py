@@ -1,13 +1,23 @@
 """The connection and the calls that all roles share."""
 
-from collections.abc import Iterator, Sequence
+import hashlib
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Self
+from typing import TYPE_CHECKING, Self
 
+from lattice_exchange.client.errors import InputError, classify_errors
+from lattice_exchange.client.schema_files import fetch_file
 from lattice_exchange.client.transport import Transport
+from lattice_exchange.datasets.probes import ProbeSet
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Health, Identity, SchemaInfo
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.formats import decode_record
+
+if TYPE_CHECKING:
+    from lattice_exchange.embedding.encoder import Encoder
 
 
 class BaseClient:
@@ -68,11 +78,38 @@ class BaseClient:
         """Return the encoder, feature width and class names that datasets must have."""
         return self._transport.call_route(api_routes.GET_SCHEMA)
 
+    def fetch_encoder(self, report_progress: Callable[[int, int], None] | None = None) -> "Encoder":
+        """Return the market's encoder, for `embed_images(paths)`. Needs the extra `images`."""
+        from lattice_exchange.embedding.encoder import Encoder
+
+        with classify_errors():
+            return Encoder(self._fetch_encoder_file(report_progress))
+
+    def download_encoder(
+        self, path: str | Path, report_progress: Callable[[int, int], None] | None = None
+    ) -> str:
+        """Write the market's ONNX file to `path`, and return its verified SHA-256 digest."""
+        content = self._fetch_encoder_file(report_progress)
+        try:
+            write_private_file(Path(path).resolve(), content)
+        except OSError as error:
+            raise InputError(ErrorCode.INVALID_FILE, f"{path}: {error.strerror}") from None
+        return hashlib.sha256(content).hexdigest()
+
+    def fetch_probes(self) -> ProbeSet:
+        """Return the probe images, for `write_images(directory)` and `compare_features(source)`."""
+        content = fetch_file(self._transport, self.get_schema().probe_file, "probe images")
+        return decode_record(content, ProbeSet)
+
     def get_public_key(self) -> bytes:
         """Return the raw key that verifies quotes and receipts. Store it to verify offline."""
         if self._public_key is None:
             self._public_key = self._transport.call_route(api_routes.GET_SIGNING_KEY).public_key
         return self._public_key
+
+    def _fetch_encoder_file(self, report_progress: Callable[[int, int], None] | None) -> bytes:
+        file = self.get_schema().encoder_file
+        return fetch_file(self._transport, file, "an encoder file", report_progress)
 
 
 class AccountHolderClient(BaseClient):

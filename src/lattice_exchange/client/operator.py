@@ -2,12 +2,15 @@
 
 import secrets
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Literal
 
 import numpy as np
+from msgspec.structs import replace
 
 from lattice_exchange.client.base import BaseClient
 from lattice_exchange.client.errors import classify_errors
+from lattice_exchange.client.schema_files import upload_file
 from lattice_exchange.datasets.labels import (
     format_label,
     infer_class_names,
@@ -50,12 +53,32 @@ class OperatorClient(BaseClient):
         max_dimension: int | None = None,
         label_column: str | None = None,
         excluded_columns: Iterable[str] = (),
+        encoder_file: str | Path | None = None,
+        probe_directory: str | Path | None = None,
     ) -> SchemaInfo:
-        """Fit the public transform on `reference`, whose labels are the default classes."""
+        """Fit the public transform on `reference`, whose labels are the default classes.
+
+        Every party can download the ONNX `encoder_file`, and the images in `probe_directory`.
+        """
+        files = None
         with classify_errors():
+            if encoder_file is not None:
+                from lattice_exchange.embedding.publication import build_schema_files
+
+                probe_path = None if probe_directory is None else Path(probe_directory)
+                files = build_schema_files(Path(encoder_file), probe_path)
+            elif probe_directory is not None:
+                raise LatticeError(
+                    ErrorCode.INVALID_REQUEST, "`probe_directory` requires `encoder_file`"
+                )
             dataset, feature_names = read_reference_dataset(
-                reference, excluded_columns, label_column
+                reference, excluded_columns, label_column, files.encoder.sha256 if files else None
             )
+            if files and files.encoder.width != dataset.width:
+                raise LatticeError(
+                    ErrorCode.WRONG_WIDTH,
+                    f"reference has {dataset.width} features, the encoder {files.encoder.width}",
+                )
             if class_names is None:
                 class_names = infer_class_names(np.asarray(dataset.labels))
                 require_no_placeholder_class(class_names)
@@ -68,6 +91,12 @@ class OperatorClient(BaseClient):
         request = SchemaRequest(
             dataset, names, encoder, encoder_version, max_dimension, feature_names
         )
+        if files:
+            request = replace(
+                request,
+                encoder_chunks=upload_file(self._transport, files.encoder_content),
+                probe_chunks=upload_file(self._transport, files.probe_content),
+            )
         return self._transport.call_route(api_routes.PUBLISH_SCHEMA, request)
 
     def admit_party(

@@ -16,6 +16,7 @@ from lattice_exchange.datasets.columns import (
     list_feature_indices,
     list_ignored_indices,
 )
+from lattice_exchange.datasets.encoder_ids import ENCODER_COLUMN_NAME, ENCODER_ID_PREFIX
 from lattice_exchange.datasets.feature_order import (
     list_feature_names,
     list_feature_sources,
@@ -95,12 +96,28 @@ class BatchConverter:
         self._row_count += batch.num_rows
         is_decimal = pa.types.is_decimal(arrays[self._role_indices["label"]].type)
         return RawBlock(
-            features, categories, progress, self._feature_names, is_decimal, self._usage
+            features,
+            categories,
+            progress,
+            self._feature_names,
+            is_decimal,
+            self._usage,
+            encoder_hashes=self._find_encoder_hashes(arrays),
         )
 
     def list_metadata_indices(self) -> list[int]:
         """Return the indices of the columns that the first batch did not select as features."""
         return sorted(set(range(len(self._names))).difference(self._feature_indices))
+
+    def _find_encoder_hashes(self, arrays: Sequence[pa.Array]) -> frozenset[str]:
+        if ENCODER_COLUMN_NAME not in self._names:
+            return frozenset()
+        array = arrays[self._names.index(ENCODER_COLUMN_NAME)]
+        if not _is_text(_get_distinct_values(array).type):
+            return frozenset()
+        cells = (cell.strip() for cell in array.unique().to_pylist() if cell)
+        prefix = ENCODER_ID_PREFIX
+        return frozenset(cell.removeprefix(prefix) for cell in cells if cell.startswith(prefix))
 
     def _select_features(self, arrays: Sequence[pa.Array]) -> list[int]:
         candidates = list_feature_indices(self._names, self._role_indices, self._columns)

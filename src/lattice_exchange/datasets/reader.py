@@ -60,6 +60,7 @@ def read_table(
         record_ids=_concatenate_optional([block.record_ids for block in blocks]),
         feature_names=blocks[0].feature_names,
         has_text_labels=all(block.has_text_labels for block in blocks),
+        encoder_hashes=frozenset().union(*(block.encoder_hashes for block in blocks)),
     )
 
 
@@ -147,7 +148,15 @@ def _read_raw_blocks(source: object, columns: ColumnNames) -> Iterator[RawBlock]
         optional = (source.groups, source.patients, source.sites, source.record_ids)
         blocks = read_array_blocks(source.features, source.labels, *optional, columns=columns)
         names, is_untyped = source.feature_names, not source.has_text_labels
-        return (replace(x, feature_names=names, has_untyped_labels=is_untyped) for x in blocks)
+        return (
+            replace(
+                x,
+                feature_names=names,
+                has_untyped_labels=is_untyped,
+                encoder_hashes=source.encoder_hashes,
+            )
+            for x in blocks
+        )
     if isinstance(source, tuple | list) and len(source) in (2, 3):
         return read_array_blocks(*source, columns=columns)
     if isinstance(source, Mapping):

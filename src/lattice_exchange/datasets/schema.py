@@ -21,6 +21,14 @@ SCHEMA_FORMAT_VERSION = 1
 _WIRE_DTYPE = np.dtype("<f4")
 
 
+class SchemaFile(msgspec.Struct, frozen=True):
+    """A published file, with the SHA-256 digests of its content and of each stored chunk."""
+
+    sha256: str
+    size_bytes: int
+    chunk_hashes: tuple[str, ...]
+
+
 class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """What every table of a market has in common. It encodes to JSON and MessagePack.
 
@@ -37,6 +45,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         feature_names: The name of each encoder feature, or empty if the reference set has none.
         column_scale_bytes: `transform.column_scales` as little-endian float32. Empty if no column
             is dropped, and in a schema of release 0.1.0.
+        encoder_file: The ONNX encoder, if the operator published it.
+        probe_file: A `ProbeSet`, if the operator published one.
     """
 
     format_version: int = SCHEMA_FORMAT_VERSION
@@ -50,6 +60,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     projection_bytes: bytes
     feature_names: tuple[str, ...] = ()
     column_scale_bytes: bytes = b""
+    encoder_file: SchemaFile | None = None
+    probe_file: SchemaFile | None = None
 
     def __post_init__(self) -> None:
         require_format_version("Schema", self.format_version, SCHEMA_FORMAT_VERSION)
@@ -77,6 +89,16 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         return len(self.class_names)
 
     @property
+    def encoder_sha256(self) -> str | None:
+        """The hash of the encoder file, if there is one."""
+        return self.encoder_file.sha256 if self.encoder_file else None
+
+    @property
+    def files(self) -> list[SchemaFile]:
+        """The published files."""
+        return [file for file in (self.encoder_file, self.probe_file) if file]
+
+    @property
     def transform(self) -> PublicTransform:
         """The public transform, as read-only views of the stored bytes."""
         projection = np.frombuffer(self.projection_bytes, _WIRE_DTYPE)
@@ -93,6 +115,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         header = [self.format_version, self.version, self.encoder, self.encoder_version]
         header += [json.dumps(self.class_names), self.input_width, self.dimension]
         header += self.feature_names
+        if self.files:
+            header.append([file and file.sha256 for file in (self.encoder_file, self.probe_file)])
         digest = hashlib.sha256(b"lattice-exchange/schema\0" + json.dumps(header).encode())
         digest.update(self.mean_bytes)
         digest.update(self.projection_bytes)

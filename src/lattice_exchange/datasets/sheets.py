@@ -88,6 +88,10 @@ class Sheet:
         if not self.row_count:
             raise build_file_error(f"{path} has no data rows")
 
+    def has_column(self, name: str) -> bool:
+        """Return whether the header has a column for `name`."""
+        return name in self._columns
+
     def get_texts(self, name: str) -> NDArray[np.str_]:
         """Return the trimmed cells of a column, which are empty if the sheet lacks it."""
         cells = self._columns.get(name, [""] * self.row_count)

@@ -102,6 +102,7 @@ class Table:
         feature_names: The name of each feature, for `feature_order.align_features`. Empty if the
             source is an array or has numbered columns.
         has_text_labels: The source stores its labels as strings. False for CSV, which has no types.
+        encoder_hashes: The encoders that the rows name in the column of `encoder_ids`.
     """
 
     features: NDArray[np.float32]
@@ -114,6 +115,7 @@ class Table:
     feature_names: tuple[str, ...] = ()
     has_text_labels: bool = False
     usage: ColumnUsage = ColumnUsage()
+    encoder_hashes: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -133,6 +135,7 @@ class RawBlock:
     has_untyped_labels: bool = False
     usage: ColumnUsage = ColumnUsage()
     class_lists: Mapping[Role, ClassList] = field(default_factory=dict)
+    encoder_hashes: frozenset[str] = frozenset()
 
 
 def build_file_error(message: str) -> LatticeError:
@@ -191,6 +194,7 @@ def validate_block(block: RawBlock, first_row_index: int, expected_width: int | 
         has_text_labels=not block.has_untyped_labels
         and all(isinstance(label, str | bytes) for label in block.categories["label"].flat),
         usage=block.usage,
+        encoder_hashes=block.encoder_hashes,
     )
 
 
@@ -235,6 +239,11 @@ def _is_number(value: Any) -> bool:
     except (TypeError, ValueError, OverflowError):
         return False
     return type(value) not in _TIME_TYPES
+
+
+def find_missing_labels(labels: NDArray[np.str_]) -> BoolArray:
+    """Return which of the trimmed `labels` are spellings of a missing value."""
+    return np.isin(labels, _MISSING_LABELS)
 
 
 def convert_ids(values: NDArray[Any]) -> NDArray[Any]:

@@ -11,6 +11,7 @@ from lattice_exchange.datasets.column_checks import (
     require_enough_features,
     require_excluded_columns,
 )
+from lattice_exchange.datasets.encoder_ids import require_encoder
 from lattice_exchange.datasets.feature_order import (
     INTEGER_COLUMN_PATTERN,
     align_features,
@@ -77,6 +78,8 @@ def read_task_datasets(
             value_count += block.features.size + text_bytes // 4
             require_at_most("the row count", len(labels), MAX_ROW_COUNT)
             require_at_most("the task's feature value count so far", value_count, max_value_count)
+            if block.encoder_hashes and (encoder_file := get_cached_schema().encoder_file):
+                require_encoder(block.encoder_hashes, encoder_file.sha256)
             if block.feature_names or block.usage.ignored_names:
                 schema = get_cached_schema()
                 require_enough_features(block.usage, block.features.shape[1], schema.input_width)
@@ -111,12 +114,16 @@ def _has_integer_columns(source: DataSource) -> bool:
 
 
 def read_reference_dataset(
-    reference: DataSource, excluded_columns: Iterable[str] = (), label_column: str | None = None
+    reference: DataSource,
+    excluded_columns: Iterable[str] = (),
+    label_column: str | None = None,
+    encoder_sha256: str | None = None,
 ) -> tuple[Dataset, tuple[str, ...]]:
     """Return a market's reference set, and the names of its features if it has any."""
     with prefix_errors("reference"):
         columns = _build_column_names(label_column, None, excluded_columns)
         table = read_table(reference, columns=columns)
+        require_encoder(table.encoder_hashes, encoder_sha256)
         return encode_dataset(table.features, table.labels), table.feature_names
 
 

@@ -21,6 +21,8 @@ QUEUE_DELAY_HEADER = "Lattice-Queue-Seconds"
 MAX_ROW_COUNT = 200_000
 MAX_INPUT_WIDTH = 8_192
 MAX_CLASS_COUNT = 128
+SCHEMA_CHUNK_BYTES = 2**21
+MAX_SCHEMA_FILE_BYTES = 2**30
 MAX_PAGE_SIZE = 1_000
 MAX_AMOUNT_CENTS = 10**13
 
@@ -29,6 +31,7 @@ Identifier = Annotated[
 ]
 IdempotencyKey = Annotated[str, msgspec.Meta(min_length=1, max_length=255)]
 Name = Annotated[str, msgspec.Meta(max_length=200)]
+Sha256 = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 Role = Literal["buyer", "seller", "operator"]
 ItemT = TypeVar("ItemT")
 
@@ -121,11 +124,21 @@ class SigningKeyInfo(msgspec.Struct, frozen=True):
     public_key: bytes
 
 
+class SchemaFileInfo(msgspec.Struct, frozen=True):
+    """A file that was published with the schema. It is the concatenation of its chunks."""
+
+    sha256: Sha256
+    size_bytes: int
+    chunk_count: int
+
+
 class SchemaInfo(msgspec.Struct, frozen=True):
     """What every dataset in the market must conform to.
 
     Attributes:
         feature_names: The features in the order of a `Dataset`, if the reference set names them.
+        encoder_file: The ONNX encoder, if the operator published it.
+        probe_file: The probe images with their features, if the operator published any.
     """
 
     schema_hash: str
@@ -135,6 +148,8 @@ class SchemaInfo(msgspec.Struct, frozen=True):
     input_width: int
     dimension: int
     feature_names: list[str] = []
+    encoder_file: SchemaFileInfo | None = None
+    probe_file: SchemaFileInfo | None = None
 
 
 class CatalogueEntry(msgspec.Struct, frozen=True):

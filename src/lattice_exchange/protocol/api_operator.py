@@ -8,19 +8,42 @@ from lattice_exchange.protocol.api import (
     MAX_AMOUNT_CENTS,
     MAX_CLASS_COUNT,
     MAX_INPUT_WIDTH,
+    MAX_SCHEMA_FILE_BYTES,
+    SCHEMA_CHUNK_BYTES,
     Dataset,
     IdempotencyKey,
     Identifier,
     Name,
     RequestBody,
+    Sha256,
 )
 
 PartyStatus = Literal["active", "suspended", "revoked"]
 PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=10**9)]
+ChunkHashes = Annotated[
+    tuple[Sha256, ...], msgspec.Meta(max_length=MAX_SCHEMA_FILE_BYTES // SCHEMA_CHUNK_BYTES)
+]
 
 
-class SchemaRequest(RequestBody, frozen=True):
-    """Fit the public transform on `reference`. A market has one schema; a repeat is a no-op."""
+class SchemaChunk(RequestBody, frozen=True):
+    """A part of a file that a later `SchemaRequest` publishes."""
+
+    content: Annotated[bytes, msgspec.Meta(min_length=1, max_length=SCHEMA_CHUNK_BYTES)]
+
+
+class StoredChunk(msgspec.Struct, frozen=True):
+    """The hash by which a `SchemaRequest` names an uploaded chunk."""
+
+    sha256: Sha256
+
+
+class SchemaRequest(RequestBody, frozen=True, omit_defaults=True):
+    """Fit the public transform on `reference`. A market has one schema; a repeat is a no-op.
+
+    Attributes:
+        encoder_chunks: The uploaded chunks of the ONNX encoder, in order.
+        probe_chunks: Those of the probe file.
+    """
 
     reference: Dataset
     class_names: Annotated[list[Name], msgspec.Meta(min_length=2, max_length=MAX_CLASS_COUNT)]
@@ -28,6 +51,8 @@ class SchemaRequest(RequestBody, frozen=True):
     encoder_version: Name = "1"
     max_dimension: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
     feature_names: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_INPUT_WIDTH)] = ()
+    encoder_chunks: ChunkHashes = ()
+    probe_chunks: ChunkHashes = ()
 
 
 class AdmissionRequest(RequestBody, frozen=True):

@@ -59,6 +59,8 @@ GET_METRICS = Route("GET", "/metrics", OPERATOR, bytes)
 GET_SIGNING_KEY = Route("GET", "/v1/signing-key", PUBLIC, api.SigningKeyInfo)
 GET_IDENTITY = Route("GET", "/v1/identity", ANY_ROLE, api.Identity)
 GET_SCHEMA = Route("GET", "/v1/schema", ANY_ROLE, api.SchemaInfo)
+# GET_SCHEMA_FILE returns one chunk, selected by the query parameter `chunk_index` (default 0).
+GET_SCHEMA_FILE = Route("GET", "/v1/schema/files/{sha256}", ANY_ROLE, bytes)
 LIST_SELLERS = Route("GET", "/v1/sellers", BUYER + OPERATOR, Page[api.CatalogueEntry])
 
 CREATE_TASK = Route("POST", "/v1/tasks", BUYER, api_quotes.Task, api_quotes.TaskRequest, True)
@@ -92,6 +94,14 @@ LIST_STATEMENT = Route(
 GET_SELLER_STATUS = Route("GET", "/v1/seller/status", SELLER, api_operator.SellerStatus)
 LIST_SELLER_AUDITS = Route("GET", "/v1/seller/audits", SELLER, Page[api_operator.AuditReport])
 
+UPLOAD_SCHEMA_CHUNK = Route(
+    "POST",
+    "/v1/operator/schema/chunks",
+    OPERATOR,
+    api_operator.StoredChunk,
+    api_operator.SchemaChunk,
+    True,
+)
 PUBLISH_SCHEMA = Route(
     "POST", "/v1/operator/schema", OPERATOR, api.SchemaInfo, api_operator.SchemaRequest, True
 )

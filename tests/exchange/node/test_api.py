@@ -16,7 +16,7 @@ import pytest
 
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import encode_dataset
-from lattice_exchange.protocol.api_operator import Quota, SchemaRequest, SettingsUpdate
+from lattice_exchange.protocol.api_operator import Quota, SchemaChunk, SchemaRequest, SettingsUpdate
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import LatticeError
 from testing.clusters import create_buyer_task, create_test_cluster
@@ -26,6 +26,8 @@ MAX_UPLOAD_BYTES = 4 * 2**20
 ROUTES = {
     name: route for name, route in vars(api_routes).items() if isinstance(route, api_routes.Route)
 }
+# This market's schema has no files. tests/embedding/test_publication.py covers one that has.
+EXPECTED_STATUSES = {"GET_SCHEMA_FILE": 404, "UPLOAD_SCHEMA_CHUNK": 409}
 OWNER_ID, OTHER_ID = "b0000", "b0001"
 SELLER_IDS = ["s0000", "s0001", "s0002"]
 
@@ -116,7 +118,7 @@ def api(cluster, client, task):
         "audit_id": "absent",
     }
     with httpx.Client(verify=ssl.create_default_context(cafile=state.ca_file), timeout=300) as http:
-        yield RawApi(http, state.api_urls, keys, parameters)
+        yield RawApi(http, state.api_urls, keys, parameters | {"sha256": "0" * 64})
 
 
 @pytest.fixture(scope="module")
@@ -144,6 +146,7 @@ def valid_bodies(cluster, api, task):
         "PUBLISH_SCHEMA": SchemaRequest(
             reference, schema["class_names"], schema["encoder"], schema["encoder_version"]
         ),
+        "UPLOAD_SCHEMA_CHUNK": SchemaChunk(b"chunk"),
         "ADMIT_PARTY": {"party_id": "described", "role": "buyer"},
         "UPDATE_PARTY": {"status": "active"},
         "RECORD_DEPOSIT": transfer | {"idempotency_key": "deposit"},
@@ -172,7 +175,8 @@ def test_request_and_response_match_the_description(api, description, valid_bodi
 
     response = api.send_request(route, route.roles[0] if route.roles else None, body, node_index=1)
 
-    assert response.status_code == (404 if "{audit_id}" in route.path else 200), response.text
+    expected_status = 404 if "{audit_id}" in route.path else EXPECTED_STATUSES.get(name, 200)
+    assert response.status_code == expected_status, response.text
     content = operation["responses"][str(response.status_code)]["content"]
     assert response.headers["content-type"].split(";")[0] in content
     assert ("security" in operation) == bool(route.roles)
@@ -214,7 +218,7 @@ def test_seller_learns_nothing_about_quotes_or_other_sellers(api, name):
 
     response = api.send_request(ROUTES[name], "seller")
 
-    assert response.status_code == 200
+    assert response.status_code == EXPECTED_STATUSES.get(name, 200)
     assert set(re.findall(r"\b[sb]\d{4}\b|task_\w{32}|quote_\w{32}", response.text)) <= {seller_id}
 
 

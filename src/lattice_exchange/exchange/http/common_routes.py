@@ -1,5 +1,9 @@
 """Handlers that several roles share: probes, keys, the schema, the catalogue and accounts."""
 
+from typing import Annotated
+
+from litestar.params import Parameter
+
 from lattice_exchange import __version__
 from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor, PageSize, implement_route
 from lattice_exchange.exchange.http.readiness import require_readiness
@@ -53,6 +57,14 @@ async def get_identity(call: ApiCall) -> Identity:
 async def get_schema(call: ApiCall) -> SchemaInfo:
     """Return the market's encoder, classes and input width."""
     return describe_schema(await call.services.schemas.require_schema())
+
+
+@implement_route(api_routes.GET_SCHEMA_FILE, media_type="application/octet-stream")
+async def get_schema_file(
+    call: ApiCall, sha256: str, chunk_index: Annotated[int, Parameter(ge=0)] = 0
+) -> bytes:
+    """Download one chunk of the schema's `encoder_file` or `probe_file`."""
+    return await call.services.schemas.read_chunk(sha256, chunk_index)
 
 
 @implement_route(api_routes.LIST_SELLERS)
@@ -110,6 +122,7 @@ ENDPOINTS = [
     get_signing_key,
     get_identity,
     get_schema,
+    get_schema_file,
     list_sellers,
     get_account,
     list_statement,

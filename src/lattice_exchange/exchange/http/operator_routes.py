@@ -39,8 +39,10 @@ from lattice_exchange.protocol.api_operator import (
     Party,
     PartyUpdate,
     ReplicaStatus,
+    SchemaChunk,
     SchemaRequest,
     SettingsUpdate,
+    StoredChunk,
     TransferRequest,
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
@@ -50,6 +52,12 @@ Precondition = Annotated[
     int | None,
     Parameter(ge=0, description="Refuse if the target has changed since this directory version."),
 ]
+
+
+@implement_route(api_routes.UPLOAD_SCHEMA_CHUNK)
+async def upload_schema_chunk(call: ApiCall, data: Upload[SchemaChunk]) -> StoredChunk:
+    """Store a chunk of an encoder or probe file. It has no effect until a schema names it."""
+    return StoredChunk(await call.services.schemas.store_chunk(data.content))
 
 
 @implement_route(api_routes.PUBLISH_SCHEMA)
@@ -228,6 +236,7 @@ async def _record_transfer(
 
 
 ENDPOINTS = [
+    upload_schema_chunk,
     publish_schema,
     get_directory_version,
     admit_party,

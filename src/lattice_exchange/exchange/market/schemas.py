@@ -1,16 +1,18 @@
 """The market's schema and public reference set, which are published once and never change."""
 
 import asyncio
+import hashlib
 from collections.abc import Callable
 
 import msgspec
 import numpy as np
 
 from lattice_exchange.datasets.labels import encode_labels
-from lattice_exchange.datasets.schema import Schema, build_schema
+from lattice_exchange.datasets.schema import Schema, SchemaFile, build_schema
+from lattice_exchange.exchange.market import schema_files
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.protocol.api import Dataset, SchemaInfo
+from lattice_exchange.protocol.api import Dataset, SchemaFileInfo, SchemaInfo
 from lattice_exchange.protocol.api_operator import SchemaRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Put, Store
@@ -61,7 +63,11 @@ class SchemaRegistry:
 
         The write that stores it also stores the result of `build_puts`.
         """
-        schema = await self._workers.run_job(fit_schema, request)
+        schema = msgspec.structs.replace(
+            await self._workers.run_job(fit_schema, request),
+            encoder_file=await schema_files.assemble_file(self._store, request.encoder_chunks),
+            probe_file=await schema_files.assemble_file(self._store, request.probe_chunks),
+        )
         if await self.find_schema() is None:
             reference = msgspec.msgpack.encode(request.reference)
             await put_blob(self._store, _build_reference_key(schema), reference)
@@ -70,11 +76,24 @@ class SchemaRegistry:
         published = await self.require_schema()
         # Release 0.1.0 fitted the same schema without column scales.
         if published not in (schema, msgspec.structs.replace(schema, column_scale_bytes=b"")):
-            raise LatticeError(
-                ErrorCode.IDEMPOTENCY_CONFLICT,
-                f"schema {published.hash} is already published, and commitments depend on it",
-            )
+            raise _build_conflict_error(published)
         return published
+
+    async def store_chunk(self, content: bytes) -> str:
+        """Store a chunk and return its hash. After publication, it must be one of the schema's."""
+        chunk_hash = hashlib.sha256(content).hexdigest()
+        published = await self.find_schema()
+        if published and not any(chunk_hash in file.chunk_hashes for file in published.files):
+            raise _build_conflict_error(published)
+        await self._store.put_document(schema_files.build_chunk_key(chunk_hash), content)
+        return chunk_hash
+
+    async def read_chunk(self, sha256: str, chunk_index: int) -> bytes:
+        """Return a chunk of the published file with the hash `sha256`, or raise `not_found`."""
+        for file in (await self.require_schema()).files:
+            if file.sha256 == sha256:
+                return await schema_files.read_chunk(self._store, file, chunk_index)
+        raise LatticeError(ErrorCode.NOT_FOUND, f"the schema has no file with {sha256=}")
 
     async def get_reference_set(self) -> Dataset:
         """Return the reference set on which the schema was fitted."""
@@ -118,6 +137,19 @@ def describe_schema(schema: Schema) -> SchemaInfo:
         input_width=schema.input_width,
         dimension=schema.dimension,
         feature_names=list(schema.feature_names),
+        encoder_file=_describe_file(schema.encoder_file),
+        probe_file=_describe_file(schema.probe_file),
+    )
+
+
+def _describe_file(file: SchemaFile | None) -> SchemaFileInfo | None:
+    return SchemaFileInfo(file.sha256, file.size_bytes, len(file.chunk_hashes)) if file else None
+
+
+def _build_conflict_error(published: Schema) -> LatticeError:
+    return LatticeError(
+        ErrorCode.IDEMPOTENCY_CONFLICT,
+        f"schema {published.hash} is already published, and commitments depend on it",
     )
 
 

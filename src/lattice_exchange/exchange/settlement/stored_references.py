@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping
 
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import evidence
+from lattice_exchange.exchange.market.schema_files import build_chunk_key
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.settlement.purchases import Purchase
@@ -153,7 +154,10 @@ def _iterate_references(document: Document) -> Iterator[str]:
     elif key.startswith(evidence.LOG_PREFIX):
         yield from _iterate_evidence_references(document)
     elif key == SCHEMA_KEY:
-        yield f"{MANIFEST_PREFIX}schema/reference/{document.decode(Schema).hash}"
+        schema = document.decode(Schema)
+        yield f"{MANIFEST_PREFIX}schema/reference/{schema.hash}"
+        for file in schema.files:
+            yield from map(build_chunk_key, file.chunk_hashes)
     elif key.startswith("task/") and document.expires_at is None:
         yield MANIFEST_PREFIX + build_request_key(document.decode(Task))
     elif key.startswith("purchase/") and (purchase := document.decode(Purchase)).result:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from lattice_exchange.audit.parameters import MAX_ROW_COUNT
 from lattice_exchange.datasets.columns import format_names, normalize_name
+from lattice_exchange.datasets.encoder_ids import require_encoder
 from lattice_exchange.datasets.feature_order import align_features
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import stream_table
@@ -130,6 +131,7 @@ def read_records(
             index.token_scalings = update_token_scalings(scalings, features)
             hashers = [TokenHasher(key, scaling) for scaling in index.token_scalings]
         if reads_labels:
+            require_encoder(block.encoder_hashes, schema.encoder_sha256)
             labels = encode_labels(block.labels, schema.class_names, first_row_index=offset)
             label_bytes += labels.astype(np.int8).tobytes()
             summary.add_block(features, labels)

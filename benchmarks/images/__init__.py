@@ -1,0 +1,1 @@
+"""Benchmarks of `lattice embed`, and the tutorial's data."""

@@ -1,0 +1,6 @@
+"""Computes features from image files. See docs/images.md."""
+
+import os
+
+# ONNX Runtime uploads usage events to its vendor, unless this is set before it is imported.
+os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")

@@ -1,0 +1,105 @@
+"""Reads a label sheet, and matches its rows to image files."""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from lattice_exchange.datasets.columns import describe_missing_column, format_names
+from lattice_exchange.datasets.sheets import Sheet
+from lattice_exchange.datasets.table import (
+    MISSING_CATEGORY,
+    ColumnNames,
+    build_file_error,
+    find_missing_labels,
+)
+from lattice_exchange.embedding.image_directory import ImageDirectory
+
+# In each list, the first name that the sheet has applies. A file name is no record ID, because
+# cameras reuse names and users rename files.
+_RECORD_COLUMN_NAMES = ("record_id", "image_id", "isic_id", "sop_instance_uid")
+_FILE_COLUMN_NAMES = (
+    *("path", "file_path", "image_path"),
+    *("file", "file_name", "image_file", "image_name", "image"),
+)
+_GROUP_COLUMN_NAMES = ("group", "groups", "subgroup")
+
+
+class ImageRecord(NamedTuple):
+    """An image file, and its cells in the sheet. A column that the sheet lacks is None."""
+
+    file: str
+    record_id: str | None = None
+    patient_id: str | None = None
+    label: str | None = None
+    group: str | None = None
+
+
+def read_label_sheet(
+    path: Path, columns: ColumnNames, file_column: str | None
+) -> list[ImageRecord]:
+    """Return the data rows. Their `file` is the cell of `file_column`, or else the record ID."""
+    file_names = (file_column,) if file_column else _FILE_COLUMN_NAMES
+    group_names = (columns.group,) if columns.group else _GROUP_COLUMN_NAMES
+    names = (*_RECORD_COLUMN_NAMES, *file_names, "patient_id", "label", *group_names)
+    sheet = Sheet(path, names, replace(columns, group=None))
+
+    def find_column(candidates: Sequence[str]) -> str | None:
+        return next(filter(sheet.has_column, candidates), None)
+
+    record_name, file_name, group_name = map(
+        find_column, (_RECORD_COLUMN_NAMES, file_names, group_names)
+    )
+    if not sheet.has_column("label"):
+        raise build_file_error(describe_missing_column("label", columns))
+    if columns.group and not group_name:
+        raise build_file_error(describe_missing_column("group", columns))
+    if not (file_name := file_name or (None if file_column else record_name)):
+        expected_names = file_names if file_column else (*_RECORD_COLUMN_NAMES, *file_names)
+        raise build_file_error(
+            f"found no column that names the images ({', '.join(expected_names)}): "
+            "set `file_column` or `record_column`"
+        )
+    labels, absent = sheet.get_texts("label"), [None] * sheet.row_count
+    return list(
+        map(
+            ImageRecord,
+            sheet.get_texts(file_name).tolist(),
+            sheet.get_ids(record_name).tolist() if record_name else absent,
+            sheet.get_ids("patient_id").tolist() if sheet.has_column("patient_id") else absent,
+            np.where(find_missing_labels(labels), MISSING_CATEGORY, labels).tolist(),
+            sheet.get_texts(group_name).tolist() if group_name else absent,
+        )
+    )
+
+
+def match_rows(
+    rows: Sequence[ImageRecord], directory: ImageDirectory, report_problem: Callable[[str], None]
+) -> tuple[list[ImageRecord], list[str]]:
+    """Return the complete `rows` with the paths of their files, and the files that no row names.
+
+    Each other row is reported, unless it is an exact repeat.
+    """
+    row_numbers: dict[ImageRecord, int] = {}
+    unlisted_files = set(directory.files)
+    for row_number, row in enumerate(rows, start=1):
+        files = directory.find_files(row.file)
+        subject = f"data row {row_number} ({row.file!r})"
+        if len(files) != 1:
+            cause = f"matches {format_names(files)}" if files else "matches no image file"
+            report_problem(f"{subject} {cause}")
+            continue
+        unlisted_files.discard(files[0])
+        names = ("record_id", "patient_id", "label")
+        if missing_names := [name for name in names if getattr(row, name) == MISSING_CATEGORY]:
+            report_problem(f"{subject} has no {' and no '.join(missing_names)}")
+        else:
+            row_numbers.setdefault(row._replace(file=files[0]), row_number)
+    file_counts = Counter(record.file for record in row_numbers)
+    for record, row_number in row_numbers.items():
+        if file_counts[record.file] > 1:
+            report_problem(f"data row {row_number} contradicts another row for {record.file!r}")
+    return [x for x in row_numbers if file_counts[x.file] == 1], sorted(unlisted_files)
