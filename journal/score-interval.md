@@ -35,12 +35,29 @@ The first guess, too little optimism from stacking, was wrong: most misses were 
 For CIFAR-100's sensitivity, which has few positives, the score dropped by 4.3 points on new rows, and the optimism is now 1.0. A likely cause is
 that only favorable validation sets give a sale. The interval still held on 95% of 39.
 
-A sensitivity quote scores the rows three more times. Its width now depends on the ROC curve near the operating point; what that adds to the
-labels that unpaid quotes reveal was not measured.
-
 ## On other markets
 
 The [published figures](../docs/delivered-model.md#measured-coverage) are for two new seeds. With an unfinished third, there were 338 purchases.
 The old interval held on 93% of them and the new one on 94%, at a mean width of 8.7 and 6.9 points. So most of the earlier 84% was the measurement's own noise.
 CIFAR-100 rose from 81% to 97% of 32, and the lowest set was binary CIFAR-10, with 86% and 85% of 59.
-Subgroup intervals, which did not change, held on 94% of 1,198, but for sensitivity on 82% of 118. They still use the factor of 1.6, as does `deliverable_interval`.
+Subgroup intervals, which did not change, held on 94% of 1,198, but for sensitivity on 82% of 118. They used the factor of 1.6, as did `deliverable_interval`.
+
+## The threshold of sensitivity
+
+The benchmark has only a specificity of 0.95, which hid a larger fault. I fixed three scikit-learn models for each image set (logistic on 6,000 rows as
+the delivered one; logistic or a forest on 500 as the current one), and drew 60 to 150 pairs of validation and test sets for each specificity.
+Nothing is fitted on the validation rows, so this measures the sampling error alone.
+
+| Coverage, percent, at a specificity of | 0.8 | 0.95 | 0.99 | 0.999 |
+| --- | --- | --- | --- | --- |
+| Subgroups, three binary tasks not used for the choice: factor of 1.6 | 84-95 | 71-90 | 45-69 | 20-55 |
+| **Equal shift in log odds** | 89-98 | 93-100 | 94-99 | 88-100 |
+| `deliverable_interval`, all seven tasks: factor of 1.6 | 90 | 80 | 65 | 54 |
+| **Equal shift in log odds** | 95 | 97 | 96 | 96 |
+| Score, all seven tasks: the empirical ROC curve within Wilson's interval of the specificity | 93 | 92 | 90 | 68 |
+| **Equal shift in log odds** | 93 | 95 | 97 | 96 |
+
+The threshold's error depends on the negative rows above it, and the factor counted positive rows. The empirical curve ends at the highest negative row, so it
+fails once that is the threshold. A binormal curve has too light tails: its subgroup coverage was 72 to 93% at 0.999. One function now serves all three intervals,
+and reads nothing of the unsold model but its score. The score's interval became wider: 17 points for 13 at 0.95, and 28 for 20 at 0.99.
+One of the 24 subgroup cells that guided the choice stayed low: MedNIST with a forest at 0.99, 79%.

@@ -1,11 +1,14 @@
 """The interval of `delivered_score` holds on new rows, over many validation sets."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import apply_layers, compute_softmax
 from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
+from lattice_exchange.valuation.estimation.breakdown import Breakdown
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.types import TaskData
 from testing.in_process_market import GaussianClasses, InProcessMarket
@@ -55,3 +58,33 @@ def test_interval_holds_for_sensitivity(separation, specificity, classes):
 
     assert np.mean((lower <= scores) & (scores <= upper)) >= 0.8
     assert np.min(upper - lower) > 1
+
+
+def measure_group_gains(specificity, row_count, random):
+    """Return the sensitivity gains of a better model on two subgroups, and their intervals."""
+    labels = np.repeat([0, 1], row_count // 2)
+    logits = np.zeros((2, 2, row_count), np.float32)
+    logits[:, 1] = np.outer([3.0, 4.5], labels) + random.normal(size=(2, row_count))
+    logits[:, 1] += random.normal(size=row_count)
+    task = SimpleNamespace(
+        scorer=Scorer.from_sorted_labels(labels, "sensitivity", OperatingPoint(1, specificity)),
+        class_count=2,
+        validation_groups=np.arange(row_count) % 2,
+        baseline_probabilities=[np.exp(logits[0])],
+        design_effect=1.0,
+        current_model=None,
+    )
+    breakdown = Breakdown.from_task(task, np.ones(row_count, bool))
+    gains = breakdown.measure_gains(logits[1])
+    return np.array([gains, *breakdown.compute_intervals(gains)])[:, -2:]
+
+
+@pytest.mark.parametrize("specificity", [0.8, 0.95, 0.99, 0.999])
+def test_subgroup_intervals_hold_at_each_specificity(specificity):
+    random, is_covered = np.random.default_rng(0), []
+    for _ in range(300):
+        _, lower, upper = measure_group_gains(specificity, 2_000, random)
+        gains = measure_group_gains(specificity, 3_000, random)[0]
+        is_covered.append((lower <= gains) & (gains <= upper))
+
+    assert 0.85 <= np.mean(is_covered) < 1

@@ -4,13 +4,16 @@ A delivered gain's interval follows from the rounded gain and the buyer's own da
 nothing more of the unsold model. journal/readable-quote.md compares the alternatives.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
+from scipy.special import expit, logit
 
 from lattice_exchange.models.kernels import compute_probabilities
+from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.api_quotes import DeliveredGain
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import RANKING_METRICS
@@ -22,8 +25,6 @@ from lattice_exchange.valuation.tasks.subsets import SubsetScorer, split_by_kind
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 NEW_ROW_COUNT = 3_000
-# Sensitivity also varies with its threshold, which multiplies its standard error by this.
-THRESHOLD_FACTOR = 1.6
 _NORMAL_QUANTILE = 1.645
 # Between two models' errors on one class. It is about 0.4 for the baseline, and may be lower.
 _ERROR_CORRELATION = 0.3
@@ -43,6 +44,7 @@ class Breakdown:
         current_scores: Those of the same predictions, or else `baseline_scores`.
         effective_row_counts: A proportion of this many rows varies as much as the difference
             between the subset's score on the validation rows and on new rows.
+        variance_factor: That of `compute_variance_factor`.
     """
 
     scorer: SubsetScorer
@@ -50,6 +52,7 @@ class Breakdown:
     current_score: float | None
     current_scores: FloatArray
     effective_row_counts: FloatArray
+    variance_factor: float
 
     @classmethod
     def from_task(cls, task: PreparedTask, is_distinct: BoolArray) -> Self:
@@ -58,9 +61,10 @@ class Breakdown:
             task.scorer, task.class_count, task.validation_groups, is_distinct
         )
         baseline = np.mean([*map(scorer.compute_scores, task.baseline_probabilities)], axis=0)
-        row_counts = _compute_effective_row_counts(scorer) / task.design_effect
+        variance_factor = compute_variance_factor(task)
+        row_counts = _compute_effective_row_counts(scorer) / variance_factor
         if (current := task.current_model) is None:
-            return cls(scorer, baseline, None, baseline, row_counts)
+            return cls(scorer, baseline, None, baseline, row_counts, variance_factor)
         one_hot = np.eye(task.class_count, dtype=np.float32)[:, current.predictions]
         values = current.scores.T if task.scorer.metric in RANKING_METRICS else one_hot
         score = task.scorer.compute_score(values, is_normalized=True)
@@ -69,7 +73,7 @@ class Breakdown:
             scorer.compute_scores(values, is_normalized=True),
             scorer.compute_scores(one_hot),
         )
-        return cls(scorer, baseline, score, subset_scores, row_counts)
+        return cls(scorer, baseline, score, subset_scores, row_counts, variance_factor)
 
     def compute_pooled_gains(self, estimate: Estimate) -> tuple[dict[int, float], dict[int, float]]:
         """Return the gains of pooled training over the baseline, by class and by subgroup."""
@@ -89,8 +93,7 @@ class Breakdown:
         """Return the ends of the 90% intervals on new rows (Newcombe, 1998, for paired rows)."""
         gains, current = np.rint(gains), self.current_scores
         (current_down, current_up), (down, up) = (
-            compute_wilson_margins(np.clip(scores, 0, 100), self.effective_row_counts)
-            for scores in (current, current + gains)
+            self._compute_margins(np.clip(scores, 0, 100)) for scores in (current, current + gains)
         )
         lower = gains - _subtract_errors(down, current_up)
         upper = gains + _subtract_errors(up, current_down)
@@ -122,6 +125,14 @@ class Breakdown:
         ]
         return split_by_kind(items)
 
+    def _compute_margins(self, scores: FloatArray) -> tuple[FloatArray, FloatArray]:
+        is_group = [subset.is_group for subset in self.scorer.subsets]
+        down, up = np.hypot(
+            compute_wilson_margins(scores, self.effective_row_counts),
+            compute_threshold_margins(self.scorer.scorer, scores, self.variance_factor) * is_group,
+        )
+        return down, up
+
 
 def get_repeated_rows(session: TaskSession) -> BoolArray:
     """Return the cached result of `find_repeated_rows`."""
@@ -136,15 +147,34 @@ def build_breakdown(session: TaskSession) -> Breakdown:
 
 
 def _compute_effective_row_counts(subset_scorer: SubsetScorer) -> FloatArray:
-    whole, variances = subset_scorer.scorer, []
-    for subset, scorer in zip(subset_scorer.subsets, subset_scorer.scorers, strict=True):
+    variances = []
+    for scorer in subset_scorer.scorers:
         variance = float(scorer.row_weights @ scorer.row_weights)
         if scorer.metric == "auroc":  # A row also moves the ranks of the other classes' rows.
             variance *= _RANK_VARIANCE_RATIO / (1 - 1 / len(scorer.class_slices)) ** 2
-        elif subset.is_group and whole.metric == "sensitivity":
-            variance += (THRESHOLD_FACTOR**2 - 1) / np.count_nonzero(whole.row_weights)
         variances.append(variance)
-    return np.asarray(1 / (np.array(variances) * (1 + len(whole.labels) / NEW_ROW_COUNT)))
+    return np.asarray(1 / np.array(variances))
+
+
+def compute_variance_factor(task: PreparedTask) -> float:
+    """Return the variance of a score's change on new rows, over its own on independent rows."""
+    return task.design_effect * (1 + len(task.scorer.labels) / NEW_ROW_COUNT)
+
+
+def compute_threshold_margins(
+    scorer: Scorer, scores: FloatArray | float, variance_factor: float
+) -> FloatArray:
+    """Return the points that `scores` fall and rise within the threshold's 90% interval.
+
+    Only sensitivity has a threshold. Its log odds change by as much as those of the specificity.
+    """
+    shift = 0.0
+    if (point := scorer.operating_point) is not None:
+        count = int(np.count_nonzero(scorer.labels != point.positive_class))
+        share = math.ceil(point.specificity * count) / (count + 1)
+        shift = _NORMAL_QUANTILE * math.sqrt(variance_factor / (count * share * (1 - share)))
+    log_odds = logit(np.clip(scores, 0, 100) / 100)
+    return np.diff([100 * expit(log_odds + x) for x in (-shift, 0, shift)], axis=0)
 
 
 def compute_wilson_margins(

@@ -1,7 +1,6 @@
 """The gain and the score to expect from a delivered model on new rows."""
 
 import math
-from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -9,10 +8,9 @@ import numpy as np
 from lattice_exchange.models.kernels import compute_probabilities
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.specs import OperatingPoint
 from lattice_exchange.valuation.estimation.breakdown import (
-    NEW_ROW_COUNT,
-    THRESHOLD_FACTOR,
+    compute_threshold_margins,
+    compute_variance_factor,
     compute_wilson_margins,
 )
 from lattice_exchange.valuation.estimation.session import TaskSession
@@ -50,66 +48,40 @@ def predict_delivered_intervals(
     probabilities = compute_probabilities(fusion.logits)[0]
     values = scorer.score_rows(probabilities)
     standard_error = _estimate_standard_error(scorer, values - baseline, len(probabilities))
-    standard_error *= math.sqrt(task.design_effect)
-    if scorer.metric == "sensitivity":
-        standard_error *= THRESHOLD_FACTOR
-    variance_factor = 1 + len(values) / NEW_ROW_COUNT
+    variance_factor = compute_variance_factor(task)
     half_width = _STANDARD_ERROR_COUNT * standard_error * math.sqrt(variance_factor)
     expected_gain = fusion.gain - fusion.optimism - selection_bias
-    center = expected_gain - _TUNING_BIAS * standard_error
-
+    center = expected_gain - _TUNING_BIAS * standard_error * math.sqrt(task.design_effect)
     score = min(max(task.baseline_score + expected_gain, 0), 100)
-    down, up = _compute_score_margins(
-        scorer, probabilities, values, score, variance_factor * task.design_effect
+    margins, baseline_margins = (
+        compute_threshold_margins(scorer, x, variance_factor) for x in (score, task.baseline_score)
+    )
+    gain_down, gain_up = np.hypot(half_width, np.hypot(margins, baseline_margins[::-1])).tolist()
+    down, up = np.hypot(
+        _compute_score_margins(scorer, len(probabilities), values, score, variance_factor), margins
     )
     # A student can lose nothing, or about twice `distillation_loss`.
     lower = max(score - math.hypot(down, fusion.distillation_loss), 0)
     upper = min(score + up + fusion.distillation_loss, 100)
     return DeliveredIntervals(
-        (center - half_width, center + half_width),
+        (center - gain_down, center + gain_up),
         (math.floor(10 * lower) / 10, math.ceil(10 * upper) / 10),
     )
 
 
 def _compute_score_margins(
-    scorer: Scorer,
-    probabilities: FloatArray,
-    row_values: FloatArray,
-    score: float,
-    variance_factor: float,
-) -> tuple[float, float]:
+    scorer: Scorer, class_count: int, row_values: FloatArray, score: float, variance_factor: float
+) -> tuple[FloatArray, FloatArray]:
     """Return the distances from `score` to the ends of its Wilson interval.
 
     Its row count is that of a proportion with the metric's variance.
     """
     mean = float(row_values @ scorer.row_weights)
-    variance = (_estimate_standard_error(scorer, row_values - mean, len(probabilities)) / 100) ** 2
+    variance = (_estimate_standard_error(scorer, row_values - mean, class_count) / 100) ** 2
     # The variance of one further wrong row keeps the count finite at a score of 100.
     row_weight = float(scorer.row_weights @ scorer.row_weights)
     row_count = (mean * (1 - mean) + row_weight) / (variance + row_weight**2)
-    margins = compute_wilson_margins(np.array(score), np.array(row_count / variance_factor))
-    down, up = np.hypot(margins, _compute_threshold_margins(scorer, probabilities, variance_factor))
-    return float(down), float(up)
-
-
-def _compute_threshold_margins(
-    scorer: Scorer, probabilities: FloatArray, variance_factor: float
-) -> tuple[float, float]:
-    """Return the points that sensitivity falls and rises within its threshold's interval."""
-    if (point := scorer.operating_point) is None:
-        return 0.0, 0.0
-    negative_count = np.count_nonzero(scorer.labels != point.positive_class)
-    down, up = compute_wilson_margins(
-        np.array(100 * point.specificity), np.array(negative_count / variance_factor)
-    )
-    points = (
-        OperatingPoint(point.positive_class, point.specificity + shift / 100)
-        for shift in (float(up), 0.0, -float(down))
-    )
-    lower, center, upper = (
-        replace(scorer, operating_point=x).compute_score(probabilities) for x in points
-    )
-    return center - lower, upper - center
+    return compute_wilson_margins(np.array(score), np.array(row_count / variance_factor))
 
 
 def _estimate_standard_error(scorer: Scorer, differences: FloatArray, class_count: int) -> float:
