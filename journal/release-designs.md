@@ -16,6 +16,8 @@ which left nothing for the proven sketch (0.25) or the first pilots (0.56). One 
 
 ## Method
 
+The code is in commit `aed596b0`. Its generator has since become [the simulated estimate](simulated-estimate.md).
+
 ```sh
 python -m benchmarks.alternatives.releases CORPUS OUTPUT                  # About 2 core-hours
 python -m benchmarks.alternatives.releases CORPUS OUTPUT --split scaling

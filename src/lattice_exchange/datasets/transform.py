@@ -94,6 +94,10 @@ class PublicTransform:
         scales, basis = self._residual_coordinates
         return np.asarray(scales[:, None] * (weights - basis @ (basis.T @ weights)))
 
+    def get_feature_scales(self) -> FloatArray:
+        """Return the factors that standardize the features. A constant feature's is zero."""
+        return self._residual_coordinates[0]
+
     @cached_property
     def _residual_coordinates(self) -> tuple[FloatArray, FloatArray]:
         """Factors that bring features of any unit near 1, and the table's orthonormal basis."""

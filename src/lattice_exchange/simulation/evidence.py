@@ -4,7 +4,7 @@ The noise has the distribution that a seller's node gives it, so the estimator c
 and tested on thousands of sellers without running them. Nothing here is private.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import cast
 
 import numpy as np
@@ -14,6 +14,11 @@ from lattice_exchange.audit.parameters import (
     compute_count_variance,
     compute_noise_parameters,
 )
+from lattice_exchange.mixtures.geometry import MixtureSpace
+from lattice_exchange.mixtures.payload import MixturePayload
+from lattice_exchange.mixtures.release import release_mixture
+from lattice_exchange.models.clipping import TrainingRows
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.privacy.sketch_budget import get_published_rho
 from lattice_exchange.protocol.arrays import FloatArray
@@ -49,6 +54,7 @@ RoundHandler = Callable[[PilotPlan, Participant, RoundRequest, Table, np.random.
 # A patient's lifetime budget for pilots at the default ceiling.
 PILOT_RHO = 0.93
 _MIN_CLASS_ROW_COUNT = 32
+_BLOCK_ROW_COUNT = 2_048
 
 
 def simulate_evidence(
@@ -124,6 +130,31 @@ def simulate_sketch(
         moment_noise_variance=noise.moment_variance,
         credited_row_count=int(tested_counts.sum()),
         sample_counts=counts,
+    )
+
+
+def simulate_mixture(
+    context: MarketContext, table: Table, rho: float, rng: np.random.Generator
+) -> MixturePayload | None:
+    """Return the private mixture of `table`."""
+    row_count, space = len(table[0]), MixtureSpace.from_transform(context.transform)
+    identity = InputMap.decode(b"", context.dimension, residual_scale=1)
+    residuals = table[2] if len(table) == 3 else np.zeros((row_count, space.residual_width))
+
+    def read_blocks() -> Iterator[TrainingRows]:
+        for start in range(0, row_count, _BLOCK_ROW_COUNT):
+            block = slice(start, start + _BLOCK_ROW_COUNT)
+            inputs, labels = identity.map_rows(table[0][block], residuals[block]), table[1][block]
+            yield TrainingRows(inputs, labels, np.ones(len(labels)))
+
+    return release_mixture(
+        read_blocks,
+        space,
+        class_count=context.class_count,
+        public_row_count=row_count,
+        rho=rho,
+        sample_noise=rng.standard_normal,
+        rng=rng,
     )
 
 

@@ -74,7 +74,7 @@ class TaskSession:
         if (key := (stage, mix.key)) not in self._mixes:
             if self.task.weighting == "optimized":
                 mix = self._optimize_weights(mix)
-            predicted = self._include_stored_rows(mix) if is_final else mix
+            predicted = self.include_stored_rows(mix) if is_final else mix
             self._mixes[key] = EstimatedMix(mix, self._get_estimate(predicted, stage))
         return self._mixes[key]
 
@@ -83,7 +83,7 @@ class TaskSession:
         mix = Mix((profile,), (1.0,), len(self.task.train.labels))
         return self._get_estimate(mix, SCREENING_STAGES[self.task.model.kind])
 
-    def _include_stored_rows(self, mix: Mix) -> Mix:
+    def include_stored_rows(self, mix: Mix) -> Mix:
         """Return `mix` with the sellers' whole tables. Optimized weights keep their loss shares."""
         if not any(profile.stored_profile for profile in mix.profiles):
             return mix

@@ -1,1 +1,0 @@
-"""Compares sets of private releases at one budget. See journal/release-designs.md."""

@@ -1,0 +1,1 @@
+"""The private Gaussian mixture of a seller's table, which only simulated estimates read."""

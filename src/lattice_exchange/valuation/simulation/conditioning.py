@@ -1,0 +1,209 @@
+"""Moves drawn rows until their statistics agree with the released ones, up to the noise."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from scipy.linalg import eigh
+from scipy.ndimage import uniform_filter1d
+from scipy.optimize import nnls
+
+from lattice_exchange.mixtures.denoising import denoise_covariance
+from lattice_exchange.mixtures.geometry import clip_rows, sum_groups
+from lattice_exchange.mixtures.payload import Mixture
+from lattice_exchange.models.input_map import get_input_scale
+from lattice_exchange.models.network import compute_softmax, split_layers
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.pilots.models import PilotModel
+from lattice_exchange.valuation.simulation.components import DrawnTable
+from lattice_exchange.valuation.simulation.public_rows import PublicRows
+from lattice_exchange.valuation.statistics.sketch import (
+    clip_inputs,
+    compute_clipping_scales,
+    shrink_symmetric_matrix,
+)
+from lattice_exchange.valuation.types import ReleasedSketch
+
+# A typical linear pilot's clip norm over its rows' norm, and its cost.
+_PILOT_CLIP_RATIO, _PILOT_RHO = 0.4, 0.25
+
+
+def match_sums(public: PublicRows, table: DrawnTable, sketch: ReleasedSketch) -> None:
+    """Condition the model inputs of `table` on each label's sum in `sketch`."""
+    inputs = table.rows[:, : public.coordinates.dimension]
+    sizes = np.bincount(table.labels, minlength=public.class_count)
+    listed = np.flatnonzero((sizes > 0) & (sketch.counts > 0))
+    if not len(listed):
+        return
+    factors = get_input_scale(inputs.shape[1]) * (sizes / np.maximum(sketch.sample_counts, 1))
+    coefficients = (table.labels[:, None] == listed) * compute_clipping_scales(inputs)[:, None]
+    differences = (factors[:, None] * sketch.sums)[listed] - coefficients.T @ inputs
+    variances = (factors**2 * sketch.sum_noise_variance)[listed]
+    left, right = _compute_displacements(table, coefficients, differences, variances, public.bands)
+    inputs += left @ right
+
+
+def match_second_moments(tables: Sequence[DrawnTable], sketch: ReleasedSketch) -> None:
+    """Transport each label's model inputs by a denoised common change, plus its own.
+
+    Args:
+        sketch: The sum of the sketches of `tables`.
+    """
+    class_count, dimension = sketch.sums.shape
+    inputs = np.concatenate([table.rows[:, :dimension] for table in tables])
+    labels = np.concatenate([table.labels for table in tables])
+    listed = np.flatnonzero((np.bincount(labels, minlength=class_count) > 1) & (sketch.counts > 0))
+    if not len(listed):
+        return
+    members = [np.flatnonzero(labels == label) for label in listed]
+    factors = get_input_scale(dimension) ** 2 / np.maximum(sketch.sample_counts, 1)
+    variances, clipped = (factors**2 * sketch.moment_noise_variance)[listed], clip_inputs(inputs)
+    changes = factors[listed, None, None] * sketch.second_moments[listed]
+    changes -= [x.T @ x / len(x) for x in (clipped[indices] for indices in members)]
+    sizes = np.array([len(x) for x in members])
+    # A sample's own noise is a part of `changes` that few rows cannot remove.
+    variances += np.mean(clipped**2) ** 2 * dimension / sizes**2 * 0.5 + 1e-12
+    weights = 1 / variances / np.sum(1 / variances)
+    cells = np.concatenate([x.labels + index * class_count for index, x in enumerate(tables)])
+    means = sum_groups(inputs, cells, cells.max() + 1)
+    means = (means / np.maximum(np.bincount(cells), 1)[:, None].astype(np.float32))[cells]
+    inputs -= means
+    scatter = inputs.T @ inputs / len(inputs)
+    common = _denoise_change(
+        np.tensordot(weights, changes, 1), float(weights**2 @ variances), scatter
+    )
+    for indices, change, variance in zip(members, changes, variances, strict=True):
+        block = inputs[indices]
+        source = (block.T @ block + dimension * scatter) / (len(block) + dimension)
+        own = shrink_symmetric_matrix(change - common, variance)
+        inputs[indices] = block @ _compute_transport(source, common + own)
+    inputs += means
+    bounds = np.cumsum([len(table.labels) for table in tables])[:-1]
+    for table, part in zip(tables, np.split(inputs, bounds), strict=True):
+        table.rows[:, :dimension] = part
+
+
+def match_covariance(
+    public: PublicRows, tables: Sequence[DrawnTable], mixtures: Sequence[Mixture]
+) -> None:
+    """Transport the offsets from the centers to the shape of the covariance of `mixtures`."""
+    parts = [(x, float(x.counts.sum())) for x in mixtures if x.covariance is not None]
+    if not parts or not (row_count := sum(len(table.rows) for table in tables)):
+        return
+    total, encode_points = sum(size for _, size in parts), public.coordinates.encode_points
+    released = np.sum([size / total * np.asarray(x.covariance) for x, size in parts], axis=0)
+    released = encode_points(encode_points(released).T)
+    deviation = math.hypot(*(size / total * x.covariance_deviation for x, size in parts))
+    offsets = [table.rows - table.centers[table.components] for table in tables]
+    source = np.sum([x.T @ x for x in offsets], axis=0) / row_count
+    target = denoise_covariance(released, deviation, _regress_covariance(public, released, source))
+    matrix = _compute_transport(source, target * np.trace(source) / np.trace(target) - source)
+    for table, rows in zip(tables, offsets, strict=True):
+        np.matmul(rows, matrix, out=table.rows)
+        table.rows[:] += table.centers[table.components]
+
+
+def _regress_covariance(public: PublicRows, released: FloatArray, source: FloatArray) -> FloatArray:
+    """Return the positive definite combination of known matrices that is nearest to `released`."""
+    priors = [source, *public.source_covariances]
+    for band in public.bands:
+        priors.append(np.zeros_like(source))
+        priors[-1][band, band] = np.diag(source.diagonal()[band])
+    design = np.reshape(priors, (len(priors), -1))
+    gram = (design @ design.T).astype(float)
+    lower = np.linalg.cholesky(gram + np.diag(1e-4 * gram.diagonal() + 1e-12))
+    coefficients = nnls(lower.T, np.linalg.solve(lower, design @ released.ravel()))[0]
+    fitted = (coefficients.astype(np.float32) @ design).reshape(source.shape)
+    variances, axes = eigh(fitted, driver="evd")
+    floors = 0.5 * np.sum(axes * (source @ axes), axis=0)
+    return np.asarray((axes * np.maximum(variances, floors + 1e-4 * floors.mean())) @ axes.T)
+
+
+def match_pilot(public: PublicRows, table: DrawnTable, pilot: PilotModel) -> None:
+    """Treat the linear `pilot` as a point at which the clipped gradient is zero, up to its noise.
+
+    The gradient is linear only in displacements that keep the pilot's logits, so these do.
+    """
+    rows, labels = table.rows, table.labels
+    ((weights, biases),) = split_layers(pilot.parameters, pilot.architecture)
+    weights = np.vstack([weights, public.coordinates.convert_residual_weights(pilot)])
+    listed, targets = np.unique(labels, return_inverse=True)
+    if len(listed) < 2:
+        return
+    weights, biases = weights[:, listed], biases[listed]
+    dimension = public.coordinates.dimension
+    seen = rows.copy()
+    seen[:, :dimension] = clip_inputs(seen[:, :dimension])
+    logits = seen @ weights + biases
+    errors = -compute_softmax(logits, axis=1)
+    errors[np.arange(len(labels)), targets] += 1
+    seen -= seen.mean(axis=0)
+    norms = np.sqrt(np.vecdot(seen, seen))[:, None] + np.float32(1e-6)
+    clip_norm = _PILOT_CLIP_RATIO * float(np.sqrt(np.mean(norms**2)))
+    errors = clip_rows(errors * norms, clip_norm) / norms
+    logits = rows @ np.diff(weights)
+    logits -= logits.mean(axis=0)
+    lift = np.linalg.pinv(logits.T @ logits, 1e-5, hermitian=True) @ (logits.T @ rows)
+    differences = -errors.T @ seen
+    differences -= differences @ np.diff(weights) @ lift
+    variance = (clip_norm * len(rows) / pilot.row_count) ** 2 / (2 * _PILOT_RHO)
+    variances = np.full(len(listed), variance)
+    left, right = _compute_displacements(table, errors, differences, variances, public.bands)
+    rows += left @ (right - right @ np.diff(weights) @ lift)
+
+
+def _compute_displacements(
+    table: DrawnTable,
+    coefficients: FloatArray,
+    differences: FloatArray,
+    variances: FloatArray,
+    bands: Sequence[slice],
+) -> tuple[FloatArray, FloatArray]:
+    """Return two factors of the posterior mean of D, given `coefficients.T @ D = differences`.
+
+    A row of D sums effects of the table, its class, its component and itself. Their variances
+    maximize the likelihood in each of `bands`.
+
+    Args:
+        variances: The noise variance of each row of `differences`.
+    """
+    loads = [
+        sum_groups(coefficients, groups, groups.max() + 1)[groups]
+        for groups in (0 * table.classes, table.classes, table.components)
+    ] + [coefficients]
+    kernels = np.array([coefficients.T.astype(float) @ load for load in loads])
+    traces = np.einsum("kii->k", kernels) + 1e-12
+    effects = np.zeros((len(loads), *differences.shape), np.float32)
+    for band in bands:
+        if not (values := differences[:, band].astype(float)).size:
+            continue
+        energy = np.sum(values**2) / values.shape[1]
+        scales, noise = energy / traces / len(kernels), np.diag(variances + 1e-6 * energy + 1e-12)
+        for _ in range(15):
+            precision = np.linalg.inv(np.tensordot(scales, kernels, 1) + noise)
+            solution = precision @ values
+            effects[:, :, band] = scales[:, None, None] * solution
+            expected = np.tensordot(kernels, precision) * values.shape[1]
+            scales *= np.clip(
+                np.tensordot(kernels, solution @ solution.T) / (expected + 1e-30), 0.2, 5
+            )
+    return np.hstack(loads), effects.reshape(-1, differences.shape[1])
+
+
+def _denoise_change(change: FloatArray, variance: float, covariance: FloatArray) -> FloatArray:
+    """Keep the smooth correction of the eigenvalues of `covariance`, and shrink the remainder."""
+    axes = np.linalg.eigh(covariance)[1]
+    corrections = uniform_filter1d(np.sum(axes * (change @ axes), axis=0), len(axes) // 16 + 1)
+    smooth = (axes * corrections) @ axes.T
+    return np.asarray(smooth + shrink_symmetric_matrix(change - smooth, variance))
+
+
+def _compute_transport(source: FloatArray, change: FloatArray) -> FloatArray:
+    """Return the map of rows from the covariance `source` to `source + change`.
+
+    The variance along any direction changes by a factor of 1/5 to 5.
+    """
+    ridge = 1e-3 * float(np.trace(source)) / len(source) + 1e-9
+    source = (source + ridge * np.eye(len(source))).astype(np.float32)
+    ratios, axes = eigh(change.astype(np.float32), source, check_finite=False)
+    return np.asarray((axes * np.sqrt(np.clip(1 + ratios, 0.2, 5))) @ (axes.T @ source))

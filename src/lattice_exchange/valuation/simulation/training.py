@@ -1,0 +1,50 @@
+"""Trains the buyer's model by the procedure that quotes predict."""
+
+import numpy as np
+
+from lattice_exchange.models.bounded_logistic import train_bounded_logistic
+from lattice_exchange.models.mlp import train_mlp
+from lattice_exchange.models.network import Architecture, compute_softmax
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.tasks.baseline import evaluate_network
+
+_MAX_VALUE_COUNT = 40_000_000
+
+
+def get_row_limit(model: ModelSpec, feature_count: int) -> int:
+    """Return the most rows on which a simulation trains `model`."""
+    unit_factor = max(model.hidden_units / 256, 1) if model.kind == "mlp" else 1
+    return int(_MAX_VALUE_COUNT / (feature_count + 128) / unit_factor)
+
+
+def predict_validation_rows(
+    model: ModelSpec,
+    features: FloatArray,
+    labels: IntArray,
+    row_weights: FloatArray | None,
+    validation_features: FloatArray,
+    rng: np.random.Generator,
+    sample_share: float,
+) -> FloatArray:
+    """Train `model`, and return its probabilities of shape (class_count, validation_row_count).
+
+    Args:
+        features: Standardized float32 rows.
+        labels: Every index up to the largest one occurs.
+        row_weights: They have a mean of 1, and include the class weights.
+        sample_share: `len(features)` over the number of rows that they represent.
+    """
+    class_count, l2_penalty = int(labels.max()) + 1, model.l2_penalty * sample_share
+    if model.kind == "logistic_regression":
+        architecture = Architecture(features.shape[1], 0, class_count)
+        row_weights = np.ones(len(labels)) if row_weights is None else row_weights
+        parameters = train_bounded_logistic(
+            features, labels, row_weights, l2_penalty=l2_penalty
+        ).T.ravel()
+    else:
+        architecture = Architecture(features.shape[1], model.hidden_units, class_count)
+        parameters = train_mlp(
+            architecture, features, labels, l2_penalty=l2_penalty, rng=rng, row_weights=row_weights
+        )
+    return compute_softmax(evaluate_network(architecture, parameters, validation_features))
