@@ -13,6 +13,7 @@ from benchmarks.accuracy.report import MarketResult, format_report, write_plot
 from benchmarks.accuracy.scores import format_scores
 from calibration.corpus.catalogue import load_market
 from calibration.corpus.tasks import list_tasks
+from lattice_exchange.protocol.specs import EstimateKind
 from testing.accuracy.records import read_run
 from testing.accuracy.runs import ResultDirectory, run_cluster, run_projektor
 from testing.accuracy.workload import MARKET_NAMES, SEALED_MARKET_NAMES, build_tasks
@@ -23,6 +24,9 @@ Names = Annotated[list[str] | None, typer.Argument(help="Default: the markets of
 Label = Annotated[str, typer.Option(help="The name under which a run is stored.")]
 Jobs = Annotated[int | None, typer.Option(help="Processes. Default: the CPU count.")]
 Workers = Annotated[int, typer.Option(help="Valuation processes.")]
+Estimate = Annotated[
+    EstimateKind, typer.Option(help="`simulated` appends `-simulated` to the run's label.")
+]
 ReleasePython = Annotated[
     Path | None, typer.Option(help="Run the release that is installed for this interpreter.")
 ]
@@ -39,12 +43,16 @@ def collect_quotes(
     release_python: ReleasePython = None,
     cluster_directory: ClusterDirectory = None,
     workers: Workers = 4,
+    estimate: Estimate = "fast",
 ) -> None:
     """Start a cluster on each market, and store its quotes, rankings and purchases."""
     results, interpreter = ResultDirectory(corpus_directory), release_python or Path(sys.executable)
+    run_label = _build_run_label(label, estimate)
     for name in names or MARKET_NAMES:
-        market, path = load_market(corpus_directory, name), results.get_run_path(label, name)
-        run_cluster(market, build_tasks(market), path, interpreter, workers, cluster_directory)
+        market, path = load_market(corpus_directory, name), results.get_run_path(run_label, name)
+        run_cluster(
+            market, build_tasks(market), path, interpreter, workers, cluster_directory, estimate
+        )
         results.train_weighted_mixes(market, run := read_run(path))
         print(f"{name}: {sum(len(record.failures) for record in run)} failed requests", flush=True)
 
@@ -57,12 +65,16 @@ def score_markets(
     release_python: ReleasePython = None,
     cluster_directory: ClusterDirectory = None,
     workers: Workers = 4,
+    estimate: Estimate = "fast",
 ) -> None:
     """Collect the markets that have no run with the label, and print errors and coverage."""
     directory, names = ResultDirectory(corpus_directory), names or list(SEALED_MARKET_NAMES)
-    if missing := [name for name in names if not directory.get_run_path(label, name).exists()]:
-        collect_quotes(corpus_directory, missing, label, release_python, cluster_directory, workers)
-    print(format_scores([MarketResult(directory, label, (), name) for name in names]))
+    run_label = _build_run_label(label, estimate)
+    if missing := [name for name in names if not directory.get_run_path(run_label, name).exists()]:
+        collect_quotes(
+            corpus_directory, missing, label, release_python, cluster_directory, workers, estimate
+        )
+    print(format_scores([MarketResult(directory, run_label, (), name) for name in names]))
 
 
 @app.command("projektor")
@@ -100,6 +112,10 @@ def print_report(
     print(format_report(results, by_market=by_market))
     if plot is not None:
         write_plot(results, plot)
+
+
+def _build_run_label(label: str, estimate: EstimateKind) -> str:
+    return label if estimate == "fast" else f"{label}-{estimate}"
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Sends the benchmark's requests to a cluster, through the SDK only.
 
 Usage: python -m testing.accuracy.collection MARKET_DIRECTORY TASKS.json OUTPUT.json WORKER_COUNT
+    ESTIMATE
 
 It imports nothing of the corpus, so that an earlier release's interpreter can run it.
 """
@@ -26,10 +27,14 @@ _TIMEOUT_SECONDS = 1_800
 class TaskSession:
     """Sends one task's requests, and fills `record`."""
 
-    def __init__(self, task: BenchmarkTask, client: Client, train_path: Path) -> None:
+    def __init__(
+        self, task: BenchmarkTask, client: Client, train_path: Path, estimate: str = "fast"
+    ) -> None:
         self.record = TaskRecord(task)
         self.task_id: str | None = None
         self._task, self._client, self._train_path = task, client, train_path
+        # An earlier release's SDK has no such argument.
+        self._options = {} if estimate == "fast" else {"estimate": estimate}
 
     def create_task(self) -> None:
         """Upload the task, and set `task_id` unless it is refused."""
@@ -95,7 +100,9 @@ class TaskSession:
         self.record.distances = {seller.seller_id: seller.distance for seller in ranking.sellers}
 
     def _request_quote(self, seller_ids: Mix, **limits: int | None) -> QuoteRecord:
-        quote = self._client.request_quote(self.task_id, seller_ids, require_all=True, **limits)
+        quote = self._client.request_quote(
+            self.task_id, seller_ids, require_all=True, **limits, **self._options
+        )
         sold_weights = {line.seller_id: line.weight for line in quote.lines}
         return QuoteRecord(
             seller_ids=tuple(sorted(sold_weights)) if limits else seller_ids,
@@ -115,7 +122,7 @@ class TaskSession:
 
 
 def collect_run(
-    cluster: LocalCluster, tasks: Sequence[BenchmarkTask], concurrency: int
+    cluster: LocalCluster, tasks: Sequence[BenchmarkTask], concurrency: int, estimate: str = "fast"
 ) -> list[TaskRecord]:
     """Create `tasks`, and request their quotes.
 
@@ -129,6 +136,7 @@ def collect_run(
                     cluster.create_client(task.buyer_id, retry_seconds=_TIMEOUT_SECONDS)
                 ),
                 cluster.market.get_buyer_path(task.buyer_id, "train"),
+                estimate,
             )
             for task in tasks
         ]
@@ -146,7 +154,8 @@ def main() -> None:
     tasks = msgspec.json.decode(tasks_path.read_bytes(), type=list[BenchmarkTask])
     options = ClusterOptions(replica_count=1, node_count=1, worker_count=worker_count)
     with LocalCluster(market_directory, market_directory / "state", options) as cluster:
-        output_path.write_bytes(msgspec.json.encode(collect_run(cluster, tasks, worker_count)))
+        run = collect_run(cluster, tasks, worker_count, estimate=sys.argv[5])
+        output_path.write_bytes(msgspec.json.encode(run))
 
 
 if __name__ == "__main__":

@@ -89,6 +89,7 @@ def run_cluster(
     interpreter: Path,
     worker_count: int,
     cluster_directory: Path | None = None,
+    estimate: str = "fast",
 ) -> None:
     """Send `tasks` to a cluster whose SDK and servers are those of `interpreter`.
 
@@ -103,7 +104,7 @@ def run_cluster(
             market.write_directory(directory, seller_ids)
         tasks_path = Path(temporary_directory) / "tasks.json"
         tasks_path.write_bytes(msgspec.json.encode(tasks))
-        arguments = [directory, tasks_path, output_path.resolve(), str(worker_count)]
+        arguments = [directory, tasks_path, output_path.resolve(), str(worker_count), estimate]
         command = [interpreter, "-m", "testing.accuracy.collection", *arguments]
         subprocess.run(command, cwd=_REPOSITORY_DIRECTORY, check=True)
 

@@ -20,6 +20,7 @@ from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.tampering import change_committed_record
 from testing.clusters import (
+    admit_new_buyer,
     create_buyer_task,
     create_test_cluster,
     reissue_commitment,
@@ -147,6 +148,39 @@ def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, 
         page.get_by_role("link", name="Download the model").click()
     assert load_estimator(download.value.path()).n_features_in_ == 32
     expect(page.get_by_role("heading", level=1)).to_contain_text("settled")
+
+
+def test_buyer_simulates_a_quote_and_cancels_a_simulation(cluster, page):
+    buyer_id = admit_new_buyer(cluster)
+    with cluster.create_client(buyer_id) as client:
+        fast = client.request_quote(create_buyer_task(cluster, client), ["s0001"])
+        sign_in(page, cluster.state.buyer_api_keys[buyer_id])
+        page.goto(f"/console/quotes/{fast.quote_id}")
+
+        page.get_by_role("button", name="Simulate training").click()
+
+        expect(page.get_by_role("main")).to_contain_text("the simulated gain is")
+        quote = client.get_quote(page.url.rpartition("/")[2])
+    assert quote.estimate == "simulated"
+    expect(page.get_by_role("main")).to_contain_text(f"gain is {quote.predicted_gain:+.1f}")
+    expect(page.get_by_role("button", name=f"Pay {format_cents(fast.price_cents)}")).to_be_visible()
+    points = page.get_by_role("img", name="Learning curve").locator("circle")
+    assert points.count() == len(quote.learning_curve) > 1
+
+    page.goto("/console/tasks/new")
+    page.locator("[name=kind]").select_option("mlp")
+    page.get_by_label("Hidden units").fill("16, 1024, 1024")
+    for label, split in [("Training set", "train"), ("Validation set", "validation")]:
+        page.get_by_label(label).set_input_files(cluster.market.get_buyer_path("b0000", split))
+    page.get_by_role("button", name="Create task").click()
+    expect(page.get_by_role("main")).to_contain_text("MLP with 16 + 1024 + 1024 units")
+    page.get_by_role("button", name="Rank all sellers").click()
+    expect(page.get_by_role("main")).to_contain_text("not for yours")
+    page.get_by_label("s0001").check()
+    page.get_by_role("button", name="Quote the selected sellers").click()
+    expect(page.get_by_role("progressbar")).to_have_attribute("value", re.compile(r"0\.\d+"))
+    page.get_by_role("button", name="Cancel").click()
+    expect(page.get_by_role("heading", level=1)).to_contain_text("cancelled")
 
 
 def test_invalid_upload_shows_its_cause_and_keeps_the_form(cluster, page, tmp_path):

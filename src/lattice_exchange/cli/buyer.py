@@ -3,6 +3,7 @@
 import json
 import sys
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import Annotated, Literal
@@ -21,8 +22,19 @@ from lattice_exchange.cli.file_options import (
     GroupColumnOption,
     LabelColumnOption,
 )
+from lattice_exchange.cli.model_options import (
+    BoostingOption,
+    HiddenUnitsOption,
+    parse_boosting_options,
+)
 from lattice_exchange.cli.option_checks import is_option_given
-from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
+from lattice_exchange.cli.output import (
+    JsonOption,
+    print_result,
+    print_statement,
+    show_progress,
+    show_share_progress,
+)
 from lattice_exchange.client import (
     Client,
     Provenance,
@@ -36,8 +48,17 @@ from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.protocol.api_payments import Credit
 from lattice_exchange.protocol.api_quotes import Ranking
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.explanations import describe_ranked_model
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.protocol.specs import ClassWeight, Metric, ModelKind, ModelSpec, Weighting
+from lattice_exchange.protocol.specs import (
+    ClassWeight,
+    EstimateKind,
+    Metric,
+    ModelKind,
+    ModelSpec,
+    Weighting,
+    parse_hidden_units,
+)
 
 app = typer.Typer(callback=store_connection_options)
 
@@ -92,7 +113,8 @@ def create_task(
     train: Annotated[Path, typer.Option(help="An NPZ, NPY, CSV or Parquet file.")],
     validation: Annotated[Path, typer.Option(help="The rows on which gains are measured.")],
     model: ModelKind = _DEFAULT_MODEL.kind,
-    hidden_units: int = _DEFAULT_MODEL.hidden_units,
+    hidden_units: HiddenUnitsOption = str(_DEFAULT_MODEL.hidden_units),
+    boosting: BoostingOption = None,
     l2_penalty: float = _DEFAULT_MODEL.l2_penalty,
     class_weight: Annotated[
         ClassWeight | None, typer.Option(help="Default: rows count equally.")
@@ -119,11 +141,18 @@ def create_task(
     """Upload a training set, a validation set and a model specification."""
     if model != "mlp" and is_option_given(context, "hidden_units"):
         raise LatticeError(ErrorCode.INVALID_REQUEST, "--hidden-units needs --model mlp")
+    model_spec = ModelSpec(
+        model,
+        **parse_hidden_units(hidden_units),
+        l2_penalty=l2_penalty,
+        class_weight=class_weight,
+        boosting=parse_boosting_options(boosting) if boosting else msgspec.UNSET,
+    )
     with show_progress("Uploading the task"):
         task = connect_client(context, Client).create_task(
             train=train,
             validation=validation,
-            model=ModelSpec(model, hidden_units, l2_penalty, class_weight),
+            model=model_spec,
             label_groups=parse_label_groups(label_groups or ()),
             metric=metric,
             positive_label=positive_label,
@@ -177,27 +206,52 @@ def request_quote(
     require_all: Annotated[
         bool, typer.Option("--require-all", help="Fail instead of returning a partial quote.")
     ] = False,
+    estimate: Annotated[
+        EstimateKind, typer.Option(help="`simulated` trains your model, for the same price.")
+    ] = "fast",
     submit: SubmitOption = False,
     id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Request a signed quote for a named mix, or search for the best mix."""
     client = connect_client(context, Client)
-    with show_progress("Valuing"):
-        result = (client.submit_quote_job if submit else client.request_quote)(
+    with show_share_progress("Valuing") as on_progress:
+        request_now = partial(client.request_quote, on_progress=on_progress)
+        result = (client.submit_quote_job if submit else request_now)(
             task_id,
             seller_ids,
             max_seller_count=max_seller_count,
             budget_cents=budget_cents,
             require_all=require_all,
             excluded_seller_ids=excluded_seller_ids or (),
+            estimate=estimate,
         )
     if id_only:
         print(result.quote_id if isinstance(result, Quote) else result.job_id)
     elif isinstance(result, Quote):
         _print_valuation(result, as_json=as_json)
+        if result.estimate == "fast" and result.lines and not as_json:
+            print(
+                f"\nTo simulate training before you pay: lattice buyer simulate {result.quote_id}"
+            )
     else:
         print_result(result, as_json=as_json, text_fields=("job_id", "status"))
+
+
+@app.command("simulate")
+def simulate_quote(
+    context: typer.Context,
+    quote_id: str,
+    id_only: IdOnlyOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Train your model on simulated tables of a quote's sellers, and print a new quote."""
+    with show_share_progress("Simulating") as on_progress:
+        quote = connect_client(context, Client).simulate_quote(quote_id, on_progress=on_progress)
+    if id_only:
+        print(quote.quote_id)
+    else:
+        _print_valuation(quote, as_json=as_json)
 
 
 @app.command("show-quote")
@@ -209,9 +263,16 @@ def show_quote(context: typer.Context, quote_id: str, as_json: JsonOption = Fals
 @app.command("wait")
 def wait_for_job(context: typer.Context, job_id: str, as_json: JsonOption = False) -> None:
     """Wait for a submitted quote or ranking, and print it."""
-    with show_progress("Valuing"):
-        result = connect_client(context, Client).wait_for_job(job_id)
+    with show_share_progress("Valuing") as on_progress:
+        result = connect_client(context, Client).wait_for_job(job_id, on_progress=on_progress)
     _print_valuation(result, as_json=as_json)
+
+
+@app.command("cancel")
+def cancel_job(context: typer.Context, job_id: str, as_json: JsonOption = False) -> None:
+    """Cancel a submitted quote or ranking, unless it has finished."""
+    job = connect_client(context, Client).cancel_job(job_id)
+    print_result(job, as_json=as_json, text_fields=("job_id", "status"))
 
 
 @app.command("pay")
@@ -411,6 +472,8 @@ def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:
     elif isinstance(valuation, Quote):
         print(valuation)
     else:
+        if valuation.ranked_model:
+            print(describe_ranked_model(valuation.ranked_model))
         print_result(valuation, as_json=False, text_fields=("current_score", "free_score"))
         columns = ("seller_id", "delivered_score", "price_cents", "priced_gain", "predicted_gain")
         print_result(valuation.sellers, as_json=False, text_fields=columns)

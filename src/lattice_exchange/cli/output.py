@@ -103,6 +103,13 @@ def show_progress(description: str) -> Iterator[ProgressCallback]:
         yield update_progress
 
 
+@contextmanager
+def show_share_progress(description: str) -> Iterator[Callable[[float], None]]:
+    """Like `show_progress`, for a finished share from 0 to 1."""
+    with show_progress(description) as update_progress:
+        yield lambda share: update_progress(round(100 * share), 100)
+
+
 def _get_field(fields: Mapping[str, object], name: str) -> object:
     """Return a field, as a date if it is a Unix time."""
     value = fields.get(name)

@@ -3,10 +3,10 @@
 import asyncio
 import time
 import uuid
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from numbers import Real
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from lattice_exchange.client.base import AccountHolderClient
 from lattice_exchange.client.current_model import (
@@ -18,11 +18,17 @@ from lattice_exchange.client.errors import (
     AccessError,
     InputError,
     OutcomeUnknownError,
-    UnavailableError,
-    build_error,
     classify_errors,
 )
 from lattice_exchange.client.estimators import build_model_spec, load_estimator
+from lattice_exchange.client.jobs import (
+    ProgressCallback,
+    get_signed_quote,
+    poll_job,
+    run_quote_job,
+    run_quote_job_async,
+)
+from lattice_exchange.client.polling import DEFAULT_WAIT_SECONDS, LAST_RESPONSE_SECONDS, poll_state
 from lattice_exchange.client.provenance import Provenance, verify_provenance
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
 from lattice_exchange.client.transport import limit_call_time
@@ -43,17 +49,9 @@ from lattice_exchange.protocol.api_quotes import (
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.protocol.specs import Metric, ModelSpec, Weighting
+from lattice_exchange.protocol.specs import EstimateKind, Metric, ModelSpec, Weighting
 
-StateT = TypeVar("StateT", ValuationJob, Delivery)
-
-# Longer than an escrow hold, so that a payment always reaches its final state first.
-DEFAULT_WAIT_SECONDS = 900.0
 LONG_POLL_SECONDS = 10
-# How long the last response of a wait may take beyond that wait's `timeout_seconds`.
-LAST_RESPONSE_SECONDS = 3.0
-_MIN_POLL_SECONDS = 0.1
-_MAX_POLL_SECONDS = 2.0
 
 
 class Client(AccountHolderClient):
@@ -156,6 +154,8 @@ class Client(AccountHolderClient):
         budget_cents: int | None = None,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
+        estimate: EstimateKind = "fast",
+        on_progress: ProgressCallback | None = None,
     ) -> Quote:
         """Value the mix `seller_ids`, or search for the best mix if a limit is set.
 
@@ -166,6 +166,9 @@ class Client(AccountHolderClient):
             budget_cents: The highest price, after credit, that the search may reach.
             require_all: Raise `seller_unavailable` instead of returning a partial quote.
             excluded_seller_ids: Sellers to leave out.
+            estimate: `simulated` trains the task's model on tables drawn from the sellers'
+                evidence, which takes seconds. The mix and the price are those of `fast`.
+            on_progress: Called with the finished share of a simulation, from 0 to 1.
         """
         request = _build_quote_request(
             task,
@@ -174,8 +177,20 @@ class Client(AccountHolderClient):
             budget_cents,
             require_all,
             excluded_seller_ids,
+            estimate,
         )
+        if estimate == "simulated":
+            return self._verify_quote(run_quote_job(self._transport, request, on_progress))
         return self._verify_quote(self._transport.call_route(api_routes.CREATE_QUOTE, request))
+
+    def simulate_quote(
+        self, quote: Quote | str, *, on_progress: ProgressCallback | None = None
+    ) -> Quote:
+        """Return a new, simulated quote for the sellers that `quote` named or its search chose."""
+        quote = self.get_quote(quote) if isinstance(quote, str) else quote
+        with classify_errors():
+            request = quote.build_simulation_request()
+        return self._verify_quote(run_quote_job(self._transport, request, on_progress))
 
     async def request_quote_async(
         self,
@@ -186,6 +201,8 @@ class Client(AccountHolderClient):
         budget_cents: int | None = None,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
+        estimate: EstimateKind = "fast",
+        on_progress: ProgressCallback | None = None,
     ) -> Quote:
         """Like `request_quote`, for asyncio. Concurrent calls need no threads."""
         request = _build_quote_request(
@@ -195,8 +212,12 @@ class Client(AccountHolderClient):
             budget_cents,
             require_all,
             excluded_seller_ids,
+            estimate,
         )
-        signed = await self._transport.call_route_async(api_routes.CREATE_QUOTE, request)
+        if estimate == "simulated":
+            signed = await run_quote_job_async(self._transport, request, on_progress)
+        else:
+            signed = await self._transport.call_route_async(api_routes.CREATE_QUOTE, request)
         if self._public_key is None:
             await asyncio.to_thread(self.get_public_key)
         return self._verify_quote(signed)
@@ -225,6 +246,7 @@ class Client(AccountHolderClient):
         budget_cents: int | None = None,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
+        estimate: EstimateKind = "fast",
         idempotency_key: str | None = None,
     ) -> ValuationJob:
         """Start `request_quote` as a job that survives the loss of the client or of a node."""
@@ -235,6 +257,7 @@ class Client(AccountHolderClient):
             budget_cents,
             require_all,
             excluded_seller_ids,
+            estimate,
         )
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), quote=request)
         return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
@@ -255,19 +278,21 @@ class Client(AccountHolderClient):
         """Return the current state of a submitted job."""
         return self._transport.call_route(api_routes.GET_VALUATION, job_id=_get_id(job, "job_id"))
 
+    def cancel_job(self, job: ValuationJob | str) -> ValuationJob:
+        """Stop a pending job, and return its final state. A finished job keeps its result."""
+        job_id = _get_id(job, "job_id")
+        return self._transport.call_route(api_routes.CANCEL_VALUATION, job_id=job_id)
+
     def wait_for_job(
-        self, job: ValuationJob | str, *, timeout_seconds: float = DEFAULT_WAIT_SECONDS
+        self,
+        job: ValuationJob | str,
+        *,
+        timeout_seconds: float = DEFAULT_WAIT_SECONDS,
+        on_progress: ProgressCallback | None = None,
     ) -> Quote | Ranking:
         """Return the result of a submitted job, or raise its error."""
-        finished = _poll_state(lambda: self.get_job(job), ("succeeded", "failed"), timeout_seconds)
-        match finished:
-            case ValuationJob(quote=SignedDocument() as signed):
-                return self._verify_quote(signed)
-            case ValuationJob(ranking=Ranking() as ranking):
-                return ranking
-            case ValuationJob(error=error) if error is not None:
-                raise build_error(error.code, error.message)
-        raise LatticeError(ErrorCode.INTERNAL_ERROR, f"job {finished.job_id} has no result")
+        finished = poll_job(self._transport, _get_id(job, "job_id"), timeout_seconds, on_progress)
+        return finished.ranking or self._verify_quote(get_signed_quote(finished))
 
     def settle_quote(
         self,
@@ -349,7 +374,7 @@ class Client(AccountHolderClient):
     ) -> Delivery:
         """Wait until a settled payment's model is `delivered`, or has `failed` and is refunded."""
         final_statuses = ("delivered", "failed")
-        return _poll_state(lambda: self.get_delivery(payment), final_statuses, timeout_seconds)
+        return poll_state(lambda: self.get_delivery(payment), final_statuses, timeout_seconds)
 
     def download_model(self, payment: Payment | str, path: str | Path) -> Delivery:
         """Wait for delivery, then write the model to `path`. Read it with `load_estimator`."""
@@ -381,22 +406,6 @@ class Client(AccountHolderClient):
         return verify_quote(signed, self.get_public_key())
 
 
-def _poll_state(
-    get_state: Callable[[], StateT], final_statuses: tuple[str, ...], timeout_seconds: float
-) -> StateT:
-    """Poll at a tenth of the elapsed time, so that the wait ends at most that much late."""
-    start_time = time.monotonic()
-    with limit_call_time(timeout_seconds + LAST_RESPONSE_SECONDS):
-        while (state := get_state()).status not in final_statuses:
-            if (elapsed_seconds := time.monotonic() - start_time) >= timeout_seconds:
-                raise UnavailableError(
-                    ErrorCode.UNAVAILABLE,
-                    f"the status is still {state.status} after {timeout_seconds=}",
-                )
-            time.sleep(min(max(elapsed_seconds / 10, _MIN_POLL_SECONDS), _MAX_POLL_SECONDS))
-    return state
-
-
 def _build_unresolved_error(payment: Payment, cause: str) -> OutcomeUnknownError:
     return OutcomeUnknownError(
         ErrorCode.OUTCOME_UNKNOWN,
@@ -420,6 +429,7 @@ def _build_quote_request(
     budget_cents: int | None,
     require_all: bool,
     excluded_seller_ids: Iterable[str],
+    estimate: EstimateKind = "fast",
 ) -> QuoteRequest:
     return _SparseQuoteRequest(
         _get_id(task, "task_id"),
@@ -428,6 +438,7 @@ def _build_quote_request(
         budget_cents,
         require_all,
         frozenset(_list_seller_ids(excluded_seller_ids) or ()),
+        estimate,
     )
 
 

@@ -106,7 +106,9 @@ def _list_line_rows(quote: Quote) -> list[_Row]:
 
 def _list_pooled_rows(quote: Quote) -> list[_Row]:
     predicted, offered = (quote.predicted_gain, quote.gain_interval), quote.get_offered_gain()
+    curve = "; ".join(f"{row_count:,}: {gain:+.1f}" for row_count, gain in quote.learning_curve)
     rows = [
+        ("Estimate", quote.estimate),
         ("Baseline", f"{quote.baseline_score:.1f}% on your rows alone"),
         ("Predicted gain", _format_gain(*predicted)),
         (
@@ -115,6 +117,7 @@ def _list_pooled_rows(quote: Quote) -> list[_Row]:
         ),
         ("Pooled recall gain", _format_gains(quote.class_gains)),
         ("Pooled subgroup gain", _format_gains(quote.group_gains)),
+        ("Gain by row count", curve if quote.estimate == "simulated" else ""),
     ]
     return [row for row in rows if row[1]]
 

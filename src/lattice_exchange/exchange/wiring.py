@@ -42,6 +42,7 @@ from lattice_exchange.exchange.parties.transfer_log import reconcile_transfer_lo
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
+from lattice_exchange.exchange.quotes.simulated_quotes import SimulatedQuoteService
 from lattice_exchange.exchange.quotes.valuation_jobs import PENDING_PREFIX, ValuationJobService
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
@@ -155,7 +156,10 @@ class ExchangeNode:
             ledger=self.ledger,
             metrics=self.metrics,
         )
-        self.valuation_jobs = ValuationJobService(store, self.leases, self.quote_service)
+        simulations = SimulatedQuoteService(self.quote_service, self.evidence, cache_directory)
+        self.valuation_jobs = ValuationJobService(
+            store, self.leases, self.quote_service, simulations
+        )
         self.nodes = node_registry.NodeRegistry(
             config, store, self.workers, self.metrics, self.clock
         )

@@ -17,6 +17,7 @@ from lattice_exchange.protocol.api import (
     Name,
     RequestBody,
 )
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import (
     EstimateKind,
@@ -157,6 +158,7 @@ class QuoteRequest(RequestBody, frozen=True):
         seller_ids: The mix, or the candidates of a search. Null searches all listed sellers.
         require_all: Refuse with `seller_unavailable` instead of returning a partial quote.
         excluded_seller_ids: Sellers to leave out.
+        estimate: `simulated` trains the task's model on tables drawn from the sellers' evidence.
     """
 
     task_id: Identifier
@@ -167,6 +169,7 @@ class QuoteRequest(RequestBody, frozen=True):
     excluded_seller_ids: Annotated[
         frozenset[Identifier], msgspec.Meta(max_length=MAX_CANDIDATE_COUNT)
     ] = frozenset()
+    estimate: EstimateKind = "fast"
 
     @property
     def is_search(self) -> bool:
@@ -407,11 +410,15 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         score = self.delivered_baseline_score
         return self.baseline_score if score is None else score
 
-    def list_mix_seller_ids(self) -> list[str]:
-        """Return the sellers that the request named, or those that its search chose."""
+    def build_simulation_request(self) -> QuoteRequest:
+        """Return a request for the sellers that this quote's request named, or its search chose."""
         is_search = self.max_seller_count is not None or self.budget_cents is not None
         unsold_ids = [] if is_search else [seller.seller_id for seller in self.omitted]
-        return [line.seller_id for line in self.lines] + unsold_ids
+        if not (seller_ids := [line.seller_id for line in self.lines] + unsold_ids):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, f"quote {self.quote_id} has no sellers to simulate"
+            )
+        return QuoteRequest(self.task_id, seller_ids, estimate="simulated")
 
     @property
     def has_delivered_breakdown(self) -> bool:
@@ -492,13 +499,29 @@ class ValuationJobRequest(RequestBody, frozen=True):
     quote: QuoteRequest | None = None
     ranking: RankingRequest | None = None
 
+    @property
+    def task_id(self) -> str | None:
+        """The task to value, by which a client chooses a node."""
+        request = self.quote or self.ranking
+        return request.task_id if request else None
+
+    @property
+    def is_simulated(self) -> bool:
+        """Whether the job runs a simulation."""
+        return self.quote is not None and self.quote.estimate == "simulated"
+
 
 class ValuationJob(msgspec.Struct, frozen=True):
-    """An accepted valuation, which any node finishes if the accepting node fails."""
+    """An accepted valuation, which any node finishes if the accepting node fails.
+
+    Attributes:
+        progress: The finished share of a simulation, from 0 to 1. Null while it waits for a worker.
+    """
 
     job_id: str
-    status: Literal["pending", "succeeded", "failed"]
+    status: Literal["pending", "succeeded", "failed", "cancelled"]
     created_at: float
     quote: SignedDocument | None = None
     ranking: Ranking | None = None
     error: ErrorResponse | None = None
+    progress: float | None = None

@@ -74,6 +74,7 @@ SUBMIT_VALUATION = Route(
     "POST", "/v1/valuations", BUYER, api_quotes.ValuationJob, api_quotes.ValuationJobRequest
 )
 GET_VALUATION = Route("GET", "/v1/valuations/{job_id}", BUYER, api_quotes.ValuationJob)
+CANCEL_VALUATION = Route("POST", "/v1/valuations/{job_id}/cancel", BUYER, api_quotes.ValuationJob)
 
 # CREATE_PAYMENT and GET_PAYMENT take the query parameter `wait_seconds` (0 to 30, default 0), for
 # which they wait for a final state before they answer `held`.

@@ -28,6 +28,7 @@ class ErrorCode(StrEnum):
     UNKNOWN_SELLER = "unknown_seller"
     SELLER_UNAVAILABLE = "seller_unavailable"
     NUMERICAL_FAILURE = "numerical_failure"
+    CANCELLED = "cancelled"
     # Payment
     INVALID_SIGNATURE = "invalid_signature"
     QUOTE_EXPIRED = "quote_expired"

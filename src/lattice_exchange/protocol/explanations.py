@@ -2,6 +2,7 @@
 
 from lattice_exchange.protocol.api_quotes import FreeAlternative, Quote
 from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.specs import ModelSpec
 
 COPY_REASONS = {"duplicate": "an earlier table", "public_data": "the public reference set"}
 _VOID_CAUSES = {
@@ -19,6 +20,27 @@ _VOID_CAUSES = {
     "reason_lost": "The payment was imported from its receipt, which does not state the cause",
     "hold_expired": "The hold expired before the audits ended",
 }
+
+
+def describe_model(model: ModelSpec) -> str:
+    """Return the architecture, penalty and class weights of `model`."""
+    architecture = "Logistic regression"
+    if model.boosting:
+        rounds, leaves = model.boosting.max_iter, model.boosting.max_leaf_nodes
+        architecture = f"Boosted trees, {rounds} iterations of {leaves} leaves"
+    elif model.kind == "mlp":
+        sizes = model.hidden_layer_sizes or (model.hidden_units,)
+        architecture = f"MLP with {' + '.join(map(str, sizes))} units"
+    class_weights = ", balanced class weights" if model.class_weight else ""
+    return f"{architecture}, L2 penalty {model.l2_penalty:g}{class_weights}"
+
+
+def describe_ranked_model(model: ModelSpec) -> str:
+    """Say that a ranking is for `model`, and not for the task's."""
+    return (
+        f"These figures are for the nearest model with a fast estimate ({describe_model(model)}), "
+        "not for yours. A simulated quote predicts your model's gain."
+    )
 
 
 def describe_void(reason: str, seller_id: str | None) -> str:

@@ -10,7 +10,11 @@ from lattice_exchange.protocol.api_quotes import (
     Quote,
     WithheldReason,
 )
-from lattice_exchange.protocol.explanations import describe_free_alternative, describe_no_sale
+from lattice_exchange.protocol.explanations import (
+    describe_free_alternative,
+    describe_model,
+    describe_no_sale,
+)
 from lattice_exchange.protocol.formatting import format_cents
 
 _WITHHELD_CAUSES: dict[WithheldReason, str] = {
@@ -50,8 +54,13 @@ def list_main_figures(quote: Quote) -> list[Figure]:
 
 
 def list_warnings(quote: Quote) -> list[str]:
-    """Say where the delivered model is no better than the buyer's current one."""
+    """Say where the delivered model is no better than the buyer's, or is of another kind."""
     warnings = []
+    if quote.delivered_model and quote.lines:
+        warnings.append(
+            "You would receive an MLP with one hidden layer, not a model of your kind. The sellers "
+            f"and the price are chosen for: {describe_model(quote.delivered_model)}."
+        )
     if quote.improvement == "none":
         warnings.append(
             "The model you would receive is no better than your model now: "

@@ -2,7 +2,7 @@
 
 import math
 from numbers import Integral, Real
-from typing import Literal, get_args
+from typing import Any, Literal, get_args
 
 import msgspec
 from msgspec import UNSET, UnsetType
@@ -55,6 +55,10 @@ class BoostingSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         _require_integer("min_samples_leaf", self.min_samples_leaf, 1, 10_000)
         is_known = stopping in (True, False, "auto")
         _require_value("early_stopping", stopping, is_known, "True, False or 'auto'")
+
+    def count_trees(self, class_count: int) -> int:
+        """Return the number of trees without early stopping."""
+        return self.max_iter * (class_count if class_count > 2 else 1)
 
 
 class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -123,6 +127,16 @@ class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         _require_value("hidden_units", self.hidden_units, is_consistent, f"unset if {name} is set")
         force_setattr(self, "hidden_units", int(sizes[0]))
         force_setattr(self, name, tuple(map(int, sizes)) if len(sizes) > 1 else UNSET)
+
+
+def parse_hidden_units(text: str) -> dict[str, Any]:
+    """Return the `ModelSpec` arguments for one width, or for widths separated by commas."""
+    try:
+        sizes = tuple(map(int, text.split(",")))
+    except ValueError:
+        message = "hidden_units must be a whole number, or several separated by commas"
+        raise LatticeError(ErrorCode.INVALID_REQUEST, message) from None
+    return {"hidden_units": sizes[0]} | ({"hidden_layer_sizes": sizes} if len(sizes) > 1 else {})
 
 
 class OperatingPoint(msgspec.Struct, frozen=True):

@@ -147,6 +147,7 @@ class Valuation:
         class_gains: Recall gain by class index, for the classes in the validation set.
         group_gains: Metric gain by group index.
         current_score: None if the task has no `current_model`.
+        selection_bias: By how much a search has lowered its intervals. It is not released.
     """
 
     baseline_score: float
@@ -179,3 +180,6 @@ class Valuation:
     delivered_group_gains: dict[int, DeliveredGain] = field(default_factory=dict)
     overfitting_deduction: float | None = None
     cap_deduction: float | None = None
+    selection_bias: float = 0.0
+    fast_offered_gain: float | None = None
+    delivered_baseline_score: float | None = None

@@ -149,6 +149,7 @@ class Valuator:
         estimate = offer.entry.estimate
         return replace(
             valuation,
+            selection_bias=selection_bias,
             offered_gain=round_figure(estimate.predicted_gain),
             offered_interval=self._compute_interval(estimate, selection_bias),
             deliverable_gain=round_figure(offer.deliverable.gain),
@@ -170,7 +171,7 @@ class Valuator:
         margin = valuation.deliverable_gain - valuation.free_alternative.gain
         return replace(
             valuation,
-            deliverable_interval=self._round_interval(*intervals.gain),
+            deliverable_interval=round_interval(self.session.task.baseline_score, *intervals.gain),
             delivered_score_interval=intervals.score,
             delivered_class_gains=class_gains,
             delivered_group_gains=group_gains,
@@ -210,17 +211,18 @@ class Valuator:
     def _compute_interval(self, estimate: Estimate, selection_bias: float) -> tuple[float, float]:
         """Lower only the lower end by `selection_bias`: real training shares the same rows."""
         lower, upper = estimate.gain_interval
-        return self._round_interval(lower - selection_bias, upper)
+        return round_interval(self.session.task.baseline_score, lower - selection_bias, upper)
 
-    def _round_interval(self, *bounds: float) -> tuple[float, float]:
-        """Limit both ends to the gains that leave the score between 0 and 100.
 
-        The limits are rounded outwards, so that an interval can contain a perfect score.
-        """
-        tenths = round(10 * self.session.task.baseline_score, 3)
-        min_gain, max_gain = -math.ceil(tenths) / 10, 100 - math.floor(tenths) / 10
-        lower, upper = (round_figure(min(max(gain, min_gain), max_gain)) for gain in bounds)
-        return lower, upper
+def round_interval(baseline_score: float, *bounds: float) -> tuple[float, float]:
+    """Limit both ends to the gains that leave the score between 0 and 100.
+
+    The limits are rounded outwards, so that an interval can contain a perfect score.
+    """
+    tenths = round(10 * baseline_score, 3)
+    min_gain, max_gain = -math.ceil(tenths) / 10, 100 - math.floor(tenths) / 10
+    lower, upper = (round_figure(min(max(gain, min_gain), max_gain)) for gain in bounds)
+    return lower, upper
 
 
 def _add_omissions(

@@ -66,7 +66,7 @@ def test_valuation_job_that_crashes_workers_fails_once_with_that_cause(tmp_path)
 
     async def run_job():
         store = await SqliteStore.open(tmp_path / "store.db")
-        service = ValuationJobService(store, LeaseManager(store, "node"), quotes)
+        service = ValuationJobService(store, LeaseManager(store, "node"), quotes, AsyncMock())
         request = ValuationJobRequest(idempotency_key="key", ranking=RankingRequest("task"))
         job = await service.submit_job("buyer", request)
         while quotes.rank_sellers.call_count < 10 and job.status == "pending":

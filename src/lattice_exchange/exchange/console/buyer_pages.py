@@ -21,6 +21,7 @@ from lattice_exchange.exchange.console.context import (
 )
 from lattice_exchange.exchange.console.forms import parse_amount_cents
 from lattice_exchange.exchange.console.quote_states import read_quote_states
+from lattice_exchange.exchange.console.simulation_pages import start_simulation
 from lattice_exchange.exchange.console.uploads import (
     COLUMN_FIELD_NAMES,
     count_dataset_bytes,
@@ -42,7 +43,7 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import decode_document
-from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec, parse_hidden_units
 
 _OVERVIEW_PAGE_SIZE = PAGE_SIZE // 2
 _CONCURRENT_UPLOAD_COUNT = 2
@@ -110,6 +111,8 @@ async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
         if page.form.get("mode") == "rank":
             return await _render_task(page, task_id, selected_ids, should_rank=True)
         request = _read_quote_request(page, task_id)
+        if request.estimate == "simulated":
+            return await start_simulation(page, request)
         signed = await page.call_api(api_routes.CREATE_QUOTE, data=request)
     except LatticeError as error:
         return await _render_task(page, task_id, selected_ids, error=error)
@@ -270,7 +273,11 @@ def _read_quote_request(page: PageContext, task_id: str) -> QuoteRequest:
 
 
 async def _submit_task(page: PageContext) -> Task:
-    model = page.convert_form(ModelSpec)
+    widths = str(page.form.get("hidden_units", ""))
+    overrides = parse_hidden_units(widths) if "," in widths else {}
+    if page.form.get("kind") == "gradient_boosting":
+        overrides["boosting"] = page.convert_form(BoostingSpec)
+    model = page.convert_form(ModelSpec, **overrides)
     label_groups = parse_label_groups(str(page.form.get("label_groups", "")).splitlines())
     files = await _read_upload(page, "train"), await _read_upload(page, "validation")
     schema = await page.call_api(api_routes.GET_SCHEMA)

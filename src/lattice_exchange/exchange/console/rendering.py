@@ -13,7 +13,6 @@ from lattice_exchange.exchange.console.forms import format_error_amounts, label_
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
 from lattice_exchange.protocol import explanations, quote_summary
 from lattice_exchange.protocol.formatting import format_cents, format_time
-from lattice_exchange.protocol.specs import ModelSpec
 
 RESPONSE_HEADERS = {
     "Content-Security-Policy": (
@@ -24,13 +23,6 @@ RESPONSE_HEADERS = {
     "Referrer-Policy": "same-origin",
     "X-Content-Type-Options": "nosniff",
 }
-
-
-def _format_model(model: ModelSpec) -> str:
-    is_mlp = model.kind == "mlp"
-    architecture = f"MLP with {model.hidden_units} units" if is_mlp else "Logistic regression"
-    class_weights = ", balanced class weights" if model.class_weight else ""
-    return f"{architecture}, L2 penalty {model.l2_penalty:g}{class_weights}"
 
 
 def _format_sentence(text: str) -> str:
@@ -78,7 +70,7 @@ _ENVIRONMENT.filters |= {
     "journal_event": _describe_journal_event,
     "label_cells": _label_cells,
     "labelled": label_error_message,
-    "model": _format_model,
+    "model": explanations.describe_model,
     "money": format_cents,
     "sentence": _format_sentence,
     "short_count": charts.format_count,
@@ -90,6 +82,7 @@ _ENVIRONMENT.globals.update(
     build_row_count_axis=charts.build_row_count_axis,
     describe_free_alternative=explanations.describe_free_alternative,
     describe_no_sale=explanations.describe_no_sale,
+    describe_ranked_model=explanations.describe_ranked_model,
     describe_void=explanations.describe_void,
     describe_withholding=quote_summary.describe_withholding,
     list_main_figures=quote_summary.list_main_figures,

@@ -15,6 +15,7 @@ from lattice_exchange.exchange.console import (
     ledger_pages,
     operator_pages,
     sessions,
+    simulation_pages,
 )
 from lattice_exchange.exchange.console.context import (
     CONSOLE_PATH,
@@ -47,6 +48,7 @@ def build_console_router(max_upload_bytes: int) -> Router:
             show_overview,
             buyer_pages.build_upload_router(max_upload_bytes),
             *buyer_pages.HANDLERS,
+            *simulation_pages.HANDLERS,
             *account_pages.HANDLERS,
             *operator_pages.HANDLERS,
             *ledger_pages.HANDLERS,

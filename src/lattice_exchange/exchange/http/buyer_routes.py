@@ -60,6 +60,8 @@ async def get_task(call: ApiCall, task_id: str) -> Task:
 async def create_quote(call: ApiCall, data: QuoteRequest) -> SignedDocument:
     """Value one seller, a named mix or the best mix, and return a signed `Quote`."""
     async with admit_buyer_request(call) as buyer_id:
+        if data.estimate == "simulated":
+            return await call.services.valuation_jobs.run_quote_job(buyer_id, data)
         return await call.services.quote_service.create_quote(buyer_id, data)
 
 
@@ -96,6 +98,12 @@ async def get_valuation(call: ApiCall, job_id: str) -> ValuationJob:
     return await call.services.valuation_jobs.get_job(call.identity.party_id, job_id)
 
 
+@implement_route(api_routes.CANCEL_VALUATION)
+async def cancel_valuation(call: ApiCall, job_id: str) -> ValuationJob:
+    """Cancel one of the caller's jobs. A job that has finished keeps its result."""
+    return await call.services.valuation_jobs.cancel_job(call.identity.party_id, job_id)
+
+
 @asynccontextmanager
 async def admit_buyer_request(call: ApiCall, *, is_upload: bool = False) -> AsyncIterator[str]:
     """Yield the buyer's ID, after admission control and under the request timeout."""
@@ -124,4 +132,5 @@ ENDPOINTS = [
     rank_sellers,
     submit_valuation,
     get_valuation,
+    cancel_valuation,
 ]

@@ -33,6 +33,7 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import MarketClock
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
@@ -44,6 +45,17 @@ _MAX_NAMED_UNAVAILABLE_COUNT = 16
 _SELLERS_PER_RANKING_JOB = 12
 # Of a node's workers, the share that one ranking may occupy.
 _RANKING_WORKER_SHARE = 0.25
+
+
+@dataclass(frozen=True)
+class QuoteDraft:
+    """A valuation, and the state of the market that it is for."""
+
+    cached: CachedTask
+    request: QuoteRequest
+    valuation: Valuation
+    selection: SellerSelection
+    tariff: Tariff
 
 
 @dataclass(frozen=True)
@@ -62,12 +74,15 @@ class QuoteService:
     clock: MarketClock
 
     async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
-        """Value `request`, and return the signed quote once it is stored."""
+        """Value a request for the fast estimate, and return the signed quote once it is stored."""
+        return await self.issue_quote(await self.draft_quote(buyer_id, request))
+
+    async def draft_quote(self, buyer_id: str, request: QuoteRequest) -> QuoteDraft:
+        """Select the sellers, and value and price the mix with the fast estimate."""
         validate_quote_request(request)
         with self.metrics.time_quote_stage("task"):
             cached = await self.tasks.load_task(buyer_id, request.task_id)
-        if not cached.task.model.has_fast_estimate:
-            raise LatticeError(ErrorCode.INVALID_REQUEST, "the task's model has no fast estimate")
+        validate_estimate(request, cached.task)
         with self.metrics.time_quote_stage("selection"):
             selection, credit = await asyncio.gather(
                 self.selector.select_sellers(
@@ -89,7 +104,13 @@ class QuoteService:
             valuation = await self._value_selection(
                 cached, request, selection, credit.cents_by_seller, tariff
             )
-        quote = self._build_quote(cached.task, request, valuation, selection, tariff)
+        return QuoteDraft(cached, request, valuation, selection, tariff)
+
+    async def issue_quote(self, draft: QuoteDraft) -> SignedDocument:
+        """Sign and store a quote, whose lifetime starts now."""
+        quote = self._build_quote(
+            draft.cached.task, draft.request, draft.valuation, draft.selection, draft.tariff
+        )
         signed = self.signer.sign_document(quote)
         with self.metrics.time_quote_stage("storage"):
             await self.quote_store.save_quote(quote, signed)
@@ -125,8 +146,7 @@ class QuoteService:
         sellers.sort(key=lambda seller: -seller.predicted_gain)
         first = results[0][0]
         baseline_score, current_score = first.baseline_score, first.current_score
-        model = cached.task.model
-        if current_score is None and model.has_fast_estimate:
+        if current_score is None and cached.task.model.has_fast_estimate:
             current_score = add_gain(baseline_score, 0)
         return Ranking(
             request.task_id,
@@ -135,7 +155,7 @@ class QuoteService:
             selection.omitted,
             current_score=current_score,
             free_score=add_gain(baseline_score, first.free_alternative.gain),
-            ranked_model=None if model.has_fast_estimate else model.get_nearest_fast_model(),
+            ranked_model=_find_substitute_model(cached.task),
         )
 
     async def _value_selection(
@@ -262,7 +282,15 @@ class QuoteService:
             omitted_counts={**Counter(x.reason for x in unavailable), **valuation.omitted_counts},
             cents_per_point=tariff.cents_per_point,
             reserve_share=tariff.reserve_share,
+            estimate="fast" if valuation.fast_offered_gain is None else "simulated",
+            fast_offered_gain=valuation.fast_offered_gain,
+            delivered_model=_find_substitute_model(task),
+            delivered_baseline_score=valuation.delivered_baseline_score,
         )
+
+
+def _find_substitute_model(task: Task) -> ModelSpec | None:
+    return None if task.model.has_fast_estimate else task.model.get_nearest_fast_model()
 
 
 def _name_keys(values: Mapping[int, ValueT], names: Sequence[str]) -> dict[str, ValueT]:
@@ -275,6 +303,16 @@ def _collect_decided_ids(valuation: Valuation) -> set[str]:
         return set()
     omitted = (x for x in valuation.omitted if x.reason not in ("no_gain", "not_selected"))
     return {line.seller_id for line in valuation.lines} | {seller.seller_id for seller in omitted}
+
+
+def validate_estimate(request: QuoteRequest, task: Task) -> None:
+    """Refuse a fast quote whose gains would be those of another model than the task's."""
+    if request.estimate == "fast" and not task.model.has_fast_estimate:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            "estimate must be 'simulated' for boosted trees and for an MLP with several hidden "
+            "layers, which have no fast estimate",
+        )
 
 
 def validate_quote_request(request: QuoteRequest) -> None:

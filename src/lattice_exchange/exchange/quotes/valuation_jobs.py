@@ -1,22 +1,36 @@
 """Accepted valuations: stored before they are acknowledged, and finished by any node."""
 
+import asyncio
 import hashlib
-from collections.abc import Callable
+import uuid
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from contextlib import nullcontext
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.quotes.quote_service import QuoteService, validate_quote_request
+from lattice_exchange.exchange.quotes.quote_service import (
+    QuoteService,
+    validate_estimate,
+    validate_quote_request,
+)
+from lattice_exchange.exchange.quotes.simulated_quotes import SimulatedQuoteService
 from lattice_exchange.protocol.api import ErrorResponse
-from lattice_exchange.protocol.api_quotes import ValuationJob, ValuationJobRequest
+from lattice_exchange.protocol.api_quotes import QuoteRequest, ValuationJob, ValuationJobRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store.base import Fence, Put, Store
 from lattice_exchange.store.leases import LeaseManager
 
 _JOB_PREFIX = "valuation/job/"
 PENDING_PREFIX = "valuation/pending/"
+MAX_PENDING_SIMULATION_COUNT = 32
+_SIMULATION_MARKER = b"simulated"
+_POLL_INTERVAL_SECONDS = 0.2
 _RETENTION_SECONDS = 86_400.0
 _TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 
@@ -29,13 +43,26 @@ class _JobRecord(msgspec.Struct, frozen=True):
 
 
 class ValuationJobService:
-    """Runs each job under a lease. The result is written with the lease's fence, exactly once."""
+    """Runs each job under a lease. The result is written with the lease's fence, exactly once.
 
-    def __init__(self, store: Store, leases: LeaseManager, quotes: QuoteService) -> None:
+    A node takes a simulation's lease only once it has a free slot. So the waiting simulations of a
+    busy node move to the idle ones.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        leases: LeaseManager,
+        quotes: QuoteService,
+        simulations: SimulatedQuoteService,
+    ) -> None:
         self._store = store
         self._leases = leases
         self._quotes = quotes
-        self._running_jobs: KeyedTasks[bool] = KeyedTasks("valuation_job")
+        self._simulations = simulations
+        self._running_jobs: KeyedTasks[None] = KeyedTasks("valuation_job")
+        self._cancellations: KeyedTasks[ValuationJob] = KeyedTasks("cancel_valuation_job")
+        self._submission_locks = defaultdict[tuple[str, bool], asyncio.Lock](asyncio.Lock)
 
     async def submit_job(self, buyer_id: str, request: ValuationJobRequest) -> ValuationJob:
         """Store the job and start it. A repeated `idempotency_key` returns the existing job."""
@@ -47,13 +74,15 @@ class ValuationJobService:
             record = _JobRecord(buyer_id, request, job)
             puts = [
                 Put(_JOB_PREFIX + name, msgspec.msgpack.encode(record)),
-                Put(PENDING_PREFIX + name, b""),
+                Put(PENDING_PREFIX + name, _SIMULATION_MARKER if request.is_simulated else b""),
             ]
-            if await self._store.write_documents(
-                puts, expected_revisions={_JOB_PREFIX + name: None}
-            ):
-                self._start_job(name)
-                break
+            async with self._submission_locks[buyer_id, request.is_simulated]:
+                await self._check_pending_counts(buyer_id, request)
+                if await self._store.write_documents(
+                    puts, expected_revisions={_JOB_PREFIX + name: None}
+                ):
+                    self._running_jobs.start_task(name, self._take_job, name, request.is_simulated)
+                    break
         if record.request != request:
             raise LatticeError(
                 ErrorCode.IDEMPOTENCY_CONFLICT, "idempotency_key was used for a different request"
@@ -67,52 +96,118 @@ class ValuationJobService:
             raise LatticeError(ErrorCode.NOT_FOUND, f"buyer {buyer_id} has no job {job_id!r}")
         return record.job
 
+    async def cancel_job(self, buyer_id: str, job_id: str) -> ValuationJob:
+        """End the job if it is pending, and return its final state."""
+        name, job = f"{buyer_id}/{job_id}", await self.get_job(buyer_id, job_id)
+        error = ErrorResponse(ErrorCode.CANCELLED, f"job {job_id} was cancelled")
+        job = await self._update_job(name, replace(job, status="cancelled", error=error))
+        self._running_jobs.cancel_task(name)
+        return job
+
+    async def run_quote_job(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
+        """Submit a job and wait for its quote. The job is cancelled if the caller leaves."""
+        job = await self.submit_job(buyer_id, ValuationJobRequest(uuid.uuid4().hex, quote=request))
+        try:
+            while job.status == "pending":
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                job = await self.get_job(buyer_id, job.job_id)
+        finally:
+            if job.status == "pending":
+                self._cancellations.start_task(job.job_id, self.cancel_job, buyer_id, job.job_id)
+        if job.quote is None:
+            error = job.error or ErrorResponse(ErrorCode.INTERNAL_ERROR, "the job has no result")
+            raise LatticeError(error.code, error.message)
+        return job.quote
+
     async def resume_jobs(self, is_assigned: Callable[[str], bool]) -> bool:
         """Try to take over this node's share of the unfinished jobs. Return whether any exist."""
         documents = self._store.iterate_documents(PENDING_PREFIX, allow_stale=True)
-        names = [document.key.removeprefix(PENDING_PREFIX) async for document in documents]
-        for name in filter(is_assigned, names):
-            self._start_job(name)
-        return bool(names)
+        markers = {x.key.removeprefix(PENDING_PREFIX): x.value async for x in documents}
+        for name in filter(is_assigned, markers):
+            is_simulated = markers[name] == _SIMULATION_MARKER
+            self._running_jobs.start_task(name, self._take_job, name, is_simulated)
+        return bool(markers)
 
     async def close(self) -> None:
         """Cancel the running jobs and release their leases."""
-        await self._running_jobs.close()
+        await asyncio.gather(self._running_jobs.close(), self._cancellations.close())
+        await self._simulations.close()
 
     async def _validate_request(self, buyer_id: str, request: ValuationJobRequest) -> None:
-        valuation = request.quote or request.ranking
-        if valuation is None or (request.quote and request.ranking):
+        if request.task_id is None or (request.quote and request.ranking):
             raise LatticeError(ErrorCode.INVALID_REQUEST, "set exactly one of quote and ranking")
         if request.quote:
             validate_quote_request(request.quote)
-        await self._quotes.tasks.get_task(buyer_id, valuation.task_id)
+        task = await self._quotes.tasks.get_task(buyer_id, request.task_id)
+        if request.quote:
+            validate_estimate(request.quote, task)
+
+    async def _check_pending_counts(self, buyer_id: str, request: ValuationJobRequest) -> None:
         max_count = self._quotes.directory.get_quota(buyer_id).pending_valuation_count
         pending = await self._store.scan_documents(f"{PENDING_PREFIX}{buyer_id}/", limit=max_count)
         if len(pending) >= max_count:
             message = f"buyer {buyer_id} has reached pending_valuation_count={max_count}"
             raise RateLimitError(message, retry_after_seconds=1)
+        simulation_count = sum(document.value == _SIMULATION_MARKER for document in pending)
+        if request.is_simulated and simulation_count >= MAX_PENDING_SIMULATION_COUNT:
+            raise RateLimitError(
+                f"buyer {buyer_id} has {simulation_count} unfinished simulations, and the limit is "
+                f"{MAX_PENDING_SIMULATION_COUNT}",
+                retry_after_seconds=1,
+            )
 
-    def _start_job(self, name: str) -> None:
-        async def finish_job(fence: Fence) -> None:
-            record = await self._store.get_object(_JOB_PREFIX + name, _JobRecord)
-            if record is None or record.job.status != "pending":
-                return
-            job = await self._run_job(record)
-            finished = msgspec.msgpack.encode(replace(record, job=job))
-            purge_at = self._store.read_time() + _RETENTION_SECONDS
-            put = Put(_JOB_PREFIX + name, finished, purge_at)
-            await self._store.write_documents([put], [PENDING_PREFIX + name], fence=fence)
+    async def _take_job(self, name: str, is_simulated: bool) -> None:
+        buyer_id = name.rpartition("/")[0]
+        async with self._simulations.acquire_slot(buyer_id) if is_simulated else nullcontext():
+            # Another node may have finished a simulation during the wait.
+            if not is_simulated or await self._store.get_document(PENDING_PREFIX + name):
+                finish_job = partial(self._finish_job, name)
+                await self._leases.run_exclusively(f"valuation/{name}", finish_job)
 
-        self._running_jobs.start_task(
-            name, self._leases.run_exclusively, f"valuation/{name}", finish_job
-        )
+    async def _finish_job(self, name: str, fence: Fence) -> None:
+        record = await self._store.get_object(_JOB_PREFIX + name, _JobRecord)
+        if record is None or record.job.status != "pending":
+            return
 
-    async def _run_job(self, record: _JobRecord) -> ValuationJob:
+        async def report_progress(progress: float) -> None:
+            job = await self._update_job(name, replace(record.job, progress=progress), fence)
+            if job.status == "cancelled":
+                self._running_jobs.cancel_task(name)
+
+        await self._update_job(name, await self._run_job(record, report_progress), fence)
+
+    async def _update_job(
+        self, name: str, job: ValuationJob, fence: Fence | None = None
+    ) -> ValuationJob:
+        """Store `job` unless the stored state is final, and return the stored state."""
+        key, is_final = _JOB_PREFIX + name, job.status != "pending"
+        while document := await self._store.get_document(key):
+            record = document.decode(_JobRecord)
+            if record.job.status != "pending" or record.job == job:
+                return record.job
+            purge_at = self._store.read_time() + _RETENTION_SECONDS if is_final else None
+            if await self._store.write_documents(
+                [Put(key, msgspec.msgpack.encode(replace(record, job=job)), purge_at)],
+                [PENDING_PREFIX + name] if is_final else [],
+                expected_revisions={key: document.revision},
+                fence=fence,
+            ):
+                return job
+        raise LatticeError(ErrorCode.NOT_FOUND, f"job {job.job_id} was purged")
+
+    async def _run_job(
+        self, record: _JobRecord, report_progress: Callable[[float], Awaitable[None]]
+    ) -> ValuationJob:
         """Return the finished job. An outage raises instead, which leaves the job pending."""
         job, request = replace(record.job, status="succeeded"), record.request
         try:
             await self._quotes.directory.refresh_state()
-            if request.quote:
+            if request.quote and request.is_simulated:
+                signed = await self._simulations.create_quote(
+                    record.buyer_id, request.quote, report_progress
+                )
+                job = replace(job, quote=signed, progress=1.0)
+            elif request.quote:
                 signed = await self._quotes.create_quote(record.buyer_id, request.quote)
                 job = replace(job, quote=signed)
             if request.ranking:

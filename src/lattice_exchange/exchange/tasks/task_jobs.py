@@ -11,6 +11,7 @@ from lattice_exchange.exchange.market.worker_state import (
 from lattice_exchange.exchange.tasks.task_validation import decode_task, validate_new_task
 from lattice_exchange.exchange.workers.cache_files import FilePath, load_object, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
 from lattice_exchange.valuation.tasks.free_alternative import TaskFit, run_task_fits
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -41,9 +42,9 @@ def decode_task_request(encoded_request: bytes) -> TaskRequest:
     return msgspec.msgpack.decode(encoded_request, type=_StoredTaskRequest)
 
 
-def validate_upload(upload: TaskUpload) -> None:
+def validate_upload(upload: TaskUpload, model: ModelSpec) -> None:
     """Refuse a new task before anything is trained on it."""
-    validate_new_task(upload.decode_request()[0])
+    validate_new_task(upload.decode_request()[0], model, len(upload.class_names))
 
 
 def fit_model(upload: TaskUpload, fit: TaskFit, networks_file: FilePath) -> None:

@@ -57,7 +57,7 @@ class TaskPreparer:
         schema = self.schemas.get_schema()
         upload = TaskUpload(request_file, context_file, schema.input_width, schema.class_names)
         if is_new:
-            await self.workers.run_for_buyer(buyer_id, None, validate_upload, upload)
+            await self.workers.run_for_buyer(buyer_id, None, validate_upload, upload, request.model)
         key = await asyncio.to_thread(_derive_training_key, buyer_id, request)
         if trained_file := await self._find_networks(buyer_id, key):
             trained_files = [trained_file]

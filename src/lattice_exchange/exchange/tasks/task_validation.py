@@ -15,12 +15,16 @@ from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
+from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec, OperatingPoint
 from lattice_exchange.valuation.types import TaskData
 
 MAX_GROUP_COUNT = 64
 # With fewer positive or negative rows, a gain would reveal a model's individual predictions.
 MIN_OUTCOME_ROW_COUNT = 20
+# Each leaf of each tree searches all features. This many searches take about a minute.
+MAX_SPLIT_SEARCH_COUNT = 25_000_000
+# A smaller tree still reads all rows.
+_MIN_COUNTED_LEAF_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -73,14 +77,31 @@ def decode_task(
     return data, group_names
 
 
-def validate_new_task(data: TaskData) -> None:
+def validate_new_task(data: TaskData, model: ModelSpec, schema_class_count: int) -> None:
     """Refuse a task that could be valued, but not as its buyer intends."""
-    if data.model.kind != "mlp" and data.model.hidden_units != ModelSpec().hidden_units:
+    if model.kind != "mlp" and model.hidden_units != ModelSpec().hidden_units:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
-            f"hidden_units is {data.model.hidden_units}, but only the model kind 'mlp' has any",
+            f"hidden_units is {model.hidden_units}, but only the model kind 'mlp' has any",
         )
+    if model.boosting:
+        groups = data.class_groups
+        class_count = schema_class_count if groups is None else int(groups.max()) + 1
+        _validate_boosting_size(data, model.boosting, class_count)
     require_distinct_rows(data.train_features, data.validation_features)
+
+
+def _validate_boosting_size(data: TaskData, boosting: BoostingSpec, class_count: int) -> None:
+    tree_count = boosting.count_trees(class_count)
+    feature_count = data.train_features.shape[1]
+    leaf_count = max(boosting.max_leaf_nodes, _MIN_COUNTED_LEAF_COUNT)
+    if tree_count * leaf_count * feature_count > MAX_SPLIT_SEARCH_COUNT:
+        raise LatticeError(
+            ErrorCode.LIMIT_EXCEEDED,
+            f"max_iter={boosting.max_iter} gives {tree_count} trees, whose product with "
+            f"{leaf_count} leaves (max_leaf_nodes, at least {_MIN_COUNTED_LEAF_COUNT}) and "
+            f"{feature_count} features exceeds {MAX_SPLIT_SEARCH_COUNT:,}",
+        )
 
 
 def _decode_operating_point(

@@ -1,6 +1,8 @@
 """The processes that do a node's numerical work."""
 
 import asyncio
+import os
+import sys
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -10,6 +12,7 @@ from contextlib import (
     asynccontextmanager,
     closing,
     contextmanager,
+    suppress,
 )
 from dataclasses import dataclass
 from functools import partial
@@ -20,6 +23,7 @@ import structlog
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.workers.fair_slots import FairSlots
 from lattice_exchange.exchange.workers.fork_server import ForkServer
 from lattice_exchange.exchange.workers.low_priority_workers import LowPriorityWorkers
 from lattice_exchange.exchange.workers.scheduler import Job, JobKind, Scheduler
@@ -51,6 +55,8 @@ _RETRY_AFTER_SECONDS = 1.0
 # From this size on, one job can hold a worker for seconds.
 LARGE_VALIDATION_ROW_COUNT = 25_000
 _WORKERS_PER_LOW_PRIORITY_WORKER = 4
+# A separate worker's result cache is sized by validation rows, and must also hold models.
+_MIN_CACHED_ROW_COUNT = 8_192
 
 _logger = structlog.get_logger()
 
@@ -76,6 +82,8 @@ class WorkerPool:
         self._pending_request_counts: Counter[tuple[str, bool]] = Counter()
         self._started_worker_indices: set[int] = set()
         self._low_priority_workers: LowPriorityWorkers | None = None
+        self._idle_priority_workers: LowPriorityWorkers | None = None
+        self.idle_priority_slots = FairSlots(worker_count)
         metrics.queued_jobs.set_function(self.count_queued_jobs)
 
     @asynccontextmanager
@@ -86,7 +94,9 @@ class WorkerPool:
         async with aclosing(ForkServer(setup.function)) as server:
             start_worker = partial(server.start_worker, setup.descriptors, _NICE_INCREMENT)
             self._low_priority_workers = LowPriorityWorkers(server, low_priority_count)
-            with closing(self._low_priority_workers):
+            max_count = self.idle_priority_slots.max_running_count
+            self._idle_priority_workers = LowPriorityWorkers(server, max_count)
+            with closing(self._low_priority_workers), closing(self._idle_priority_workers):
                 async with self.supervise_workers(start_worker):
                     yield
 
@@ -182,15 +192,41 @@ class WorkerPool:
                 affinity_key,
                 validation_row_count,
             )
-            result = await self._run_large_job(acquire_worker, function, arguments)
+            result = await self._run_separately("large", acquire_worker, function, arguments)
         else:
             kind: JobKind = "upload" if affinity_key is None else "bulk" if is_bulk else "valuation"
             flow_id = buyer_id if kind == "valuation" else f"{kind}/{buyer_id}"
             result = await self._submit_job(function, arguments, flow_id, kind, affinity_key)
         return result
 
-    async def _run_large_job(
+    async def run_at_idle_priority(
         self,
+        buyer_id: str,
+        affinity_key: str,
+        function: Callable[[*ArgumentsT], ResultT],
+        *arguments: *ArgumentsT,
+        validation_row_count: int,
+    ) -> ResultT:
+        """Run a long job in a separate worker that gets only CPU time which others leave unused.
+
+        The caller holds one of `idle_priority_slots`. Cancelling the call kills the worker.
+        """
+        if (workers := self._idle_priority_workers) is None:
+            raise LatticeError(ErrorCode.UNAVAILABLE, "the node has not started its workers")
+
+        @asynccontextmanager
+        async def acquire_worker() -> AsyncIterator[WorkerProcess]:
+            row_count = max(validation_row_count, _MIN_CACHED_ROW_COUNT)
+            async with workers.acquire_worker(buyer_id, affinity_key, row_count) as worker:
+                await worker.call_function(_set_idle_priority, ())
+                yield worker
+
+        result: ResultT = await self._run_separately("idle", acquire_worker, function, arguments)
+        return result
+
+    async def _run_separately(
+        self,
+        metric_prefix: str,
         acquire_worker: Callable[[], AbstractAsyncContextManager[WorkerProcess]],
         function: Callable[..., Any],
         arguments: tuple[Any, ...],
@@ -210,7 +246,9 @@ class WorkerPool:
                 if crash := _build_crash_error(error, function, exit_count):
                     raise crash from None
         self._metrics.record_job(
-            f"large_{function.__name__}", started_at - queued_at, time.monotonic() - started_at
+            f"{metric_prefix}_{function.__name__}",
+            started_at - queued_at,
+            time.monotonic() - started_at,
         )
         return _unwrap_outcome(outcome)
 
@@ -331,6 +369,13 @@ class WorkerPool:
         if not job.payload.outcome.done():
             self._scheduler.enqueue_job(job)
         self._dispatch_jobs()
+
+
+def _set_idle_priority() -> None:
+    """Unlike the highest nice value, `SCHED_IDLE` yields the core as soon as another task wakes."""
+    if sys.platform == "linux":
+        with suppress(OSError):  # A sandbox may lack the policy, which leaves the nice value.
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
 def _build_crash_error(

@@ -60,7 +60,7 @@ def run_trainings(
     rng, buyer = np.random.default_rng(seed), build_buyer_set(context, data)
     public, public_features = sample_public_rows(context, data, rng)
     decoder = FeatureDecoder(public, public_features, Scaler.from_features(data.train_features))
-    row_limit = get_row_limit(data.model, context.transform.input_width)
+    row_limit = get_row_limit(data.model, context.transform.input_width, buyer.class_count)
     share = min(row_limit / (mix.seller_row_count + mix.buyer_row_count), 1)
     buyer_count = max(round(share * mix.buyer_row_count), _MIN_BUYER_ROW_COUNT)
     indices = rng.permutation(mix.buyer_row_count)[:buyer_count]

@@ -5,17 +5,22 @@ import numpy as np
 from lattice_exchange.models.bounded_logistic import train_bounded_logistic
 from lattice_exchange.models.mlp import train_mlp
 from lattice_exchange.models.network import Architecture, compute_softmax
+from lattice_exchange.models.scikit_learn_training import fit_estimator
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.simulation import other_models
 from lattice_exchange.valuation.tasks.baseline import evaluate_network
 
 _MAX_VALUE_COUNT = 40_000_000
 
 
-def get_row_limit(model: ModelSpec, feature_count: int) -> int:
+def get_row_limit(model: ModelSpec, feature_count: int, class_count: int) -> int:
     """Return the most rows on which a simulation trains `model`."""
     unit_factor = max(model.hidden_units / 256, 1) if model.kind == "mlp" else 1
-    return int(_MAX_VALUE_COUNT / (feature_count + 128) / unit_factor)
+    row_limit = int(_MAX_VALUE_COUNT / (feature_count + 128) / unit_factor)
+    if model.has_fast_estimate:
+        return row_limit
+    return min(row_limit, other_models.get_row_limit(model, feature_count, class_count))
 
 
 def predict_validation_rows(
@@ -35,6 +40,9 @@ def predict_validation_rows(
         row_weights: They have a mean of 1, and include the class weights.
         sample_share: `len(features)` over the number of rows that they represent.
     """
+    if not model.has_fast_estimate:
+        estimator = fit_estimator(model, features, labels, row_weights, rng, sample_share)
+        return np.asarray(estimator.predict_proba(validation_features.astype(np.float64)).T)
     class_count, l2_penalty = int(labels.max()) + 1, model.l2_penalty * sample_share
     if model.kind == "logistic_regression":
         architecture = Architecture(features.shape[1], 0, class_count)

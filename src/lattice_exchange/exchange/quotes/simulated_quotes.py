@@ -1,0 +1,91 @@
+"""Quotes whose gains come from simulated training. The fast estimate sets their mix and price."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass, replace
+
+from lattice_exchange.exchange.background import run_in_background, run_periodically
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.quotes import simulation_jobs
+from lattice_exchange.exchange.quotes.quote_service import QuoteDraft, QuoteService
+from lattice_exchange.exchange.quotes.simulation_inputs import SimulationInputs
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.workers.progress_file import read_progress
+from lattice_exchange.protocol.api_quotes import QuoteRequest
+from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.valuation.types import Valuation
+
+_PROGRESS_INTERVAL_SECONDS = 1.0
+
+
+@dataclass
+class SimulatedQuoteService:
+    """Runs simulations at idle priority, outside the workers of fast quotes."""
+
+    quotes: QuoteService
+    evidence: EvidenceStore
+    cache_directory: CacheDirectory
+
+    def __post_init__(self) -> None:
+        self._inputs = SimulationInputs(
+            self.quotes.tasks, self.quotes.schemas, self.evidence, self.cache_directory
+        )
+
+    def acquire_slot(self, buyer_id: str) -> AbstractAsyncContextManager[None]:
+        """Wait until this node can start a simulation for `buyer_id`."""
+        return self.quotes.workers.idle_priority_slots.acquire_slot(buyer_id)
+
+    async def create_quote(
+        self,
+        buyer_id: str,
+        request: QuoteRequest,
+        report_progress: Callable[[float], Awaitable[None]],
+    ) -> SignedDocument:
+        """Return the signed quote once it is stored. Call it within `acquire_slot`.
+
+        Commitments, credits and consent are read at the start, after the wait for a slot. The
+        quote's lifetime starts at the end.
+        """
+        progress_file = self.cache_directory.allocate_file("progress")
+
+        async def forward_progress() -> None:
+            await report_progress(read_progress(progress_file))
+
+        draft = await self.quotes.draft_quote(buyer_id, request)
+        async with run_in_background(
+            run_periodically(forward_progress, _PROGRESS_INTERVAL_SECONDS)
+        ):
+            valuation = await self._simulate_draft(draft, progress_file)
+        cached = await self.quotes.tasks.load_task(
+            buyer_id, request.task_id
+        )  # It may have expired.
+        return await self.quotes.issue_quote(replace(draft, cached=cached, valuation=valuation))
+
+    async def close(self) -> None:
+        """Cancel the unfinished reads."""
+        await self._inputs.close()
+
+    async def _simulate_draft(self, draft: QuoteDraft, progress_file: CacheFile) -> Valuation:
+        task, snapshot = draft.cached.task, draft.selection.snapshot
+        seller_ids = draft.selection.available_ids
+        if draft.request.is_search:
+            seller_ids = tuple(line.seller_id for line in draft.valuation.lines)
+        upload, sketch_files = await asyncio.gather(
+            self._inputs.load_upload(task, snapshot),
+            self._inputs.load_sketches(seller_ids, snapshot),
+        )
+        return await self.quotes.workers.run_at_idle_priority(
+            task.buyer_id,
+            os.fspath(draft.cached.file),
+            simulation_jobs.simulate_valuation,
+            snapshot.files,
+            draft.cached.file,
+            upload,
+            task.model,
+            sketch_files,
+            draft.valuation,
+            progress_file,
+            validation_row_count=task.validation_row_count,
+        )

@@ -1,0 +1,142 @@
+"""Replaces the pooled gains of a fast valuation by those of simulated training."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.estimation.estimator import Estimate
+from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.pricing.prices import round_figure
+from lattice_exchange.valuation.simulation.evidence import SellerReleases
+from lattice_exchange.valuation.simulation.other_models import widen_interval
+from lattice_exchange.valuation.simulation.runs import build_buyer_set
+from lattice_exchange.valuation.simulation.simulator import simulate_mix
+from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.types import TaskData, Valuation
+from lattice_exchange.valuation.valuator import Valuator, round_interval
+
+_MLP_SEED_COUNT = 3
+
+
+def train_baseline(context: MarketContext, data: TaskData) -> FloatArray:
+    """Train `data.model` on the buyer's rows. See `PreparedTask.baseline_probabilities`.
+
+    The seed of boosted trees only selects rows for early stopping, so they are trained once.
+    """
+    rows = build_buyer_set(context, data)
+    seeds = range(1 if data.model.boosting else _MLP_SEED_COUNT)
+    return np.stack([rows.predict(data.model, np.random.default_rng(seed)) for seed in seeds])
+
+
+@dataclass(frozen=True)
+class SimulatedValuator:
+    """Simulates `data.model`. `valuator` is that of the nearest model with a fast estimate.
+
+    The seed is fixed and the rounding is that of the fast estimate, so a repeated request reveals
+    nothing more of the evidence.
+    """
+
+    valuator: Valuator
+    context: MarketContext
+    data: TaskData
+    load_releases: Callable[[SellerProfile], SellerReleases]
+
+    def simulate_valuation(
+        self,
+        valuation: Valuation,
+        profiles: Sequence[SellerProfile],
+        report_progress: Callable[[float], None],
+    ) -> Valuation:
+        """Return `valuation` with the gains of `profiles`, and of those that it sells."""
+        valuation = replace(valuation, fast_offered_gain=valuation.offered_gain)
+        if not self.data.model.has_fast_estimate:
+            valuation = self._replace_baseline(valuation)
+        if not profiles:
+            return valuation
+        profiles = sorted(profiles, key=lambda profile: profile.seller_id)
+        sold_ids = {line.seller_id for line in valuation.lines}
+        sold = [profile for profile in profiles if profile.seller_id in sold_ids]
+        if 0 < len(sold) < len(profiles):
+            predicted = self.simulate_mix(profiles, lambda share: report_progress(share / 2))
+            offered = self.simulate_mix(sold, lambda share: report_progress((1 + share) / 2))
+        else:
+            predicted = offered = self.simulate_mix(profiles, report_progress)
+        if sold:
+            valuation = replace(
+                valuation,
+                offered_gain=round_figure(offered.predicted_gain),
+                offered_interval=self._round_interval(offered, valuation.selection_bias),
+            )
+        return self._add_prediction(valuation, predicted)
+
+    def simulate_mix(
+        self, profiles: Sequence[SellerProfile], report_progress: Callable[[float], None]
+    ) -> Estimate:
+        """Return the unrounded gain over `data.model` trained on the buyer's rows alone."""
+        session = self.valuator.session
+        estimate = simulate_mix(
+            self.context,
+            self.data,
+            session,
+            profiles,
+            self.load_releases,
+            report_progress=report_progress,
+        )
+        if self.data.model.has_fast_estimate:
+            return estimate
+        offset = session.task.baseline_score - self._baseline_score
+        lower, upper = widen_interval(estimate, self.data.model)
+        return replace(
+            estimate,
+            predicted_gain=estimate.predicted_gain + offset,
+            gain_interval=(lower + offset, upper + offset),
+            learning_curve=tuple((count, gain + offset) for count, gain in estimate.learning_curve),
+        )
+
+    @cached_property
+    def _baseline_probabilities(self) -> FloatArray:
+        session = self.valuator.session
+        if self.data.model.has_fast_estimate:
+            return session.task.baseline_probabilities
+        return session.cache.get_or_compute(
+            ("simulated_baseline", msgspec.json.encode(self.data.model).decode()),
+            lambda: train_baseline(self.context, self.data),
+        )
+
+    @cached_property
+    def _baseline_score(self) -> float:
+        scorer = self.valuator.session.task.scorer
+        return float(np.mean([*map(scorer.compute_score, self._baseline_probabilities)]))
+
+    def _replace_baseline(self, valuation: Valuation) -> Valuation:
+        if valuation.current_score is None:  # These gains are over the nearest model's baseline.
+            valuation = replace(valuation, delivered_class_gains={}, delivered_group_gains={})
+        return replace(
+            valuation,
+            baseline_score=round(self._baseline_score, 2),
+            delivered_baseline_score=valuation.baseline_score,
+        )
+
+    def _add_prediction(self, valuation: Valuation, estimate: Estimate) -> Valuation:
+        breakdown = self.valuator.breakdown
+        scores = np.mean([*map(breakdown.scorer.compute_scores, self._baseline_probabilities)], 0)
+        breakdown = replace(breakdown, baseline_scores=scores)
+        class_gains, group_gains = breakdown.compute_pooled_gains(estimate)
+        return replace(
+            valuation,
+            predicted_gain=round_figure(estimate.predicted_gain),
+            gain_interval=self._round_interval(estimate, valuation.selection_bias),
+            class_gains=class_gains,
+            group_gains=group_gains,
+            learning_curve=tuple(
+                (row_count, round_figure(gain)) for row_count, gain in estimate.learning_curve
+            ),
+        )
+
+    def _round_interval(self, estimate: Estimate, selection_bias: float) -> tuple[float, float]:
+        lower, upper = estimate.gain_interval
+        return round_interval(self._baseline_score, lower - selection_bias, upper)
