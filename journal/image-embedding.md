@@ -1,0 +1,65 @@
+# From image files to features
+
+## Problem
+
+Parties hold images and a label sheet, and the product started at features. Wrong preprocessing was listed without a message.
+
+## Decisions
+
+| Question | Choice | Alternatives, which were not built |
+| --- | --- | --- |
+| Storage of the encoder | 2 MiB documents keyed by their hash, listed in the schema. Replication, archive, restore and `ledger verify` cover them | One upload exceeds the 256 MiB body limit. `put_blob` and `get_blob` hold the whole file in a node's memory |
+| Where the graph is checked | In the operator's SDK, and in each party's before it runs | At the exchange it needs `onnx` and the whole file there, and a clinic would still have to check. Raw HTTP can therefore publish a file that every party refuses |
+| The encoder's hash in a table | A column, `encoder_id`. Earlier releases ignore names that end in `_id` | Parquet metadata is lost in CSV, and cannot describe a concatenation |
+| Schema hash | Covers the files only if there are any | A new format version would change stored hashes. The cost: a clinic of 0.3.0 computes another hash for a schema with files |
+| Parallelism | One single-threaded call for each core, on one session | Processes would each hold the weights |
+| Checkpoint key | The file's SHA-256: 0.07 ms, or 2.5 ms at 12 megapixels | Size and time can stay equal when a file changes |
+
+ONNX Runtime 1.32 uploads telemetry by default, on Linux too (its `Privacy.md`). The package sets `ORT_DISABLE_TELEMETRY` before the import.
+That has no effect in a program that has already initialized the runtime.
+
+## The probes' tolerance
+
+Relative error of PyTorch pipelines against the exported ResNet-18, on three photographs and five blood cell images:
+
+| Pipeline | Error |
+| --- | --- |
+| Pillow's bilinear resize | 0.04 to 0.18% |
+| The same in bfloat16 | 1.3 to 2.7% |
+| Resize in float, without rounding to 8 bits | 1.5 to 2.8% |
+| Bicubic | 4.2 to 9.9% |
+| No antialiasing | 4.8 to 34% |
+| Nearest neighbor | 11 to 38% |
+| Center crop, BGR, no normalization, or a rotation | 22 to 93% |
+
+The first guess of 2% would refuse the second and third pipelines, so the limit is 4%. It was chosen on these figures, and checked on no other encoder.
+
+## Speed
+
+The target was 90% of the runtime's rate. Three runs of 3,000 JPEGs of 600 x 450 on two shared cores gave 84.2, 87.4 and 87.7% by wall time,
+and 86.5, 89.3 and 86.7% by CPU time. **That is a miss.** No run used more than two cores, so contention for the GIL is unmeasured.
+
+An image takes 30.9 ms of CPU in the runtime, 2.5 ms to decode and 0.2 ms to read and hash, which bounds the share at 92%. Starting takes 1.8 s.
+Pillow's block cache and higher malloc thresholds changed nothing.
+
+At 12 megapixels, decoding takes 100 ms and the runtime 74 ms. Decoding at a quarter of the size (`Image.draft`) moved the features by 0.8 to 2.2%.
+It was not adopted: it would put preprocessing outside the graph, and change the pixel hashes.
+
+## Runs
+
+- The tutorial on HAM10000, as its 28-pixel DermaMNIST copy, took 223 s on two cores with one node on SQLite. All four sites were listed, with 1,500, 2,006,
+  2,686 and 214 records and 5, 4, 1 and 1 classes. Three were sold at the reserve of 70.00 for a priced gain of 0.3 points, and the model scored 90 new images.
+  No true gain was computed, because the source is sealed.
+- Its first attempt stopped at `add`: that copy has two pairs of equal images under different IDs at one site. The tutorial now links them.
+  `embed` does not drop them, because an erasure by the dropped ID would then find nothing.
+- An encoder padded to 350 MB, with three replicas, two nodes and the archiver on two cores: published in 22 s and downloaded in 6 s. After the replicas
+  were deleted, the archive was restored to SQLite in 4 s, and the download was identical.
+- Of 65 variants of a label sheet, 58 gave the expected records, and none was misread. Six were refused: a NUL byte, no rows, an empty file, and a row
+  of totals, units or Markdown. One failed in the test's own printing, under an ASCII locale.
+
+## Open
+
+- The chunks of a publication that fails and is repeated with another file stay in the store.
+- DICOM with several frames is refused. JPEG Lossless and JPEG-LS need a plugin, and were not run. DICOM was tested only on generated files.
+- Labels are checked against the schema by `add` and `create_task`, not before embedding.
+- The console does not offer the encoder, and `lattice cluster up` publishes none.
