@@ -55,6 +55,7 @@ def parse_arguments() -> argparse.Namespace:
         default=[],
         help="for each period: a flood, or the server to kill after a third of it",
     )
+    add("--estimates", choices=["fast", "simulated"], nargs="+", default=[], help="for each period")
     add("--faulty-share", type=float, default=0.05, help="share of sellers offline or slow")
     add("--truth-samples", type=int, default=0, help="quotes to compare with real training")
     add("--processes", type=int, default=1, help="driver processes, which split the buyers")
@@ -127,6 +128,7 @@ async def run_period(
 ) -> dict:
     """Run the period number `index`, given its quotes an hour and its seconds."""
     event = arguments.events[index] if index < len(arguments.events) else "none"
+    estimate = arguments.estimates[index] if index < len(arguments.estimates) else "fast"
     rate, seconds = period
 
     async def kill_after_a_third() -> None:
@@ -137,7 +139,9 @@ async def run_period(
     before = await asyncio.to_thread(measure_resources, state, arguments.state)
     await asyncio.sleep(arguments.start_at[index] - time.time() if arguments.start_at else 0)
     started_at = round(time.time(), 1)
-    own_rates, *shard_rates = compute_rates(arguments, state, rate, has_flood=event == "flood")
+    own_rates, *shard_rates = compute_rates(
+        arguments, state, rate, estimate, has_flood=event == "flood"
+    )
     _, observations, *shard_observations = await asyncio.gather(
         kill_after_a_third(),
         driver.run_period(own_rates, seconds, arguments.drain_seconds),
@@ -156,7 +160,12 @@ async def run_period(
 
 
 def compute_rates(
-    arguments: argparse.Namespace, state: ClusterState, rate: float, *, has_flood: bool
+    arguments: argparse.Namespace,
+    state: ClusterState,
+    rate: float,
+    estimate: str,
+    *,
+    has_flood: bool,
 ) -> list[Rates]:
     """Return each driver process's share of the rates of one period, in events a second."""
     buyer_count = arguments.buyers or len(state.buyer_api_keys)
@@ -174,6 +183,7 @@ def compute_rates(
             purchases=scale * arguments.purchase_rate,
             flood=host_scale * arguments.flood_rate if is_flooding else 0,
             workload_name=arguments.workload,
+            estimate=estimate,
         )
         process_rates.append(rates)
     return process_rates

@@ -27,13 +27,17 @@ class MarketClients:
         for client in (self.operator, *self.buyers.values()):
             client.close()
 
-    async def request_quote(self, buyer_id: str, request: QuoteRequest) -> Quote:
+    async def request_quote(
+        self, buyer_id: str, request: QuoteRequest, estimate: str = "fast"
+    ) -> Quote:
         """Return the verified quote. The SDK of release 0.1.0 needs a thread for each call."""
         client, arguments = self.buyers[buyer_id], (request.task_id, request.seller_ids)
-        limits = {
+        options = {
             "max_seller_count": request.max_seller_count,
             "excluded_seller_ids": request.excluded_seller_ids,
         }
+        if estimate != "fast":
+            options["estimate"] = estimate
         if hasattr(client, "request_quote_async"):
-            return await client.request_quote_async(*arguments, **limits)
-        return await asyncio.to_thread(client.request_quote, *arguments, **limits)
+            return await client.request_quote_async(*arguments, **options)
+        return await asyncio.to_thread(client.request_quote, *arguments, **options)

@@ -8,6 +8,7 @@
 #   faults RATE               60 s each: no event, a flood, and the death of a node and the leader.
 #   soak RATE                 Six periods of 5 minutes. Prepare it with ENROLL_OPTIONS=--soak.
 #
+# DISCARD_TABLES=1 empties the enrolled sellers' files, which only the ground truth needs.
 # Each step starts the cluster in DIRECTORY and stops it again.
 # ENROLL_OPTIONS go to enroll.py, and LOAD_OPTIONS to the driver. The measured release, with its
 # SDK, is the one whose `python` and `lattice` are on the PATH.
@@ -24,10 +25,12 @@ run_load() {
 
 trap 'lattice cluster down --state "$directory/state" >/dev/null' EXIT
 if [[ $step == prepare ]]; then
-    [[ -e $directory/market ]] || python -m benchmarks.load.market --output "$directory/market" "$@"
+    [[ -e $directory/market/reference.npz ]] ||
+        python -m benchmarks.load.market --output "$directory/market" "$@"
     echo "{\"generation_seconds\": $SECONDS}"
     # shellcheck disable=SC2086
     python -m benchmarks.load.enroll "${paths[@]}" ${ENROLL_OPTIONS:-}
+    [[ -z ${DISCARD_TABLES:-} ]] || truncate --size 0 "$directory"/market/sellers/*.npz
     exit
 fi
 lattice cluster up "${paths[@]}" --no-wait-for-pilots >/dev/null

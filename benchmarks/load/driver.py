@@ -43,6 +43,7 @@ class Rates:
     Attributes:
         quotes_per_task: The served quotes after which a task is replaced; 0 for never.
         ranking_size: The random sellers that a ranking names; 0 for the whole market.
+        estimate: That of every quote but a new task's first search.
     """
 
     quotes: float
@@ -52,6 +53,7 @@ class Rates:
     flood: float = 0.0
     ranking_size: int = 0
     workload_name: workload.Workload = "narrow"
+    estimate: str = "fast"
 
 
 @dataclass
@@ -187,7 +189,7 @@ class LoadDriver:
         async def send_quote(slot_weights: np.ndarray) -> list[str]:
             index = self._random.choice(len(self._slots), p=slot_weights / slot_weights.sum())
             slot = self._slots[index]
-            labels = await self._send_quote(slot)
+            labels = await self._send_quote(slot, rates.estimate)
             if slot.count_quote(rates.quotes_per_task):
                 period.start_operation("new_task", partial(self._replace_task, slot, period, rates))
             return labels
@@ -269,10 +271,10 @@ class LoadDriver:
         finally:  # Keeping the old task after a refusal would flatter the caches under overload.
             slot.set_task(task_id)
 
-    async def _send_quote(self, slot: TaskSlot) -> list[str]:
+    async def _send_quote(self, slot: TaskSlot, estimate: str) -> list[str]:
         request = self._generator.draw_request(slot)
         try:
-            await self._request_quote(slot, request)
+            await self._request_quote(slot, request, estimate)
         except LatticeError as error:
             are_all_faulty = self._faults.faulty_ids.issuperset(request.seller_ids or [None])
             if error.code is ErrorCode.SELLER_UNAVAILABLE and are_all_faulty:
@@ -316,9 +318,13 @@ class LoadDriver:
         is_healthy = self._faults.faulty_ids.isdisjoint(line.seller_id for line in quote.lines)
         return [f"purchase_{payment.void_reason or payment.status}{'' if is_healthy else '_slow'}"]
 
-    async def _request_quote(self, slot: TaskSlot, request: QuoteRequest) -> None:
+    async def _request_quote(
+        self, slot: TaskSlot, request: QuoteRequest, estimate: str = "fast"
+    ) -> None:
         requested_at = time.monotonic()
-        quote = await self._clients.request_quote(slot.buyer_id, request)
+        quote = await self._clients.request_quote(slot.buyer_id, request, estimate)
+        if estimate != "fast" and quote.estimate != estimate:
+            self.checker.violations["wrong_estimate"] += 1
         self.checker.check_quote(slot.buyer_id, request, quote, requested_at)
         if quote.lines:
             self._payable_quote = quote
