@@ -17,12 +17,14 @@ MALIGNANT_COUNTS = (174, 81, 72, 33, 14, 13, 6)
 _SITE_ROW_COUNT, _SITE_PATIENT_COUNT = 57_294, 149
 _VISIT_CLASS_SHARES = np.array([0.6, 0.03, 0.2, 0.11, 0.06])
 _PATIENT_EFFECT_SCALE = 0.25
+# The Mahalanobis length of a shift of the malignant class, which all sites share.
+_MALIGNANT_OFFSET_LENGTH = 1.5
 
 
 def generate_isic_market(directory: Path, seed: int) -> MarketDirectory:
     """Write seven clinics with log-normal patient sizes. Class 1 is malignant."""
-    writer = _MarketWriter(directory, seed)
-    writer.write_public_tables([3_960, 40], [2_970, 30], [5_800, 200])
+    writer = _MarketWriter(directory, seed, _MALIGNANT_OFFSET_LENGTH)
+    writer.write_public_tables([3_990, 10], [2_990, 10], [5_800, 200])
     for index, malignant_count in enumerate(MALIGNANT_COUNTS):
         labels = writer.draw_labels([_SITE_ROW_COUNT - malignant_count, malignant_count])
         sizes = writer.rng.lognormal(size=_SITE_PATIENT_COUNT)
@@ -41,27 +43,35 @@ def generate_visit_market(directory: Path, seed: int) -> MarketDirectory:
 
 
 class _MarketWriter:
-    def __init__(self, directory: Path, seed: int) -> None:
+    def __init__(self, directory: Path, seed: int, offset_length: float = 0.0) -> None:
         self.market, self.rng = MarketDirectory(directory), np.random.default_rng(seed)
         self._family = DermatologyFamily(self.rng)
+        rows = self._family.create_sampler(self.rng, 0.0)(np.zeros(4_000, int), self.rng)
+        offset = rows[0] - rows.mean(axis=0)
+        length = np.sqrt(offset @ np.linalg.solve(np.cov(rows.T), offset))
+        self._offset = offset * offset_length / length
+
+    def _create_sampler(self):
+        sampler = self._family.create_sampler(self.rng, 1.0)
+        return lambda labels: sampler(labels, self.rng) + np.outer(labels == 1, self._offset)
 
     def draw_labels(self, class_counts):
         return self.rng.permutation(np.repeat(np.arange(len(class_counts)), class_counts))
 
     def write_public_tables(self, reference_counts, train_counts, validation_counts) -> None:
-        reference, buyer = (self._family.create_sampler(self.rng, 1.0) for _ in range(2))
+        reference, buyer = (self._create_sampler() for _ in range(2))
         for path, sampler, counts in (
             (self.market.reference_path, reference, reference_counts),
             (self.market.get_buyer_path(BUYER_ID, "train"), buyer, train_counts),
             (self.market.get_buyer_path(BUYER_ID, "validation"), buyer, validation_counts),
         ):
             labels = self.draw_labels(counts)
-            features = sampler(labels, self.rng)
+            features = sampler(labels)
             write_table(path, [(features, labels)], shape=features.shape, dtype=np.float32)
 
     def write_seller(self, index: int, labels, patients) -> None:
         """The records of one patient share an offset."""
-        features = self._family.create_sampler(self.rng, 1.0)(labels, self.rng)
+        features = self._create_sampler()(labels)
         offsets = self.rng.choice(features, patients.max() + 1) - features.mean(axis=0)
         write_table(
             self.market.get_seller_path(format_seller_id(index)),

@@ -10,7 +10,14 @@ from lattice_exchange.seller.records.stored_counts import update_stored_counts
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.documents import CountedRows, TrainingSession
 from lattice_exchange.seller.state.segments import get_offered_counts
-from tests.seller.harness import SCHEMA, add_new_records, build_open_request, erase_selection
+from tests.seller.harness import (
+    SCHEMA,
+    add_new_records,
+    build_open_request,
+    build_round_request,
+    erase_selection,
+    list_batch_ids,
+)
 
 PATIENTS = np.arange(3_000) // 2
 
@@ -50,6 +57,18 @@ def test_purchase_trains_on_later_records_of_listed_patients(clinic, gateway):
     # The new patients' batch has not paid, and waits for its segment.
     assert count_trained_records(clinic, gateway, "job").sum() == pytest.approx(15_000, rel=0.03)
     assert sum(gateway.stored_counts.counts) == pytest.approx(15_000, rel=0.5)
+
+
+def test_label_counts_omit_unsketched_classes(state):
+    add_new_records(state, 300, seed=1, labels=(np.arange(300) < 20).astype(int))
+    settings = {"sampling_rate": 1.0, "noise_multiplier": 1e-9, "label_step_count": 1}
+    request = build_open_request("table", **settings)
+    session = TrainingSession(request, tuple(list_batch_ids(state)), 300, 0.0, class_ids=(0,))
+    trainer = Trainer(session, SCHEMA, RecordStore(state, SCHEMA), os.urandom)
+
+    update = trainer.run_round(build_round_request(request.round_count, learning_rates=()))
+
+    assert np.frombuffer(update, "<f4").sum() == pytest.approx(280)
 
 
 def test_only_a_large_change_pays_for_new_counts(clinic, gateway):

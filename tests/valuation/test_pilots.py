@@ -24,8 +24,10 @@ CANDIDATES = [PilotCandidate(f"s{i}", f"c{i}", 100_000, 0.5) for i in range(3)]
 PLAN = plan_training_job("job", CANDIDATES, Architecture(16, 16, 3))
 
 
-@pytest.mark.parametrize("row_count", [100, 20_000, 2_000_000])
-def test_solo_pilots_leave_budget_and_state_their_true_cost(row_count):
+@pytest.mark.parametrize(
+    ("row_count", "pilot_count"), [(100, 1), (1_000, 2), (20_000, 2), (2_000_000, 2)]
+)
+def test_solo_pilots_leave_budget_and_state_their_true_cost(row_count, pilot_count):
     plans = plan_solo_pilots(PilotCandidate("s", "c", row_count, 0.8), LINEAR)
 
     costs = [
@@ -38,7 +40,7 @@ def test_solo_pilots_leave_budget_and_state_their_true_cost(row_count):
         for p in plan.participants
     ]
     assert costs == [plan.participants[0].rho for plan in plans]
-    assert len(costs) == 2
+    assert len(costs) == pilot_count
     assert sum(costs) <= 0.6 * 0.8
 
 

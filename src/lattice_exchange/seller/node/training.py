@@ -28,6 +28,7 @@ from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Reservation, TrainingSession
 from lattice_exchange.seller.state.segments import (
+    combine_segments,
     find_quotable_id,
     find_table_batches,
     list_source_batch_ids,
@@ -207,6 +208,7 @@ class TrainingService:
             rho=rho,
             cost_shares=shares,
             mean_row_weight=division.mean_row_weight,
+            class_ids=combine_segments(self._state.list_segments("verified")).class_ids,
             later_batch_ids=tuple(
                 key for key in list_source_batch_ids(self._state) if key not in batch_ids
             ),

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
@@ -22,6 +23,7 @@ from lattice_exchange.protocol.training_messages import (
     TrainingRound,
 )
 from lattice_exchange.seller.records.keys import find_first_indices
+from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.subnormals import flush_subnormals
 from lattice_exchange.seller.records.unit_sampler import (
@@ -70,6 +72,9 @@ class Trainer:
             sample_batch=self.sample_batch,
             sample_noise=lambda count: sample_normal(count, random_bytes),
         )
+        self._label_counter = replace(self._private_trainer, sample_batch=self._sample_label_batch)
+        self._is_sketched = np.full(schema.class_count, not session.class_ids)
+        self._is_sketched[list(session.class_ids)] = True
         self._random_bytes = random_bytes
         self._rows = store.map_rows()
         self._residuals = store.map_full_width_rows()[:, : self._architecture.residual_width]
@@ -77,8 +82,7 @@ class Trainer:
             (*session.batch_ids, *session.later_batch_ids), session.batch_ids
         )
         self._row_weights = _build_row_weights(session, store)
-        class_ids = session.class_ids or range(schema.class_count)
-        row_indices = np.flatnonzero(np.isin(self._labels, class_ids)).astype(np.int32)
+        row_indices = np.flatnonzero(self._labels != NO_LABEL).astype(np.int32)
         margin = _PADDING_DEVIATION_COUNT * math.sqrt(ROW_COUNT_VARIANCE * len(session.batch_ids))
         padded_count = _bound_unit_count(session, store) + math.ceil(margin)
         rows_per_unit = min(
@@ -96,10 +100,9 @@ class Trainer:
             LatticeError: `request.parameters` is invalid. This does not depend on any record.
         """
         parameters = self._decode_parameters(request.parameters)
+        trainer = self._private_trainer if request.learning_rates else self._label_counter
         with flush_subnormals():
-            release = self._private_trainer.run_round(
-                parameters, request.learning_rates, request.weight_decay
-            )
+            release = trainer.run_round(parameters, request.learning_rates, request.weight_decay)
         return release.astype(PARAMETER_DTYPE).tobytes()
 
     def sample_batch(self) -> Iterator[TrainingRows]:
@@ -118,6 +121,11 @@ class Trainer:
                 self._rows.take(indices[chunk], axis=0), self._residuals[indices[chunk]]
             )
             yield TrainingRows(inputs, labels[chunk], weights[chunk], record_counts[units])
+
+    def _sample_label_batch(self) -> Iterator[TrainingRows]:
+        """Omit unsketched classes: a pilot rarely predicts them, so they would seem mislabelled."""
+        for rows in self.sample_batch():
+            yield rows._replace(weights=rows.weights * self._is_sketched[rows.labels])
 
     def _compute_affordable_row_count(self, unit_count: int) -> int:
         """Return the rows of each unit that keep a round within `MAX_ROUND_WORK`."""

@@ -275,7 +275,7 @@ class TrainingSession(msgspec.Struct):
         mean_row_weight: The mean of those weights over the noisy units.
         unsent_erasure_count: The `erasure_count` of `latest_update`, until that is first sent.
         later_batch_ids: Other batches, in which it reads those units' further records.
-        class_ids: Empty for all classes. Sessions of 0.3.0 and earlier read only sketched ones.
+        class_ids: The sketched classes, which alone enter its label counts. Empty for all.
     """
 
     request: OpenTraining

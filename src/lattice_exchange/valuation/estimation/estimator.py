@@ -63,9 +63,9 @@ def estimate_gain(
     lower, upper = errors.compute_interval(point.score, score)
     gain, row_accuracies = 100 * score - task.baseline_score, point.row_accuracies
     if scorer.metric in RANKING_METRICS:
-        row_values = _adjust_row_values(point.voter_values[SURROGATE], scorer.row_weights, score)
+        row_values = adjust_row_values(point.voter_values[SURROGATE], scorer.row_weights, score)
     else:
-        row_values = row_accuracies = _adjust_row_values(row_accuracies, scorer.row_weights, score)
+        row_values = row_accuracies = adjust_row_values(row_accuracies, scorer.row_weights, score)
     pilots = (pilot for profile in mix.profiles for pilot in profile.pilots.get_models().values())
     return Estimate(
         predicted_gain=gain,
@@ -97,7 +97,7 @@ def _predict_cap_margin(model: ErrorModel, measurements: ErrorMeasurements) -> f
     return 100 * _CAP_DISTANCE_SHARE * (max(errors.median, 0) - errors.lower)
 
 
-def _adjust_row_values(row_values: FloatArray, row_weights: FloatArray, score: float) -> FloatArray:
+def adjust_row_values(row_values: FloatArray, row_weights: FloatArray, score: float) -> FloatArray:
     """Move every row by one share of the way to 1, or to 0, so that their mean is `score`."""
     change = score - float(row_values @ row_weights)
     max_changes = 1 - row_values if change > 0 else row_values

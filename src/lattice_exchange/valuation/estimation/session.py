@@ -16,6 +16,7 @@ from lattice_exchange.valuation.estimation.classifiers import (
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate, estimate_gain
 from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
+from lattice_exchange.valuation.estimation.unsketched_classes import include_unsketched_classes
 from lattice_exchange.valuation.market.mix import BUYER_SHARES, Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import LocalResultCache, ResultCache
@@ -75,7 +76,10 @@ class TaskSession:
             if self.task.weighting == "optimized":
                 mix = self._optimize_weights(mix)
             predicted = self.include_stored_rows(mix) if is_final else mix
-            self._mixes[key] = EstimatedMix(mix, self._get_estimate(predicted, stage))
+            estimate = self._get_estimate(predicted, stage)
+            if predicted is not mix:
+                estimate = include_unsketched_classes(self.fusion, mix, estimate)
+            self._mixes[key] = EstimatedMix(mix, estimate)
         return self._mixes[key]
 
     def screen_seller(self, profile: SellerProfile) -> Estimate:

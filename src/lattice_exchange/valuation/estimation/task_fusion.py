@@ -165,6 +165,22 @@ class TaskFusion:
         margin = compute_expected_gain(logits, fused.logits, other.logits, class_weights)
         return margin - fused.distillation_loss + other.distillation_loss
 
+    def has_mostly_unsketched_gain(self, profile: SellerProfile) -> bool:
+        """See `fusion.has_mostly_unsketched_gain`."""
+        if profile.class_row_counts.all():
+            return False
+        source = ModelSource.from_profile(profile)
+        return self._get_or_compute(
+            ("unsketched_gain", source.key),
+            lambda: fusion.has_mostly_unsketched_gain(
+                self.ensemble.fit,
+                self.ensemble.logits,
+                _evaluate_models(self.task, self.adapt_models(source)),
+                self.get_source_fit(source),
+                self.task.scorer.labels,
+            ),
+        )
+
     def get_source_fit(self, source: ModelSource) -> fusion.SellerFit:
         """Return the stack of the models that `adapt_models` returns."""
         return self._get_source_terms(source)[0]

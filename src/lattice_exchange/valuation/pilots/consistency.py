@@ -21,10 +21,14 @@ _SAMPLE_COUNT = 4_096
 def compute_share_error(
     moments: ClassMoments, architecture: Architecture, parameters: FloatArray
 ) -> float:
-    """Return the total variation between the model's predicted class shares and the sketch's."""
+    """Return the total variation between the model's predicted class shares and the sketch's.
+
+    It ignores the classes that the sketch lacks, on which an honest pilot also trains.
+    """
     rng = np.random.default_rng(0)
     counts = rng.multinomial(_SAMPLE_COUNT, moments.counts / moments.counts.sum())
     labels = np.repeat(np.arange(len(counts)), counts)
     normals = rng.standard_normal((_SAMPLE_COUNT, architecture.dimension), dtype=np.float32)
     logits = compute_logits(parameters, architecture, draw_gaussian_rows(moments, labels, normals))
+    logits, counts = logits[moments.counts > 0], counts[moments.counts > 0]
     return float(np.abs(compute_softmax(logits).mean(axis=1) - counts / _SAMPLE_COUNT).sum()) / 2

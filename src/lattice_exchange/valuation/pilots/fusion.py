@@ -12,10 +12,14 @@ import numpy as np
 
 from lattice_exchange.models.compilation import Matrix, compile_kernel, pack_floats
 from lattice_exchange.models.stacking import Stack, fit_stack
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 
 # Bounds on the free models' share of a seller's fused logits, when it is read as a share of rows.
 _MIN_FREE_SHARE, _MAX_FREE_SHARE = 0.1, 0.95
+# About the least number of records for which a sketch lists a class.
+_MIN_SKETCHED_COUNT = 75
+# In nats. A useless source gets a positive weight and this reduction in under 1% of fits.
+_MIN_LOSS_REDUCTION = 3.0
 
 
 @dataclass(frozen=True)
@@ -103,6 +107,27 @@ def fit_seller_models(
     return fit, fit.convert_sources(free, sources)
 
 
+def _find_unsketched_rare_classes(free: FreeFit, class_counts: FloatArray) -> BoolArray:
+    """Return the classes that a sketch lacks, and would also lack at their usual share."""
+    expected_counts = free.class_counts[:, 0] * (class_counts.sum() / free.class_counts.sum())
+    return np.asarray((class_counts == 0) & (expected_counts < _MIN_SKETCHED_COUNT))
+
+
+def has_mostly_unsketched_gain(
+    free: FreeFit,
+    free_logits: FloatArray,
+    logits: Sequence[FloatArray],
+    fit: SellerFit,
+    labels: IntArray,
+) -> bool:
+    """Return whether `fit` clearly owes most of its gain to classes that the sketch lacks."""
+    sources = _build_seller_sources(free, free_logits, logits, fit.class_counts)
+    sketched = fit_stack(free_logits + free.log_priors, sources[: 2 + len(logits)], labels)
+    reduction = fit.stack.loss_reduction - sketched.loss_reduction
+    is_clear = reduction > max(sketched.loss_reduction, _MIN_LOSS_REDUCTION)
+    return is_clear and bool(fit.stack.weights[-1] > 0)
+
+
 def fit_mix(
     free: FreeFit, free_logits: FloatArray, terms: Sequence[FloatArray], labels: IntArray
 ) -> Stack:
@@ -182,6 +207,11 @@ def _build_seller_sources(
     sources[2:] -= _compute_log_priors(class_counts)
     _center_logits(sources[1:], class_counts)
     sources[1:] *= class_counts[:, None] / (class_counts[:, None] + free.class_counts)
+    if len(logits) > 1 and (is_rare := _find_unsketched_rare_classes(free, class_counts)).any():
+        # No proof shows whether the seller has these classes, so they get a weight of their own.
+        pilot_logits = logits[1] - _compute_log_priors(class_counts)
+        _center_logits(pilot_logits, class_counts)
+        return np.concatenate([sources, [pilot_logits * is_rare[:, None]]])
     return sources
 
 

@@ -51,6 +51,8 @@ _JOB_BUDGET_SHARE = 0.25
 # The linear pilot's part of a generation's cost. The sketch already gives a linear model of the
 # table's columns, so this rises with the share of the features that the projection drops.
 _MIN_LINEAR_SHARE, _MAX_LINEAR_SHARE = 0.1, 0.7
+# With fewer units for the root of its parameter count, an MLP pilot learns only noise.
+_MIN_MLP_ROW_RATIO = 5
 
 _ROUND_COUNT = 16
 # A payment waits for an outcome pilot, whose test allows for its smaller effective size.
@@ -108,6 +110,9 @@ def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[Pi
     dropped_share = 1 - linear.dimension / max(linear.residual_width, linear.dimension)
     linear_share = _MIN_LINEAR_SHARE + (_MAX_LINEAR_SHARE - _MIN_LINEAR_SHARE) * dropped_share
     budget_share = compute_generation_share(candidate.mean_row_weight)
+    mlp = msgspec.structs.replace(linear, hidden_units=SOLO_WIDTH)
+    if candidate.row_count < _MIN_MLP_ROW_RATIO * math.sqrt(mlp.parameter_count):
+        linear_share = 1.0
     plans = [
         _plan_training(
             f"solo/{candidate.commitment_id}",

@@ -206,11 +206,15 @@ class OfferBuilder:
         return Offer(lines, entry, deliverable, margin, priced_gain)
 
     def _is_worth_selling(self, profiles: Sequence[SellerProfile]) -> bool:
+        """The screening estimate cannot see an unsketched class, so it cannot veto that gain."""
         return (
             bool(profiles)
             and round_figure(self._measure_margin(profiles)) >= _MIN_PRICED_GAIN
-            and round_figure(self.session.estimate_mix(profiles).estimate.predicted_gain)
-            >= _MIN_PRICED_GAIN
+            and (
+                round_figure(self.session.estimate_mix(profiles).estimate.predicted_gain)
+                >= _MIN_PRICED_GAIN
+                or any(map(self.session.fusion.has_mostly_unsketched_gain, profiles))
+            )
         )
 
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
@@ -222,7 +226,8 @@ class OfferBuilder:
         """Return whether `profile` helps alone. Optimizing its weight takes several estimates."""
         is_pooled = self.session.task.weighting == "pooled"
         min_gain = 0.0 if is_pooled else -_MAX_REPAIRABLE_LOSS
-        return self.session.screen_seller(profile).predicted_gain > min_gain
+        gain = self.session.screen_seller(profile).predicted_gain
+        return gain > min_gain or self.session.fusion.has_mostly_unsketched_gain(profile)
 
     def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
         """Return whether all of `named` beat each one alone, and clearly beat `eligible`."""
