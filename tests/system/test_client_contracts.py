@@ -12,6 +12,7 @@ from pathlib import Path
 
 import httpx
 import numpy as np
+import onnxruntime
 import pandas as pd
 import pytest
 from playwright.sync_api import sync_playwright
@@ -99,6 +100,14 @@ def test_unusual_arguments_succeed_or_raise_an_input_error(client, quote, tmp_pa
     assert payment.status == "settled"
     with pytest.raises(InputError, match="directory"):
         client.download_model(payment, tmp_path)
+    with pytest.raises(InputError, match="format must be"):
+        client.download_model(payment, tmp_path / "model", format="pickle")
+    client.download_model(payment, tmp_path / "model.ONNX")
+    estimator = client.fetch_estimator(payment)
+    features = np.eye(estimator[-1].n_features_in_, dtype=np.float32)
+    session = onnxruntime.InferenceSession(tmp_path / "model.ONNX")
+    (probabilities,) = session.run(None, {"features": features})
+    assert probabilities == pytest.approx(estimator.predict_proba(features), abs=1e-6)
 
 
 def test_payment_during_a_pause_is_a_final_refusal(client, operator, quote):

@@ -43,6 +43,7 @@ from lattice_exchange.client import (
     verify_quote,
     verify_receipt,
 )
+from lattice_exchange.client.model_formats import ModelFormat
 from lattice_exchange.client.quote_text import format_realized_gains
 from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.protocol.api_payments import Credit
@@ -303,11 +304,17 @@ def download_model(
     context: typer.Context,
     payment_id: str,
     output_file: Annotated[Path, typer.Option("--output", help="Where to write the model.")],
+    model_format: Annotated[
+        ModelFormat | None,
+        typer.Option("--format", help="Default: onnx if --output has that suffix, or else npz."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Wait for the purchased model, save it, and show its realized gain."""
     with show_progress("Training the model"):
-        delivery = connect_client(context, Client).download_model(payment_id, output_file)
+        delivery = connect_client(context, Client).download_model(
+            payment_id, output_file, format=model_format
+        )
     fields = [name for name in delivery.__struct_fields__ if not name.endswith("_gains")]
     print_result(delivery, as_json=as_json, text_fields=fields)
     if not as_json and (text := format_realized_gains(delivery)):

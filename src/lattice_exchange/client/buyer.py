@@ -28,6 +28,7 @@ from lattice_exchange.client.jobs import (
     run_quote_job,
     run_quote_job_async,
 )
+from lattice_exchange.client.model_formats import ModelFormat, get_model_converter
 from lattice_exchange.client.polling import DEFAULT_WAIT_SECONDS, LAST_RESPONSE_SECONDS, poll_state
 from lattice_exchange.client.provenance import Provenance, verify_provenance
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
@@ -376,12 +377,18 @@ class Client(AccountHolderClient):
         final_statuses = ("delivered", "failed")
         return poll_state(lambda: self.get_delivery(payment), final_statuses, timeout_seconds)
 
-    def download_model(self, payment: Payment | str, path: str | Path) -> Delivery:
-        """Wait for delivery, then write the model to `path`. Read it with `load_estimator`."""
+    def download_model(
+        self, payment: Payment | str, path: str | Path, *, format: ModelFormat | None = None
+    ) -> Delivery:
+        """Wait for delivery, then write the model to `path`.
+
+        `format` defaults to `onnx` if `path` has that suffix. `load_estimator` reads `npz`.
+        """
+        convert_model = get_model_converter(path, format)
         delivery = self.wait_for_delivery(payment)
         content = self._transport.call_route(api_routes.GET_MODEL, payment_id=delivery.payment_id)
         try:
-            write_private_file(Path(path).resolve(), content)
+            write_private_file(Path(path).resolve(), convert_model(content))
         except OSError as error:
             raise InputError(ErrorCode.INVALID_FILE, f"{path}: {error.strerror}") from None
         except (ValueError, RuntimeError) as error:  # A NUL character, or a loop of symbolic links.
