@@ -52,4 +52,4 @@ a cluster, with 6,000 patients of eight records and five unequal classes, before
 
 The delivered model is better in all six. But the prediction mixes two tables: the sketch's rows, and pilots
 that saw all records. Predicting the whole table needs a private count of each class over all records, which no
-proof covers, and so must not raise a price.
+proof covers, and so must not raise a price. [Stored counts](stored-counts.md) added it.

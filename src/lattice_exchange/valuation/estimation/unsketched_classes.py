@@ -11,6 +11,10 @@ from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
+# With two records a patient, the privacy noise in the mean of this many sketched rows is about as
+# large as the distance between two classes. A much smaller class is in effect unsketched.
+_HALF_NOISE_ROW_COUNT = 300
+
 
 def include_unsketched_classes(fusion: TaskFusion, mix: Mix, estimate: Estimate) -> Estimate:
     """Move `estimate` to the fused model's gain, as far as the score rests on unsketched classes.
@@ -45,9 +49,10 @@ def _compute_unsketched_share(task: PreparedTask, mix: Mix) -> float:
     if not (is_balanced or scorer.metric in RANKING_METRICS):
         return 0.0
     counts = np.array([profile.get_stored_profile().class_row_counts for profile in mix.profiles])
-    is_unsketched = np.array([profile.class_row_counts == 0 for profile in mix.profiles])
+    sketched_counts = np.array([profile.class_row_counts for profile in mix.profiles])
+    noise_shares = 1 / (1 + (sketched_counts / _HALF_NOISE_ROW_COUNT) ** 2)
     pooled_counts = task.merge_classes(counts.sum(axis=0)) + task.train_class_counts
-    shares = task.merge_classes((counts * is_unsketched).sum(axis=0)) / np.maximum(pooled_counts, 1)
+    shares = task.merge_classes((counts * noise_shares).sum(axis=0)) / np.maximum(pooled_counts, 1)
     # A class also decides a part of each other class's score.
     class_count = max(len(scorer.class_slices), 2)
     return min(
