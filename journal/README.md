@@ -73,6 +73,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The seller gateway, presence and pilots across nodes](seller-gateway.md)
 - [The seller's node](seller-node.md)
 - [Segments at the seller: budget, buffering and erasure](seller-segments.md)
+- [Serving simulated quotes, and the models that only they support](simulated-quotes.md)
 - [Settlement and delivery](settlement.md)
 - [The stores against their libraries' documentation](store-assumptions.md)
 - [What a quote costs the replicas](store-reads.md)

@@ -8,11 +8,12 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
-from lattice_exchange.valuation.simulation.other_models import widen_interval
+from lattice_exchange.valuation.simulation.other_models import correct_estimate, shift_gains
 from lattice_exchange.valuation.simulation.runs import build_buyer_set
 from lattice_exchange.valuation.simulation.simulator import simulate_mix
 from lattice_exchange.valuation.statistics.context import MarketContext
@@ -20,6 +21,7 @@ from lattice_exchange.valuation.types import TaskData, Valuation
 from lattice_exchange.valuation.valuator import Valuator, round_interval
 
 _MLP_SEED_COUNT = 3
+_NEAREST_WORK_SHARE = 0.2
 
 
 def train_baseline(context: MarketContext, data: TaskData) -> FloatArray:
@@ -68,7 +70,7 @@ class SimulatedValuator:
         if sold:
             valuation = replace(
                 valuation,
-                offered_gain=round_figure(offered.predicted_gain),
+                offered_gain=self._round_gain(offered.predicted_gain),
                 offered_interval=self._round_interval(offered, valuation.selection_bias),
             )
         return self._add_prediction(valuation, predicted)
@@ -77,25 +79,25 @@ class SimulatedValuator:
         self, profiles: Sequence[SellerProfile], report_progress: Callable[[float], None]
     ) -> Estimate:
         """Return the unrounded gain over `data.model` trained on the buyer's rows alone."""
-        session = self.valuator.session
-        estimate = simulate_mix(
-            self.context,
-            self.data,
-            session,
-            profiles,
-            self.load_releases,
-            report_progress=report_progress,
-        )
-        if self.data.model.has_fast_estimate:
-            return estimate
+        session, model = self.valuator.session, self.data.model
+
+        def simulate_model(model: ModelSpec, start: float, end: float) -> Estimate:
+            return simulate_mix(
+                self.context,
+                replace(self.data, model=model),
+                session,
+                profiles,
+                self.load_releases,
+                report_progress=lambda share: report_progress(start + share * (end - start)),
+            )
+
+        if model.has_fast_estimate:
+            return simulate_model(model, 0, 1)
+        nearest = simulate_model(model.get_nearest_fast_model(), 0, _NEAREST_WORK_SHARE)
         offset = session.task.baseline_score - self._baseline_score
-        lower, upper = widen_interval(estimate, self.data.model)
-        return replace(
-            estimate,
-            predicted_gain=estimate.predicted_gain + offset,
-            gain_interval=(lower + offset, upper + offset),
-            learning_curve=tuple((count, gain + offset) for count, gain in estimate.learning_curve),
-        )
+        simulated = shift_gains(simulate_model(model, _NEAREST_WORK_SHARE, 1), offset)
+        fast = session.estimate_mix(profiles, is_final=True).estimate
+        return correct_estimate(model, simulated, nearest, fast)
 
     @cached_property
     def _baseline_probabilities(self) -> FloatArray:
@@ -128,14 +130,17 @@ class SimulatedValuator:
         class_gains, group_gains = breakdown.compute_pooled_gains(estimate)
         return replace(
             valuation,
-            predicted_gain=round_figure(estimate.predicted_gain),
+            predicted_gain=self._round_gain(estimate.predicted_gain),
             gain_interval=self._round_interval(estimate, valuation.selection_bias),
             class_gains=class_gains,
             group_gains=group_gains,
             learning_curve=tuple(
-                (row_count, round_figure(gain)) for row_count, gain in estimate.learning_curve
+                (row_count, self._round_gain(gain)) for row_count, gain in estimate.learning_curve
             ),
         )
+
+    def _round_gain(self, gain: float) -> float:
+        return round_figure(min(max(gain, -self._baseline_score), 100 - self._baseline_score))
 
     def _round_interval(self, estimate: Estimate, selection_bias: float) -> tuple[float, float]:
         lower, upper = estimate.gain_interval
