@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from sklearn.linear_model import LogisticRegression
 
-from lattice_exchange.models import logistic
+from lattice_exchange.models import logistic, principal_axes
 from lattice_exchange.models.logistic import append_bias_column, train_logistic
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.mlp import train_mlp
@@ -47,11 +47,11 @@ def test_wide_logistic_fit_decomposes_no_matrix_of_its_width(row_count, monkeypa
     rng = np.random.default_rng(0)
     features = rows @ rng.normal(0, 0.1, (10, 1_200)) + rng.normal(size=(row_count, 1_200))
     expected = LogisticRegression(C=1 / 30, tol=1e-8, max_iter=1000).fit(features, labels)
-    monkeypatch.setattr(logistic, "eigh", Mock(wraps=logistic.eigh))
+    monkeypatch.setattr(principal_axes, "eigh", Mock(wraps=principal_axes.eigh))
 
     weights = train_logistic(features, labels, 5, l2_penalty=30)
 
-    assert max(len(call.args[0]) for call in logistic.eigh.call_args_list) <= 256
+    assert max(len(call.args[0]) for call in principal_axes.eigh.call_args_list) <= 256
     probabilities = compute_softmax(weights @ append_bias_column(features).T)
     np.testing.assert_allclose(probabilities.T, expected.predict_proba(features), atol=1e-2)
 
@@ -78,7 +78,7 @@ def test_wide_logistic_fit_matches_scikit_learn_on_correlated_features(l2_penalt
 
 def test_wide_logistic_fit_converges_on_correlated_features(monkeypatch):
     # At this penalty, a fit would otherwise stop at scikit-learn's default tolerance.
-    monkeypatch.setattr(logistic, "_MIN_PENALTY_PER_ROW", 0)
+    monkeypatch.setattr(logistic, "_MIN_PENALTY_PER_ROW", 1e-12)
     features, labels = draw_wide_correlated_rows()
 
     weights = train_logistic(features, labels, 4, l2_penalty=0.1)

@@ -85,10 +85,9 @@ def test_only_the_baseline_is_refused_if_it_does_not_converge(monkeypatch):
         fit_weights = getattr(LogisticTrainer, name)
 
         def fit_without_convergence(trainer, *arguments):
-            weights, result = fit_weights(trainer, *arguments)
-            if len(trainer._labels) in failing_row_counts:
-                result.update(nit=10**6, jac=np.ones(1))
-            return weights, result
+            fit = fit_weights(trainer, *arguments)
+            is_failing = len(trainer._labels) in failing_row_counts
+            return fit._replace(has_converged=False) if is_failing else fit
 
         monkeypatch.setattr(LogisticTrainer, name, fit_without_convergence)
 

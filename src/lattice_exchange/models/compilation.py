@@ -16,6 +16,7 @@ from typing import Annotated, Any, TypeAlias, TypeVar, cast
 
 import numba
 import numpy as np
+from numba.core.codegen import get_host_cpu_features
 from numba.extending import is_jitted
 from numpy.typing import NDArray
 
@@ -52,6 +53,10 @@ CACHE_LINE_BYTES = 64
 _FAST_MATH_FLAGS = {"arcp", "contract", "nsz", "reassoc"}
 # Numba raises these without a writable directory, on a full disk, and for a truncated cache file.
 _CACHE_ERRORS = (RuntimeError, OSError, EOFError, pickle.UnpicklingError)
+
+# By default LLVM uses only half of each AVX-512 register on Intel (journal/task-cost.md).
+if numba.config.CPU_FEATURES is None and "+avx512f" in get_host_cpu_features():
+    numba.config.CPU_FEATURES = get_host_cpu_features() + ",-prefer-256-bit"
 
 
 def compile_kernel(function: FunctionT) -> FunctionT:
@@ -112,6 +117,13 @@ def allocate_aligned(*shape: int) -> FloatArray:
     memory = np.empty(size + CACHE_LINE_BYTES, np.float32)
     start = -memory.ctypes.data % CACHE_LINE_BYTES // memory.itemsize
     return memory[start : start + size].reshape(shape)
+
+
+def copy_aligned(values: NDArray[Any]) -> FloatArray:
+    """Return a copy of `values` from `allocate_aligned`."""
+    aligned = allocate_aligned(*values.shape)
+    aligned[...] = values
+    return aligned
 
 
 @compile_helper

@@ -1,18 +1,32 @@
 """Multinomial logistic regression. Weights have shape (class_count, dimension + 1), bias last."""
 
-import numpy as np
-from scipy.linalg import eigh, qr
-from scipy.optimize import OptimizeResult, minimize
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
-from lattice_exchange.models.compilation import Indices, Matrix, Vector, compile_kernel, pack_floats
+import numpy as np
+from scipy.optimize import minimize
+
+from lattice_exchange.models.compilation import (
+    Indices,
+    Matrix,
+    Vector,
+    allocate_buffer,
+    compile_kernel,
+    copy_aligned,
+    pack_floats,
+)
 from lattice_exchange.models.kernels import add_combinations, add_inner_products, normalize_logits
+from lattice_exchange.models.principal_axes import PrincipalAxes
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-# Exact whitening costs the cube of the width: a minute at 6,144 (journal/interfaces.md).
-_MAX_EXACTLY_WHITENED_WIDTH = 1_024
-_WHITENED_DIRECTION_COUNT = 256
-_MAX_WHITENED_ITERATION_COUNT = 500
+_MAX_ITERATION_COUNT, _MAX_BACKTRACK_COUNT, _HISTORY_LENGTH = 500, 30, 15
+_SUFFICIENT_DECREASE = 1e-4
+# In nats for each row.
+_LOSS_TOLERANCE = 2e-6
+# The curvature of separated classes vanishes, and their biases have no penalty.
+_MIN_CLASS_CURVATURE = 1e-2
 # A block of rows stays in the second-level cache between its logits and its gradient.
 _BLOCK_VALUE_COUNT, _MIN_BLOCK_ROW_COUNT = 2**16, 16
 # scikit-learn's default `tol`, on the largest gradient of the mean loss.
@@ -20,7 +34,9 @@ _GRADIENT_TOLERANCE = 1e-4
 _MAX_ACCEPTED_GRADIENT = 10 * _GRADIENT_TOLERANCE
 # With less loss for each parameter the rows are nearly separable, and only the penalty selects the
 # weights. With less penalty for each row, the tolerance is met before it does.
-_MIN_LOSS_PER_PARAMETER, _MIN_PENALTY_PER_ROW = 3.0, 5 * _GRADIENT_TOLERANCE
+_MIN_LOSS_PER_PARAMETER, _MIN_PENALTY_PER_ROW = 2.0, 5 * _GRADIENT_TOLERANCE
+# If both are lower, this product of their ratios to those limits suffices (journal/task-cost.md).
+_MIN_RATIO_PRODUCT = 0.025
 # Weights that move the logits by less would vanish beside the float32 biases.
 _MIN_LOGIT_DEVIATION = 1e-3
 
@@ -37,21 +53,31 @@ def compute_summed_loss(
     row_weights: FloatArray | None = None,
 ) -> tuple[float, FloatArray]:
     """Return the summed cross-entropy of `features` and its float32 gradient."""
+    return _evaluate_weights(weights, features, labels, row_weights)[:2]
+
+
+def _evaluate_weights(
+    weights: FloatArray, features: FloatArray, labels: IntArray, row_weights: FloatArray | None
+) -> tuple[float, FloatArray, FloatArray]:
+    """Return `compute_summed_loss`, and probabilities of shape (class_count, row_count)."""
     row_weights = np.ones(len(labels)) if row_weights is None else row_weights
     if not features.shape == (len(labels), weights.shape[1] - 1) or len(row_weights) != len(labels):
         raise ValueError(f"shape mismatch: {features.shape=}, {labels.shape=}, {weights.shape=}")
     if not 0 <= labels.min() <= labels.max() < len(weights):
         raise ValueError(f"labels must be in [0, {len(weights)})")
-    arrays = map(pack_floats, (weights[:, :-1], weights[:, -1], features, row_weights))
-    loss, gradient, bias_gradient = _sum_losses(labels.astype(np.int64), *arrays)
-    return loss, np.column_stack([gradient, bias_gradient])
+    arrays = map(pack_floats, (weights[:, -1], features, row_weights))
+    loss, gradient, bias_gradient, probabilities = _sum_losses(
+        labels.astype(np.int64), copy_aligned(weights[:, :-1]), *arrays
+    )
+    return loss, np.column_stack([gradient, bias_gradient]), probabilities
 
 
 @compile_kernel
 def _sum_losses(
     labels: Indices, weights: Matrix, biases: Vector, features: Matrix, row_weights: Vector
-) -> tuple[float, FloatArray, FloatArray]:
-    loss, gradient = 0.0, np.zeros(weights.shape, np.float32)
+) -> tuple[float, FloatArray, FloatArray, FloatArray]:
+    loss, gradient = 0.0, allocate_buffer(len(weights), weights.shape[1])
+    probabilities = np.empty((len(biases), len(features)), np.float32)
     bias_gradient = np.zeros(len(biases), np.float32)
     block_row_count = _MIN_BLOCK_ROW_COUNT * (
         1 + _BLOCK_VALUE_COUNT // (_MIN_BLOCK_ROW_COUNT * features.shape[1])
@@ -64,6 +90,9 @@ def _sum_losses(
         add_inner_products(weights, block, logits)
         errors, block_weights = np.empty_like(logits), row_weights[start:]
         normalize_logits(logits, errors)
+        for label in range(len(biases)):
+            for row in range(len(block)):
+                probabilities[label, np.uint64(start + row)] = errors[label, row]
         for row in range(len(block)):
             errors[labels[start + row], row] -= 1
             loss -= block_weights[row] * logits[labels[start + row], row]
@@ -74,7 +103,7 @@ def _sum_losses(
                 total += errors[label, row]
             bias_gradient[label] += total
         add_combinations(errors, block, gradient)
-    return loss, gradient, bias_gradient
+    return loss, gradient, bias_gradient, probabilities
 
 
 def get_effective_penalty(l2_penalty: float, class_count: int) -> float:
@@ -94,14 +123,28 @@ def train_logistic(
     return LogisticTrainer(features, labels, class_count).fit_weights(l2_penalty, row_weights)
 
 
-class LogisticTrainer:
-    """Fits of one table. They share its principal axes, along which L-BFGS whitens the features."""
+class _Fit(NamedTuple):
+    weights: FloatArray
+    has_converged: bool
+    loss: float
 
-    def __init__(self, features: FloatArray, labels: IntArray, class_count: int) -> None:
-        self._center = pack_floats(features.mean(axis=0, dtype=float))
-        self._features, self._labels = pack_floats(features - self._center), labels
-        self._class_counts = np.bincount(labels, minlength=class_count)
-        self._variances, self._axes = _find_principal_axes(self._features)
+
+class LogisticTrainer:
+    """Minimizes the summed cross-entropy plus `l2_penalty / 2` times the squared weights.
+
+    Attributes:
+        axes: All fits share them. Those of a similar table also work, but more slowly.
+    """
+
+    def __init__(
+        self,
+        features: FloatArray,
+        labels: IntArray,
+        class_count: int,
+        axes: PrincipalAxes | None = None,
+    ) -> None:
+        self._features, self._labels, self._class_count = pack_floats(features), labels, class_count
+        self.axes = axes or PrincipalAxes.from_rows(self._features)
 
     def fit_weights(
         self,
@@ -110,7 +153,7 @@ class LogisticTrainer:
         *,
         must_converge: bool = False,
     ) -> FloatArray:
-        """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights.
+        """Return the model that scikit-learn fits, even where that stops far from the minimum.
 
         A penalty so strong that it only scales the weights is lowered, to keep them resolvable.
 
@@ -118,61 +161,73 @@ class LogisticTrainer:
             LatticeError: `numerical_failure` if the fit `must_converge`, and does not.
         """
         row_count = len(self._labels)
-        penalty = get_effective_penalty(l2_penalty, len(self._class_counts))
-        penalty = min(penalty, self._compute_max_penalty(row_weights))
-        weights, result = self._fit_whitened(penalty, row_weights)
-        has_converged = result.nit < _MAX_WHITENED_ITERATION_COUNT and np.isfinite(result.fun)
-        is_determined = (
-            penalty >= _MIN_PENALTY_PER_ROW * row_count
-            or result.fun * row_count >= _MIN_LOSS_PER_PARAMETER * weights.size
+        penalty = get_effective_penalty(l2_penalty, self._class_count)
+        if penalty > 1:
+            penalty = min(penalty, self._compute_max_penalty(row_weights))
+        fit = self._fit_whitened(penalty, row_weights, None, _LOSS_TOLERANCE)
+        ratios = (
+            penalty / row_count / _MIN_PENALTY_PER_ROW,
+            fit.loss / fit.weights.size / _MIN_LOSS_PER_PARAMETER,
         )
-        if not (has_converged and is_determined):
-            unwhitened_weights, result = self._fit_unwhitened(penalty, row_weights)
-            if np.abs(result.jac).max() <= _MAX_ACCEPTED_GRADIENT:
-                weights = unwhitened_weights
-            elif must_converge and not has_converged:
-                raise LatticeError(
-                    ErrorCode.NUMERICAL_FAILURE,
-                    f"logistic regression does not converge on train with {l2_penalty=:g}",
-                )
-        weights[:, -1] -= weights[:, :-1] @ self._center
-        return weights
+        is_determined = max(ratios) >= 1 or ratios[0] * ratios[1] >= _MIN_RATIO_PRODUCT
+        if fit.has_converged and is_determined:
+            return fit.weights
+        if (unwhitened := self._fit_unwhitened(penalty, row_weights)).has_converged:
+            return unwhitened.weights
+        if must_converge and not fit.has_converged:
+            raise LatticeError(
+                ErrorCode.NUMERICAL_FAILURE,
+                f"logistic regression does not converge on train with {l2_penalty=:g}",
+            )
+        return fit.weights
+
+    def approach_minimum(
+        self,
+        l2_penalty: float,
+        row_weights: FloatArray | None = None,
+        *,
+        initial_weights: FloatArray | None = None,
+        loss_tolerance: float,
+    ) -> FloatArray:
+        """Return weights whose objective is within about `loss_tolerance` a row of its minimum."""
+        penalty = get_effective_penalty(l2_penalty, self._class_count)
+        return self._fit_whitened(penalty, row_weights, initial_weights, loss_tolerance).weights
 
     def _compute_max_penalty(self, row_weights: FloatArray | None) -> float:
         """Under a strong penalty, the weights are the gradient at zero divided by the penalty."""
-        zeros = np.zeros((len(self._class_counts), self._features.shape[1] + 1))
+        zeros = np.zeros((self._class_count, self._features.shape[1] + 1))
         gradient = compute_summed_loss(zeros, self._features, self._labels, row_weights)[1]
-        deviation = float(np.std(gradient[:, :-1] @ self._features.T, dtype=float))
+        coordinates = self.axes.convert_gradient(gradient)[:, :-1].astype(float)
+        deviation = float(np.sqrt(np.mean(coordinates**2 @ self.axes.variances[:-1])))
         return max(deviation / _MIN_LOGIT_DEVIATION, 1.0)
 
-    def _compute_penalized_loss(
+    def _compute_objective(
         self, weights: FloatArray, penalty: float, row_weights: FloatArray | None
-    ) -> tuple[float, FloatArray]:
-        loss, gradient = compute_summed_loss(weights, self._features, self._labels, row_weights)
+    ) -> tuple[float, FloatArray, FloatArray]:
+        loss, gradient, probabilities = _evaluate_weights(
+            weights, self._features, self._labels, row_weights
+        )
         gradient[:, :-1] += penalty * weights[:, :-1]
-        return loss + penalty / 2 * float(np.sum(weights[:, :-1] ** 2, dtype=float)), gradient
+        loss += penalty / 2 * float(np.sum(weights[:, :-1] ** 2, dtype=float))
+        return loss, gradient, probabilities
 
-    def _fit_unwhitened(
-        self, penalty: float, row_weights: FloatArray | None
-    ) -> tuple[FloatArray, OptimizeResult]:
+    def _fit_unwhitened(self, penalty: float, row_weights: FloatArray | None) -> _Fit:
         """Run L-BFGS in scikit-learn's coordinates, from its start and to its tolerance.
 
         Where many models meet the tolerance, the solver's path selects one. A whitened path gives
         directions of small variance large weights, and so a far worse model.
         """
-        (row_count, width), class_count = self._features.shape, len(self._class_counts)
+        row_count, width = self._features.shape
         # scikit-learn fits two classes by one logit.
-        outputs = np.array([[-0.5], [0.5]]) if class_count == 2 else np.eye(class_count)
+        outputs = np.array([[-0.5], [0.5]]) if self._class_count == 2 else np.eye(self._class_count)
 
         def build_weights(parameters: FloatArray) -> FloatArray:
             weights: FloatArray = outputs @ parameters.reshape(-1, width + 1)
-            weights[:, -1] += weights[:, :-1] @ self._center
             return weights
 
         def compute_objective(parameters: FloatArray) -> tuple[float, FloatArray]:
             weights = build_weights(parameters)
-            loss, gradient = self._compute_penalized_loss(weights, penalty, row_weights)
-            gradient[:, :-1] += gradient[:, -1:] * self._center
+            loss, gradient, _ = self._compute_objective(weights, penalty, row_weights)
             return loss / row_count, (outputs.T @ gradient).ravel() / row_count
 
         result = minimize(
@@ -182,61 +237,103 @@ class LogisticTrainer:
             method="L-BFGS-B",
             options={"maxiter": 2_000, "maxls": 50, "gtol": _GRADIENT_TOLERANCE, "ftol": 0},
         )
-        return pack_floats(build_weights(result.x)), result
+        has_converged = bool(np.abs(result.jac).max() <= _MAX_ACCEPTED_GRADIENT)
+        return _Fit(pack_floats(build_weights(result.x)), has_converged, result.fun * row_count)
 
     def _fit_whitened(
-        self, penalty: float, row_weights: FloatArray | None
-    ) -> tuple[FloatArray, OptimizeResult]:
-        (row_count, width), class_count = self._features.shape, len(self._class_counts)
-        curvatures = np.maximum(self._variances, 1e-6 * max(self._variances[-1], 1))
-        scales = pack_floats((curvatures + class_count * penalty / row_count) ** -0.5)
-        # These even out the classes' curvature.
-        class_scales = np.sqrt(row_count / (self._class_counts + 10))[:, None]
+        self,
+        penalty: float,
+        row_weights: FloatArray | None,
+        initial_weights: FloatArray | None,
+        loss_tolerance: float,
+    ) -> _Fit:
+        """Run L-BFGS from a Kronecker-factored Hessian, until a step promises too little."""
+        weights = self._fit_biases(row_weights) if initial_weights is None else initial_weights
+        loss, gradient, probabilities = self._compute_objective(weights, penalty, row_weights)
+        gradient, has_converged = self.axes.convert_gradient(gradient), False
+        history: deque[tuple[FloatArray, FloatArray]] = deque(maxlen=_HISTORY_LENGTH)
+        for iteration in range(_MAX_ITERATION_COUNT):
+            if iteration.bit_count() <= 1:
+                hessian = _Hessian.from_probabilities(
+                    probabilities, row_weights, self.axes, penalty
+                )
+            step = _compute_step(gradient, history, hessian.solve_system)
+            change, slope = self.axes.build_weights(step), float(np.vdot(step, gradient))
+            has_converged = -slope / 2 <= loss_tolerance * len(self._labels)
+            if has_converged and iteration:
+                weights = weights + change
+                break
+            size = 1.0
+            for _ in range(_MAX_BACKTRACK_COUNT):
+                new_loss, new_gradient, probabilities = self._compute_objective(
+                    weights + size * change, penalty, row_weights
+                )
+                if has_converged or new_loss <= loss + _SUFFICIENT_DECREASE * size * slope:
+                    break
+                # The minimum of the interpolating parabola.
+                size *= min(0.5, max(0.1, size * slope / (2 * (loss + size * slope - new_loss))))
+            else:
+                break
+            new_gradient = self.axes.convert_gradient(new_gradient)
+            if np.vdot(step, new_gradient - gradient) > 0:
+                history.append((size * step, new_gradient - gradient))
+            weights, loss, gradient = weights + size * change, new_loss, new_gradient
+        return _Fit(weights, has_converged, loss)
 
-        def precondition(values: FloatArray) -> FloatArray:
-            scaled = pack_floats(class_scales * values.reshape(class_count, -1))
-            scaled[:, :-1] = _scale_axes(pack_floats(scaled[:, :-1]), self._axes, scales)
-            return scaled
-
-        def compute_objective(coordinates: FloatArray) -> tuple[float, FloatArray]:
-            weights = precondition(coordinates)
-            loss, gradient = self._compute_penalized_loss(weights, penalty, row_weights)
-            return loss / row_count, precondition(gradient).ravel() / row_count
-
-        is_whitened = len(self._axes) == width
-        result = minimize(
-            compute_objective,
-            np.zeros(class_count * (width + 1)),
-            jac=True,
-            method="L-BFGS-B",
-            # Where a direction is not whitened, a small gradient can still be far from the optimum.
-            options={
-                "maxiter": _MAX_WHITENED_ITERATION_COUNT,
-                "gtol": 1e-4 if is_whitened else 1e-5,
-                "ftol": 1e-7,
-            },
-        )
-        return precondition(result.x), result
+    def _fit_biases(self, row_weights: FloatArray | None) -> FloatArray:
+        masses = np.bincount(self._labels, row_weights, self._class_count)
+        biases = np.log(np.maximum(masses, _MIN_CLASS_CURVATURE))
+        weights = np.zeros((self._class_count, self._features.shape[1] + 1), np.float32)
+        weights[:, -1] = biases - biases.mean()
+        return weights
 
 
-def _find_principal_axes(rows: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return ascending variances, and their axes as rows. Wide `rows` get only leading ones."""
-    if rows.shape[1] <= _MAX_EXACTLY_WHITENED_WIDTH:
-        variances, axes = eigh(rows.T @ rows / len(rows), driver="evd", check_finite=False)
-        return variances, pack_floats(axes.T)
-    # Subspace iteration (Halko et al., 2011).
-    shape = (rows.shape[1], _WHITENED_DIRECTION_COUNT)
-    basis = np.random.default_rng(0).standard_normal(shape, np.float32)
-    for _ in range(2):
-        basis = qr(rows.T @ (rows @ basis), mode="economic", check_finite=False)[0]
-    variances, axes = _find_principal_axes(rows @ basis)
-    return variances, axes @ basis.T
+class _Hessian(NamedTuple):
+    """The penalty plus the Kronecker product of the Hessian by the logits and the covariance.
+
+    Attributes:
+        class_axes: Orthonormal rows. They omit a shift of all logits, which has no effect.
+        eigenvalues: One for each of those and each coordinate of the `PrincipalAxes`.
+    """
+
+    class_axes: FloatArray
+    eigenvalues: FloatArray
+
+    @classmethod
+    def from_probabilities(
+        cls,
+        probabilities: FloatArray,
+        row_weights: FloatArray | None,
+        axes: PrincipalAxes,
+        penalty: float,
+    ) -> "_Hessian":
+        weighted = probabilities if row_weights is None else probabilities * row_weights
+        products = (weighted @ probabilities.T).astype(float)
+        # Subtracting a constant makes the shift's eigenvalue the only negative one.
+        values, vectors = np.linalg.eigh(np.diag(products.sum(axis=1)) - products - 1)
+        curvatures = pack_floats(np.maximum(values[1:], _MIN_CLASS_CURVATURE))
+        eigenvalues = np.outer(curvatures, axes.variances)
+        eigenvalues[:, :-1] += penalty
+        return cls(pack_floats(vectors.T[1:]), eigenvalues)
+
+    def solve_system(self, gradient: FloatArray) -> FloatArray:
+        return np.asarray(self.class_axes.T @ (self.class_axes @ gradient / self.eigenvalues))
 
 
-def _scale_axes(rows: FloatArray, axes: FloatArray, scales: FloatArray) -> FloatArray:
-    """Scale `rows` along each of `axes`. Every other direction gets the first of `scales`."""
-    other_scale = scales[0] if len(axes) < rows.shape[1] else np.float32(0)
-    coordinates, scaled = np.zeros((len(rows), len(axes)), np.float32), other_scale * rows
-    add_inner_products(rows, axes, coordinates)
-    add_combinations(coordinates * (scales - other_scale), axes, scaled)
-    return np.asarray(scaled)
+def _compute_step(
+    gradient: FloatArray,
+    history: Sequence[tuple[FloatArray, FloatArray]],
+    precondition: Callable[[FloatArray], FloatArray],
+) -> FloatArray:
+    """Run the two-loop recursion (Nocedal, 1980) on pairs of a step and its gradient's change."""
+    direction, factors = -gradient, []
+    for step, change in reversed(history):
+        curvature = np.vdot(step, change)
+        factors.append((np.vdot(step, direction) / curvature, curvature))
+        direction -= factors[-1][0] * change
+    direction = precondition(direction)
+    if history:
+        direction *= factors[0][1] / np.vdot(history[-1][1], precondition(history[-1][1]))
+    for (step, change), (factor, curvature) in zip(history, reversed(factors), strict=True):
+        direction += (factor - np.vdot(change, direction) / curvature) * step
+    return direction

@@ -63,7 +63,7 @@ def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_pat
 
     assert asyncio.run(cancel_and_retry()) == (
         400,
-        ["validate_upload", *["fit_model"] * 4, "write_task"],
+        ["write_standardized_task", *["fit_model"] * 2, "write_task"],
     )
 
 

@@ -12,9 +12,11 @@ from lattice_exchange.exchange.tasks.task_validation import decode_task, validat
 from lattice_exchange.exchange.workers.cache_files import FilePath, load_object, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
-from lattice_exchange.valuation.tasks.free_alternative import TaskFit, run_task_fits
+from lattice_exchange.valuation.tasks.baseline import TrainedNetworks, build_free_rows
+from lattice_exchange.valuation.tasks.free_alternative import TaskFit, fit_free_models
+from lattice_exchange.valuation.tasks.standardized_task import StandardizedTask, standardize_task
 from lattice_exchange.valuation.tasks.task import prepare_task
+from lattice_exchange.valuation.tasks.validation_checks import compare_with_training_rows
 from lattice_exchange.valuation.types import TaskData
 
 
@@ -42,36 +44,48 @@ def decode_task_request(encoded_request: bytes) -> TaskRequest:
     return msgspec.msgpack.decode(encoded_request, type=_StoredTaskRequest)
 
 
-def validate_upload(upload: TaskUpload, model: ModelSpec) -> None:
-    """Refuse a new task before anything is trained on it."""
-    validate_new_task(upload.decode_request()[0], model, len(upload.class_names))
+def write_standardized_task(upload: TaskUpload, new_model: ModelSpec | None, rows_file: FilePath) -> list[str]:
+    """Validate the task, write its `StandardizedTask`, and return its subgroup names.
+
+    Args:
+        new_model: The requested model, if the task is new and so must pass `validate_new_task`.
+    """
+    data, group_names = upload.decode_request()
+    if new_model is not None:
+        validate_new_task(data, new_model, len(upload.class_names))
+    save_object(standardize_task(load_shared_object(upload.context_file), data), rows_file)
+    return group_names
 
 
-def fit_model(upload: TaskUpload, fit: TaskFit, networks_file: FilePath) -> None:
-    """Validate the task, run one of its fits, and write the `TrainedNetworks` of that fit."""
-    data, _ = upload.decode_request()
+def fit_model(rows_file: FilePath, fits: Sequence[TaskFit], networks_file: FilePath) -> None:
+    """Run one group of the task's fits, and write their `TrainedNetworks`."""
+    task: StandardizedTask = load_object(rows_file)
     networks: TrainedNetworks = {}
-    run_task_fits(load_shared_object(upload.context_file), data, [fit], networks)
+    rows = build_free_rows(task, networks)
+    fit_free_models(rows, task.data.model, fits)
+    if TaskFit(True, "logistic_regression") in fits:
+        # The fits of this check reuse the factorization of the same rows.
+        compare_with_training_rows(rows[True], len(task.train_inputs))
     save_object(networks, networks_file)
 
 
 def write_task(
-    upload: TaskUpload,
+    context_file: FilePath,
+    rows_file: FilePath,
     trained_files: Sequence[FilePath],
     task_file: FilePath,
     networks_file: FilePath,
-) -> tuple[list[str], bool]:
+) -> bool:
     """Prepare the task, training only the networks that `trained_files` lack.
 
     Returns:
-        The task's subgroup names, and whether all networks were written to `networks_file`. They
-        are not if one of `trained_files` already has them.
+        Whether all networks were written to `networks_file`. They are not if one of
+        `trained_files` already has them.
     """
-    data, group_names = upload.decode_request()
     parts: list[TrainedNetworks] = list(map(load_object, trained_files))
     networks = {key: network for part in parts for key, network in part.items()}
-    context = load_shared_object(upload.context_file)
-    save_object(prepare_task(context, data, networks=networks), task_file)
+    context = load_shared_object(context_file)
+    save_object(prepare_task(context, load_object(rows_file), networks=networks), task_file)
     if has_new_networks := all(len(part) < len(networks) for part in parts):
         save_object(networks, networks_file)
-    return group_names, has_new_networks
+    return has_new_networks

@@ -16,13 +16,13 @@ from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_jobs import (
     TaskUpload,
     fit_model,
-    validate_upload,
+    write_standardized_task,
     write_task,
 )
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import TaskRequest
-from lattice_exchange.valuation.tasks.free_alternative import TaskFit, list_task_fits
+from lattice_exchange.valuation.tasks.free_alternative import TaskFit, group_task_fits
 
 _MAX_CACHED_BYTES = 2 * 2**30
 
@@ -50,25 +50,30 @@ class TaskPreparer:
         Only a task that `is_new` must pass `validate_new_task`: a stored one may await a delivery.
         """
         context_file = await self.market_cache.get_context_file()
-        request_file, task_file, networks_file = map(
-            self.cache_directory.allocate_file, ("request", "task", "networks")
+        request_file, rows_file, task_file, networks_file = map(
+            self.cache_directory.allocate_file, ("request", "rows", "task", "networks")
         )
         await asyncio.to_thread(save_object, PickleBuffer(encoded_request), request_file)
         schema = self.schemas.get_schema()
         upload = TaskUpload(request_file, context_file, schema.input_width, schema.class_names)
-        if is_new:
-            await self.workers.run_for_buyer(buyer_id, None, validate_upload, upload, request.model)
+        new_model = request.model if is_new else None
+        group_names = await self.workers.run_for_buyer(
+            buyer_id, None, write_standardized_task, upload, new_model, rows_file
+        )
         key = await asyncio.to_thread(_derive_training_key, buyer_id, request)
         if trained_file := await self._find_networks(buyer_id, key):
             trained_files = [trained_file]
         else:
-            fits = list_task_fits(request.model.get_nearest_fast_model(), schema.input_width)
-            trained_files = await gather_or_cancel(self._run_fit(buyer_id, upload, x) for x in fits)
-        group_names, has_new_networks = await self.workers.run_for_buyer(
+            trained_files = await gather_or_cancel(
+                self._run_fits(buyer_id, rows_file, fits)
+                for fits in group_task_fits(request.model, schema.input_width)
+            )
+        has_new_networks = await self.workers.run_for_buyer(
             buyer_id,
             None,
             write_task,
-            upload,
+            context_file,
+            rows_file,
             trained_files,
             task_file,
             networks_file,
@@ -88,9 +93,11 @@ class TaskPreparer:
                 self._networks_files[key] = file
         return self._networks_files.get(key)
 
-    async def _run_fit(self, buyer_id: str, upload: TaskUpload, fit: TaskFit) -> CacheFile:
+    async def _run_fits(
+        self, buyer_id: str, rows_file: CacheFile, fits: list[TaskFit]
+    ) -> CacheFile:
         file = self.cache_directory.allocate_file("networks")
-        await self.workers.run_for_buyer(buyer_id, None, fit_model, upload, fit, file)
+        await self.workers.run_for_buyer(buyer_id, None, fit_model, rows_file, fits, file)
         return file
 
 

@@ -20,10 +20,8 @@ from lattice_exchange.models.network import (
 from lattice_exchange.protocol.api_quotes import FreeModelSpec
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation.statistics.context import MarketContext
-from lattice_exchange.valuation.tasks.class_groups import get_class_groups
 from lattice_exchange.valuation.tasks.scaler import Scaler
-from lattice_exchange.valuation.types import TaskData
+from lattice_exchange.valuation.tasks.standardized_task import StandardizedTask
 
 Network = tuple[Architecture, FloatArray]
 TrainedNetworks = dict[Hashable, Network]
@@ -66,35 +64,14 @@ class FreeRows:
     scorer: Scorer
     networks: TrainedNetworks
 
-    def train_network(
-        self,
-        model: ModelSpec,
-        *,
-        seed: int = 0,
-        row_weights: FloatArray | None = None,
-        must_converge: bool = False,
-    ) -> Network:
-        """Train by the procedure that quotes predict."""
-        hidden_units = model.hidden_units if model.kind == "mlp" else 0
-        class_count = int(self.targets.max()) + 1
-        architecture = Architecture(self.features.shape[1], hidden_units, class_count)
-        if not hidden_units:
-            weights = self._logistic_trainer.fit_weights(
-                model.l2_penalty, row_weights, must_converge=must_converge
-            )
-            return architecture, weights.T.ravel()
-        return architecture, train_mlp(
-            architecture,
-            self.features,
-            self.targets,
-            l2_penalty=model.l2_penalty,
-            rng=np.random.default_rng(seed),
-            row_weights=row_weights,
-        )
-
     @cached_property
-    def _logistic_trainer(self) -> LogisticTrainer:
+    def logistic_trainer(self) -> LogisticTrainer:
+        """The trainer of all logistic fits on these rows."""
         return LogisticTrainer(self.features, self.targets, int(self.targets.max()) + 1)
+
+    def build_architecture(self, hidden_units: int) -> Architecture:
+        """Return the layer sizes of a network for these rows."""
+        return Architecture(self.features.shape[1], hidden_units, int(self.targets.max()) + 1)
 
     def get_or_train(self, key: Hashable, train: Callable[[], Network]) -> Network:
         """Return the network that `key` names. `train` must not read the validation rows."""
@@ -129,36 +106,21 @@ class FreeRows:
         return FreeModel(spec, tuple(layers), logits, score, self.class_counts)
 
 
-def build_free_rows(
-    context: MarketContext, task: TaskData, networks: TrainedNetworks
-) -> dict[bool, FreeRows]:
-    """Return the buyer's rows by `has_reference`. `task` must come from `validate_task`.
-
-    Raises:
-        LatticeError: See `Scaler.standardize_features`.
-    """
-    scaler, class_groups = (
-        Scaler.from_features(task.train_features),
-        get_class_groups(context, task),
-    )
-    validation = scaler.standardize_features(task.validation_features)
-    features = scaler.standardize_features(
-        np.vstack([task.train_features, context.reference_features])
-    )
-    labels = np.concatenate([task.train_labels, class_groups[context.reference_labels]])
-    scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric, task.operating_point)
+def build_free_rows(task: StandardizedTask, networks: TrainedNetworks) -> dict[bool, FreeRows]:
+    """Return the buyer's rows by `has_reference`."""
+    labels, row_counts = task.labels, {False: len(task.train_inputs), True: len(task.labels)}
     return {
         has_reference: FreeRows(
-            features=features[:row_count],
+            features=task.features[:row_count],
             targets=np.unique(labels[:row_count], return_inverse=True)[1],
-            class_counts=np.bincount(labels[:row_count], minlength=class_groups.max() + 1),
+            class_counts=np.bincount(labels[:row_count], minlength=task.class_groups.max() + 1),
             has_reference=has_reference,
-            scaler=scaler,
-            validation_features=validation,
-            scorer=scorer,
+            scaler=task.scaler,
+            validation_features=task.validation_features,
+            scorer=task.scorer,
             networks=networks,
         )
-        for has_reference, row_count in ((False, len(task.train_labels)), (True, len(labels)))
+        for has_reference, row_count in row_counts.items()
     }
 
 
@@ -170,13 +132,24 @@ def train_baseline(rows: FreeRows, model: ModelSpec, seed: int) -> FreeModel:
     exponent = float(model.class_weight == "balanced")
     spec = FreeModelSpec(model.kind, model.l2_penalty, exponent, rows.has_reference)
     row_weights = rows.compute_row_weights(exponent) if exponent else None
-    network = rows.get_or_train(
-        ("baseline", seed),
-        lambda: rows.train_network(
-            model, seed=seed, row_weights=row_weights, must_converge=not rows.has_reference
-        ),
-    )
-    return rows.build_model(spec, *network)
+    architecture = rows.build_architecture(model.hidden_units if model.kind == "mlp" else 0)
+
+    def train_network() -> Network:
+        if not architecture.hidden_units:
+            weights = rows.logistic_trainer.fit_weights(
+                model.l2_penalty, row_weights, must_converge=not rows.has_reference
+            )
+            return architecture, weights.T.ravel()
+        return architecture, train_mlp(
+            architecture,
+            rows.features,
+            rows.targets,
+            l2_penalty=model.l2_penalty,
+            rng=np.random.default_rng(seed),
+            row_weights=row_weights,
+        )
+
+    return rows.build_model(spec, *rows.get_or_train(("baseline", seed), train_network))
 
 
 def evaluate_network(

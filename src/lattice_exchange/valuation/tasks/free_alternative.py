@@ -7,7 +7,7 @@ validation rows, as the buyer could tune them. journal/free-alternative.md compa
 
 import functools
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -27,7 +27,7 @@ from lattice_exchange.valuation.tasks.baseline import (
     build_free_rows,
     train_baseline,
 )
-from lattice_exchange.valuation.tasks.task_limits import validate_task
+from lattice_exchange.valuation.tasks.standardized_task import standardize_task
 from lattice_exchange.valuation.types import TaskData
 
 _MLP_SEED_COUNT = 3
@@ -36,6 +36,7 @@ _MAX_RESEEDED_WIDTH = 1_024
 _L2_PENALTIES = (0.01, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 1e3, 3e3, 1e4, 3e4, 1e5)
 _INITIAL_PENALTIES: dict[ModelKind, float] = {"logistic_regression": 100.0, "mlp": 30.0}
 _CLASS_WEIGHT_EXPONENTS = (0.0, 0.5, 1.0)
+_LOGISTIC_LOSS_TOLERANCE = 1e-4
 # This schedule ends within about 0.3 points of the full one, at an eighth of its cost.
 _MLP_STEP_COUNT, _MLP_BATCH_SIZE, _MLP_MOMENT_DECAYS = 400, 128, (0.8, 0.97)
 _MLP_EPOCH_COUNT = 4
@@ -65,11 +66,20 @@ def list_task_fits(model: ModelSpec, input_width: int) -> list[TaskFit]:
     ]
 
 
+def group_task_fits(model: ModelSpec, input_width: int) -> list[list[TaskFit]]:
+    """Divide `list_task_fits` into parallel jobs. Logistic fits of the same rows share one."""
+    groups: dict[Hashable, list[TaskFit]] = {}
+    for fit in list_task_fits(model, input_width):
+        is_mlp = (fit.tuned_kind or model.kind) == "mlp"
+        groups.setdefault(fit if is_mlp else fit.has_reference, []).append(fit)
+    return list(groups.values())
+
+
 def run_task_fit(context: MarketContext, task: TaskData, fit: TaskFit) -> FreeModel:
     """Train `fit`. The result is deterministic.
 
     Raises:
-        LatticeError: See `validate_task`. Every fit of a task raises the same error.
+        LatticeError: See `standardize_task`. Every fit of a task raises the same error.
     """
     return run_task_fits(context, task, [fit], {})[fit]
 
@@ -78,7 +88,7 @@ def run_task_fits(
     context: MarketContext, task: TaskData, fits: Sequence[TaskFit], networks: TrainedNetworks
 ) -> dict[TaskFit, FreeModel]:
     """Like `run_task_fit` for each of `fits`, but train only what `networks` lacks, and add it."""
-    rows = build_free_rows(context, validate_task(context, task).task, networks)
+    rows = build_free_rows(standardize_task(context, task), networks)
     return fit_free_models(rows, task.model, fits)
 
 
@@ -102,37 +112,50 @@ def select_free_models(models: Iterable[FreeModel]) -> tuple[FreeModel, ...]:
     return tuple(best_models.values())
 
 
-def train_free_model(rows: FreeRows, spec: FreeModelSpec, hidden_units: int) -> FreeModel:
-    """Train one candidate of a search."""
-    model = ModelSpec(spec.kind, hidden_units, spec.l2_penalty)
-
-    def train_candidate() -> Network:
-        row_weights = rows.compute_row_weights(spec.class_weight_exponent)
-        if spec.kind == "mlp":
-            return _train_mlp_briefly(rows, model, row_weights)
-        return rows.train_network(model, row_weights=row_weights)
-
-    return rows.build_model(spec, *rows.get_or_train(spec, train_candidate))
-
-
 def _tune_model(rows: FreeRows, kind: ModelKind, hidden_units: int) -> FreeModel:
     """Maximize the validation score by coordinate ascent: penalty, class weights, penalty."""
+    initial_index = _L2_PENALTIES.index(_INITIAL_PENALTIES[kind])
+    initial_exponent = float(rows.scorer.metric == "balanced_accuracy")
+
+    def get_network(index: int, exponent: float) -> Network:
+        key = kind, initial_exponent, index, exponent
+        return rows.get_or_train(key, lambda: train_network(index, exponent))
+
+    def train_network(index: int, exponent: float) -> Network:
+        row_weights, l2_penalty = rows.compute_row_weights(exponent), _L2_PENALTIES[index]
+        if kind == "mlp":
+            return _train_mlp_briefly(rows, ModelSpec(kind, hidden_units, l2_penalty), row_weights)
+        # The initial weights must not depend on the search's path, which follows validation rows.
+        architecture, initial_weights = rows.build_architecture(0), None
+        if (index, exponent) != (initial_index, initial_exponent):
+            offset = int(np.sign(initial_index - index)) if exponent == initial_exponent else 0
+            parameters = get_network(index + offset, initial_exponent)[1]
+            initial_weights = parameters.reshape(-1, architecture.class_count).T.copy()
+            log_counts = np.log(np.bincount(rows.targets))
+            initial_weights[:, -1] += (initial_exponent - exponent) * (
+                log_counts - log_counts.mean()
+            )
+        weights = rows.logistic_trainer.approach_minimum(
+            l2_penalty,
+            row_weights,
+            initial_weights=initial_weights,
+            loss_tolerance=_LOGISTIC_LOSS_TOLERANCE,
+        )
+        return architecture, weights.T.ravel()
 
     @functools.cache
-    def train_candidate(penalty_index: int, exponent: float) -> FreeModel:
-        spec = FreeModelSpec(kind, _L2_PENALTIES[penalty_index], exponent, rows.has_reference)
-        return train_free_model(rows, spec, hidden_units)
+    def train_candidate(index: int, exponent: float) -> FreeModel:
+        spec = FreeModelSpec(kind, _L2_PENALTIES[index], exponent, rows.has_reference)
+        return rows.build_model(spec, *get_network(index, exponent))
 
     def tune_penalty(index: int, exponent: float) -> int:
         indices = [i for i in (index, index + 1, index - 1) if 0 <= i < len(_L2_PENALTIES)]
         best_index = max(indices, key=lambda i: train_candidate(i, exponent).score)
         return index if best_index == index else tune_penalty(best_index, exponent)
 
-    exponent = float(rows.scorer.metric == "balanced_accuracy")
-    index = tune_penalty(_L2_PENALTIES.index(_INITIAL_PENALTIES[kind]), exponent)
-    exponent = max(
-        (exponent, *_CLASS_WEIGHT_EXPONENTS), key=lambda value: train_candidate(index, value).score
-    )
+    index = tune_penalty(initial_index, initial_exponent)
+    exponents = initial_exponent, *_CLASS_WEIGHT_EXPONENTS
+    exponent = max(exponents, key=lambda value: train_candidate(index, value).score)
     return train_candidate(tune_penalty(index, exponent), exponent)
 
 

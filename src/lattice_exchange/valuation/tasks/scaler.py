@@ -1,16 +1,26 @@
 """The equivalent of scikit-learn's `StandardScaler`."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
 
-from lattice_exchange.models.compilation import Doubles, Matrix, compile_kernel, pack_floats
+from lattice_exchange.models.compilation import (
+    Doubles,
+    Matrix,
+    MutableMatrix,
+    MutableVector,
+    allocate_aligned,
+    compile_kernel,
+    pack_floats,
+)
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # Beside a standardized feature this large, float32 rounding hides all the others.
 _MAX_STANDARDIZED_MAGNITUDE = 1e6
+_BLOCK_ROW_COUNT = 256
 
 
 @dataclass(frozen=True)
@@ -23,15 +33,28 @@ class Scaler:
     @classmethod
     def from_features(cls, features: FloatArray) -> Self:
         """Measure the mean and the deviation of each column."""
-        center = features.mean(axis=0, dtype=np.float64)
-        deviations = features.std(axis=0, dtype=np.float64, mean=center[None])
+        origin = pack_floats(features[0]).astype(np.float64)
+        sums = np.zeros((2, len(origin)))
+        for block in _iterate_blocks(features):
+            sums += _sum_powers(block, origin)
+        offsets, squares = sums / len(features)
+        center, deviations = origin + offsets, np.sqrt(np.maximum(squares - offsets**2, 0))
         deviations[deviations <= 1e-7 * np.abs(center)] = 1
         return cls(center, deviations)
 
-    def standardize_features(self, features: FloatArray) -> FloatArray:
-        """Return float32 standard scores, or raise `numerical_failure` if one is extreme."""
-        rows = pack_floats(features).reshape(len(features), len(self.center))
-        standardized, magnitudes = _standardize_rows(rows, self.center, 1 / self.deviations)
+    def standardize_features(self, *tables: FloatArray) -> FloatArray:
+        """Return the float32 standard scores of the concatenated `tables`.
+
+        Raises:
+            LatticeError: `numerical_failure` if a score is extreme.
+        """
+        width, scales, start = len(self.center), 1 / self.deviations, 0
+        standardized = allocate_aligned(sum(map(len, tables)), width)
+        magnitudes = np.zeros(width, np.float32)
+        for block in _iterate_blocks(*tables):
+            rows = block.reshape(len(block), width)
+            _standardize_rows(rows, self.center, scales, standardized[start:], magnitudes)
+            start += len(rows)
         for index in np.flatnonzero(magnitudes > _MAX_STANDARDIZED_MAGNITUDE):
             raise LatticeError(
                 ErrorCode.NUMERICAL_FAILURE,
@@ -41,14 +64,32 @@ class Scaler:
         return standardized
 
 
+def _iterate_blocks(*tables: FloatArray) -> Iterator[FloatArray]:
+    """Yield float32 rows, without converting a whole table at once."""
+    for table in tables:
+        for start in range(0, len(table), _BLOCK_ROW_COUNT):
+            yield pack_floats(table[start : start + _BLOCK_ROW_COUNT])
+
+
+@compile_kernel
+def _sum_powers(rows: Matrix, origin: Doubles) -> FloatArray:
+    """Return the sums of the first and second powers of `rows - origin`."""
+    sums = np.zeros((2, len(origin)))
+    for row in range(len(rows)):
+        for column in range(len(origin)):
+            offset = rows[row, column] - origin[column]
+            sums[0, column] += offset
+            sums[1, column] += offset * offset
+    return sums
+
+
 @compile_kernel
 def _standardize_rows(
-    rows: Matrix, center: Doubles, scales: Doubles
-) -> tuple[FloatArray, FloatArray]:
-    """Return the standard scores, and the largest magnitude in each of their columns."""
-    scores, magnitudes = np.empty(rows.shape, np.float32), np.zeros(len(center), np.float32)
+    rows: Matrix, center: Doubles, scales: Doubles, scores: MutableMatrix, magnitudes: MutableVector
+) -> None:
+    """Write the standard `scores`, and raise `magnitudes` to the largest in each column."""
     for row in range(len(rows)):
         for column in range(len(center)):
-            scores[row, column] = (rows[row, column] - center[column]) * scales[column]
-            magnitudes[column] = max(magnitudes[column], abs(scores[row, column]))
-    return scores, magnitudes
+            score = np.float32((rows[row, column] - center[column]) * scales[column])
+            scores[row, column] = score
+            magnitudes[column] = max(magnitudes[column], abs(score))

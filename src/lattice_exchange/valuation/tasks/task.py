@@ -29,7 +29,6 @@ from lattice_exchange.valuation.tasks.baseline import (
     build_free_rows,
 )
 from lattice_exchange.valuation.tasks.class_groups import (
-    get_class_groups,
     infer_schema_classes,
     merge_classes,
 )
@@ -41,7 +40,7 @@ from lattice_exchange.valuation.tasks.free_alternative import (
     list_task_fits,
     select_free_models,
 )
-from lattice_exchange.valuation.tasks.task_limits import validate_task
+from lattice_exchange.valuation.tasks.standardized_task import StandardizedTask, standardize_task
 from lattice_exchange.valuation.tasks.validation_checks import compare_with_training_rows
 from lattice_exchange.valuation.types import CurrentModel, TaskData
 
@@ -155,7 +154,7 @@ class PreparedTask:
 
 def prepare_task(
     context: MarketContext,
-    task: TaskData,
+    task: TaskData | StandardizedTask,
     models: Mapping[TaskFit, FreeModel] | None = None,
     networks: TrainedNetworks | None = None,
 ) -> PreparedTask:
@@ -169,8 +168,10 @@ def prepare_task(
     Raises:
         LatticeError: See `run_task_fit`.
     """
-    task, train_inputs, validation_inputs = validate_task(context, task)
-    rows = build_free_rows(context, task, {} if networks is None else networks)
+    standardized = standardize_task(context, task) if isinstance(task, TaskData) else task
+    task, class_groups = standardized.data, standardized.class_groups
+    train_inputs, validation_inputs = standardized.train_inputs, standardized.validation_inputs
+    rows = build_free_rows(standardized, {} if networks is None else networks)
     if models is None:
         fits = list_task_fits(task.model, task.train_features.shape[1])
         models = fit_free_models(rows, task.model, fits)
@@ -185,7 +186,6 @@ def prepare_task(
     validation_moments = measure_moments(
         validation_inputs, classes, context.class_count, shrinkage_row_count=context.dimension
     )
-    class_groups = get_class_groups(context, task)
     l2_penalty = get_effective_penalty(task.model.l2_penalty, int(class_groups.max()) + 1)
     penalty = _build_penalty(context, rows[True].scaler.deviations, l2_penalty)
     return PreparedTask(

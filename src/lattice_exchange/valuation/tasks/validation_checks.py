@@ -6,13 +6,13 @@ merely hard, as real ones are, pass.
 """
 
 import math
-from dataclasses import replace
 
 import numpy as np
 
-from lattice_exchange.models.network import compute_softmax
+from lattice_exchange.models.logistic import LogisticTrainer
+from lattice_exchange.models.network import Architecture, compute_softmax
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
-from lattice_exchange.protocol.specs import ModelSpec, ValidationDefect
+from lattice_exchange.protocol.specs import ValidationDefect
 from lattice_exchange.valuation.tasks.baseline import FreeRows, Network, evaluate_network
 
 MIN_ROW_COUNT = 500
@@ -20,7 +20,7 @@ MIN_ROW_COUNT = 500
 _MAX_REPEATED_SHARE = 0.5
 _MAX_SAMPLE_ROW_COUNT = 3_000
 _MIN_TRAIN_ROW_COUNT = 100
-_L2_PENALTY = 100.0
+_L2_PENALTY, _LOSS_TOLERANCE = 100.0, 1e-4
 _HARD_ROW_QUANTILE = 0.3
 _ERROR_FLOOR_QUANTILE = 0.85
 _MAX_ERROR_FLOOR_RATIO = 0.65
@@ -97,8 +97,10 @@ def _predict_probabilities(
     targets, dense_targets = np.unique(rows.targets[fitted_indices], return_inverse=True)
 
     def train_subset() -> Network:
-        subset = replace(rows, features=rows.features[fitted_indices], targets=dense_targets)
-        return subset.train_network(ModelSpec(l2_penalty=_L2_PENALTY))
+        features, axes = rows.features[fitted_indices], rows.logistic_trainer.axes
+        trainer = LogisticTrainer(features, dense_targets, len(targets), axes)
+        weights = trainer.approach_minimum(_L2_PENALTY, loss_tolerance=_LOSS_TOLERANCE)
+        return Architecture(features.shape[1], 0, len(targets)), weights.T.ravel()
 
     network = rows.get_or_train(("subset", fitted_indices.tobytes()), train_subset)
     to_all_classes = np.eye(len(rows.class_counts))[:, np.flatnonzero(rows.class_counts)[targets]]

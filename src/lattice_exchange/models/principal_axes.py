@@ -1,0 +1,93 @@
+"""The eigendecomposition of a table's covariance, which preconditions its logistic fits."""
+
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+from scipy.linalg import eigh, qr
+
+from lattice_exchange.models.compilation import copy_aligned, pack_floats
+from lattice_exchange.models.kernels import add_combinations, add_inner_products
+from lattice_exchange.protocol.arrays import FloatArray
+
+# An exact decomposition costs the cube of the width: a minute at 6,144 (journal/interfaces.md).
+_MAX_EXACT_WIDTH = 1_024
+_LEADING_AXIS_COUNT = 256
+_MAX_ROW_COUNT = 16_384
+
+
+@dataclass(frozen=True)
+class PrincipalAxes:
+    """Coordinates for the weights of a linear model, in which its inputs are uncorrelated.
+
+    There is one for each axis, then one for each feature if the axes do not span them, and last the
+    bias at `center`.
+
+    Attributes:
+        axes: Orthonormal rows, in ascending order of variance.
+        variances: The second moment of each coordinate's input.
+    """
+
+    center: FloatArray
+    axes: FloatArray
+    variances: FloatArray
+
+    @classmethod
+    def from_rows(cls, features: FloatArray) -> Self:
+        """Decompose a sample of `features`. A wide table gets only its leading axes."""
+        row_count, width = features.shape
+        if row_count > _MAX_ROW_COUNT:
+            features = features[np.random.default_rng(0).permutation(row_count)[:_MAX_ROW_COUNT]]
+        center = np.full(len(features), 1 / len(features), np.float32) @ features
+        # On a tall table, all axes save more passes than they cost.
+        if width <= _MAX_EXACT_WIDTH or width**2 <= _LEADING_AXIS_COUNT * len(features):
+            variances, axes = _find_all_axes(features - center)
+        else:
+            variances, axes = _find_leading_axes(features - center)
+            variances = np.append(variances, np.full(width, variances[0]))
+        return cls(center, copy_aligned(axes), pack_floats(np.append(variances, 1)))
+
+    def convert_gradient(self, gradient: FloatArray) -> FloatArray:
+        """Map a gradient by the weights to the gradient by the coordinates."""
+        centered = copy_aligned(gradient[:, :-1] - gradient[:, -1:] * self.center)
+        parts = [self._project_rows(centered)]
+        if len(self.axes) < len(self.center):
+            add_combinations(-parts[0], self.axes, centered)
+            parts.append(centered)
+        return np.hstack([*parts, gradient[:, -1:]])
+
+    def build_weights(self, coordinates: FloatArray) -> FloatArray:
+        """Map `coordinates` to weights. Those of the features must be orthogonal to the axes."""
+        along_axes, remainder = (
+            coordinates[:, : len(self.axes)],
+            coordinates[:, len(self.axes) : -1],
+        )
+        shape = len(coordinates), len(self.center)
+        weights = copy_aligned(remainder if remainder.size else np.zeros(shape, np.float32))
+        add_combinations(pack_floats(along_axes), self.axes, weights)
+        return np.column_stack([weights, coordinates[:, -1] - weights @ self.center])
+
+    def _project_rows(self, rows: FloatArray) -> FloatArray:
+        coordinates = np.zeros((len(rows), len(self.axes)), np.float32)
+        add_inner_products(rows, self.axes, coordinates)
+        return coordinates
+
+
+def _find_all_axes(rows: FloatArray) -> tuple[FloatArray, FloatArray]:
+    covariance = rows.T @ rows / len(rows)
+    # In float32, one feature of a far larger scale would hide the variances of all others.
+    if covariance.diagonal().max() > len(covariance) * np.median(covariance.diagonal()):
+        covariance = covariance.astype(np.float64)
+    variances, axes = eigh(covariance, driver="evd", check_finite=False)
+    rounding_error = 8 * np.finfo(covariance.dtype).eps * max(variances[-1], 1)
+    return np.maximum(variances, rounding_error), axes.T
+
+
+def _find_leading_axes(rows: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Run subspace iteration (Halko et al., 2011)."""
+    shape = (rows.shape[1], _LEADING_AXIS_COUNT)
+    basis = np.random.default_rng(0).standard_normal(shape, np.float32)
+    for _ in range(2):
+        basis = qr(rows.T @ (rows @ basis), mode="economic", check_finite=False)[0]
+    variances, axes = _find_all_axes(rows @ basis)
+    return variances, axes @ basis.T
