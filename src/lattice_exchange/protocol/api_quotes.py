@@ -222,7 +222,8 @@ class FreeModelSpec(msgspec.Struct, frozen=True):
 
     Attributes:
         class_weight_exponent: A class's weight is its row count to the power of minus this. 0 is
-            unweighted, and 1 is scikit-learn's `balanced`.
+            unweighted, and 1 is scikit-learn's `balanced`. A tuned MLP trains unweighted, and adds
+            the logarithms of the weights to its logits.
         has_reference: Whether it trains on the public reference set as well as the buyer's rows.
     """
 
@@ -291,7 +292,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         predicted_gain: Gain of full-scale training with all named sellers, sold or not.
         gain_interval: The 90% interval of `predicted_gain`.
         surrogate_gain: Gain of the model that the audited sketches alone give.
-        reference_gain: Gain that the public reference set gives the task's untuned model.
+        reference_gain: What the public reference set adds to the best model of the buyer's rows.
         omitted: Every named seller that is not sold. A search of the whole market lists only a
             few: see `omitted_counts`.
         class_gains: Recall gain by class name, from the pooled training of `predicted_gain`.

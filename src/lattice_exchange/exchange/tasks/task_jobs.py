@@ -44,7 +44,9 @@ def decode_task_request(encoded_request: bytes) -> TaskRequest:
     return msgspec.msgpack.decode(encoded_request, type=_StoredTaskRequest)
 
 
-def write_standardized_task(upload: TaskUpload, new_model: ModelSpec | None, rows_file: FilePath) -> list[str]:
+def write_standardized_task(
+    upload: TaskUpload, new_model: ModelSpec | None, rows_file: FilePath
+) -> list[str]:
     """Validate the task, write its `StandardizedTask`, and return its subgroup names.
 
     Args:

@@ -66,7 +66,9 @@ class TaskPreparer:
         else:
             trained_files = await gather_or_cancel(
                 self._run_fits(buyer_id, rows_file, fits)
-                for fits in group_task_fits(request.model, schema.input_width)
+                for fits in group_task_fits(
+                    request.model.get_nearest_fast_model(), schema.input_width
+                )
             )
         has_new_networks = await self.workers.run_for_buyer(
             buyer_id,

@@ -127,7 +127,7 @@ def build_free_rows(task: StandardizedTask, networks: TrainedNetworks) -> dict[b
 def train_baseline(rows: FreeRows, model: ModelSpec, seed: int) -> FreeModel:
     """Train `model` as the buyer specified it.
 
-    Only the baseline must converge. Any other model is a free alternative with a measured score.
+    Only this fit must converge. Any other model is a free alternative with a measured score.
     """
     exponent = float(model.class_weight == "balanced")
     spec = FreeModelSpec(model.kind, model.l2_penalty, exponent, rows.has_reference)
@@ -137,7 +137,7 @@ def train_baseline(rows: FreeRows, model: ModelSpec, seed: int) -> FreeModel:
     def train_network() -> Network:
         if not architecture.hidden_units:
             weights = rows.logistic_trainer.fit_weights(
-                model.l2_penalty, row_weights, must_converge=not rows.has_reference
+                model.l2_penalty, row_weights, must_converge=True
             )
             return architecture, weights.T.ravel()
         return architecture, train_mlp(

@@ -69,7 +69,7 @@ class PreparedTask:
         validation_classes: Their classes in the schema. See `infer_schema_classes`.
         baseline_probabilities: Shape (seed_count, class_count, row_count), from the buyer's model
             trained on the buyer's rows alone.
-        reference_gain: What adding the public reference set to the buyer's rows gains.
+        reference_gain: What the public reference set adds to the best model of the buyer's rows.
         spectrum: That of the features at full width, standardized as the buyer's model sees them.
         free_models: See `select_free_models`.
         validation_defect: See `compare_with_training_rows`.
@@ -175,7 +175,10 @@ def prepare_task(
     if models is None:
         fits = list_task_fits(task.model, task.train_features.shape[1])
         models = fit_free_models(rows, task.model, fits)
-    with_reference = models[TaskFit(has_reference=True)].compute_probabilities()
+    own_score, pooled_score = (
+        max(model.score for fit, model in models.items() if fit.has_reference == has_reference)
+        for has_reference in (False, True)
+    )
     baseline_fits = [fit for fit in models if not (fit.has_reference or fit.tuned_kind)]
     baseline = np.stack([models[fit].compute_probabilities() for fit in baseline_fits])
     scorer = rows[True].scorer
@@ -207,7 +210,7 @@ def prepare_task(
         scorer=scorer,
         baseline_probabilities=baseline,
         baseline_score=baseline_score,
-        reference_gain=scorer.compute_score(with_reference) - baseline_score,
+        reference_gain=pooled_score - own_score,
         spectrum=_estimate_task_spectrum(context, rows[True]),
         free_models=select_free_models(models.values()),
         validation_defect=compare_with_training_rows(rows[True], len(task.train_labels)),
