@@ -27,9 +27,8 @@ from lattice_exchange.valuation.tasks.baseline import FreeModel, FreeRows, Netwo
 _L2_PENALTIES = (0.01, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 1e3, 3e3, 1e4, 3e4, 1e5)
 _INITIAL_LOGISTIC_INDEX, _INITIAL_MLP_INDEX = _L2_PENALTIES.index(100), _L2_PENALTIES.index(30)
 _CLASS_WEIGHT_EXPONENTS = (0.0, 0.5, 1.0)
-# In points. A score that is lower by less may only be noise on a plateau.
-_SCORE_TOLERANCE = 0.2
-_LOGISTIC_LOSS_TOLERANCE = 1e-4
+# In nats for each parameter, or each row if those are fewer. Overfitting costs about 0.5.
+_LOGISTIC_LOSS_TOLERANCE = 2e-4
 _SUBSPACE_DIMENSION = 128
 _MLP_BATCH_SIZE, _MLP_MOMENT_DECAYS = 128, (0.8, 0.97)
 _MLP_STEP_COUNT, _MLP_EPOCH_COUNT = 400, 4
@@ -65,21 +64,11 @@ def tune_mlp(rows: FreeRows, hidden_units: int) -> FreeModel:
     return max(search.build_full_model(index), build_candidate(index), key=lambda x: x.score)
 
 
-def _search_penalties(compute_score: Callable[[int], float], initial_index: int) -> int:
-    """Return the best index that hill climbing finds. It crosses plateaus of stronger penalties."""
-    best_index = initial_index
-    for index in range(initial_index + 1, len(_L2_PENALTIES)):
-        best_index = max(best_index, index, key=compute_score)
-        if compute_score(index) < compute_score(best_index) - _SCORE_TOLERANCE:
-            break
-    if best_index == initial_index or compute_score(initial_index + 1) <= compute_score(
-        initial_index
-    ):
-        for index in range(initial_index - 1, -1, -1):
-            if compute_score(index) <= compute_score(index + 1):
-                break
-            best_index = max(best_index, index, key=compute_score)
-    return best_index
+def _search_penalties(compute_score: Callable[[int], float], index: int) -> int:
+    """Return the local maximum that hill climbing reaches from `index`."""
+    indices = [x for x in (index, index + 1, index - 1) if 0 <= x < len(_L2_PENALTIES)]
+    best_index = max(indices, key=compute_score)
+    return index if best_index == index else _search_penalties(compute_score, best_index)
 
 
 def _get_initial_exponent(rows: FreeRows) -> float:
@@ -103,11 +92,12 @@ def _fit_logistic_model(rows: FreeRows, index: int, exponent: float) -> Network:
             parameters = _fit_logistic_model(rows, adjacent_index, initial_exponent)[1]
             initial_weights = parameters.reshape(-1, architecture.class_count).T.copy()
             initial_weights[:, -1] += _compute_prior_offsets(rows, exponent - initial_exponent)
+        parameters_per_row = min(architecture.parameter_count / len(rows.targets), 1)
         weights = rows.logistic_trainer.approach_minimum(
             _L2_PENALTIES[index],
             rows.compute_row_weights(exponent),
             initial_weights=initial_weights,
-            loss_tolerance=_LOGISTIC_LOSS_TOLERANCE,
+            loss_tolerance=_LOGISTIC_LOSS_TOLERANCE * parameters_per_row,
         )
         return architecture, weights.T.ravel()
 
