@@ -5,7 +5,9 @@ import pytest
 
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.privacy.accounting import compute_training_rho
+from lattice_exchange.privacy.cost_division import divide_generation_budget
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.training_messages import MAX_EXPECTED_BATCH_SIZE, MAX_ROUND_WORK
 from lattice_exchange.valuation.pilots.coordinator import (
     apply_round,
     decode_parameters,
@@ -20,6 +22,7 @@ from lattice_exchange.valuation.pilots.planning import (
 )
 
 LINEAR = Architecture(16, 0, 3)
+WIDE_LINEAR = Architecture(128, 0, 24, 768)
 CANDIDATES = [PilotCandidate(f"s{i}", f"c{i}", 100_000, 0.5) for i in range(3)]
 PLAN = plan_training_job("job", CANDIDATES, Architecture(16, 16, 3))
 
@@ -42,6 +45,31 @@ def test_solo_pilots_leave_budget_and_state_their_true_cost(row_count, pilot_cou
     assert costs == [plan.participants[0].rho for plan in plans]
     assert len(costs) == pilot_count
     assert sum(costs) <= 0.6 * 0.8
+
+
+@pytest.mark.parametrize(("row_count", "max_rho"), [(20_000, 0.4), (1_000_000, 0.12)])
+def test_solo_pilots_and_the_mixture_fit_one_generation(row_count, max_rho):
+    plans = plan_solo_pilots(PilotCandidate("s", "c", row_count, 0.93), WIDE_LINEAR)
+
+    pilot_rho = sum(plan.participants[0].rho for plan in plans)
+    assert 0.95 * max_rho < pilot_rho <= max_rho
+    assert pilot_rho + 0.93 * divide_generation_budget(row_count).mixture <= 0.56
+
+
+@pytest.mark.parametrize("row_count", [1, 3_000, 20_000, 700_000, 2_000_000])
+@pytest.mark.parametrize("unit_ratio", [1, 20])
+def test_solo_pilots_stay_within_the_limits_of_a_node(row_count, unit_ratio):
+    unit_count = unit_ratio * row_count
+    plans = plan_solo_pilots(
+        PilotCandidate("s", "c", row_count, 0.93, unit_count=unit_count), WIDE_LINEAR
+    )
+
+    assert plans
+    for plan in plans:
+        sampling_rate = plan.participants[0].sampling_rate
+        round_size = int(plan.steps_per_round * sampling_rate * row_count)
+        assert sampling_rate <= min(1, MAX_EXPECTED_BATCH_SIZE / unit_count)
+        assert round_size * plan.architecture.parameter_count <= MAX_ROUND_WORK
 
 
 def test_no_pilot_is_planned_without_budget():

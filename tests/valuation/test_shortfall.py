@@ -63,13 +63,17 @@ def test_a_pilot_that_is_mostly_privacy_noise_is_not_informative(row_count, hidd
     assert is_informative(plan) == expected
 
 
-def test_outcome_pilot_of_a_large_seller_has_under_half_the_steps_of_its_solo_pilot():
+def test_outcome_pilot_of_a_large_seller_has_under_a_quarter_of_the_work_of_its_solo_pilot():
     candidate = PilotCandidate("s", "c", 2_000_000, remaining_rho=0.37)
 
     _, solo = plan_solo_pilots(candidate, Architecture(64, 0, 8))
     audit = plan_outcome_pilot(candidate, build_solo_result(128))
 
-    assert audit.round_count * audit.steps_per_round < solo.round_count * solo.steps_per_round / 2
+    audit_epoch_count, solo_epoch_count = (
+        plan.round_count * plan.steps_per_round * plan.participants[0].sampling_rate
+        for plan in (audit, solo)
+    )
+    assert audit_epoch_count < solo_epoch_count / 4
     assert is_informative(audit)
 
 

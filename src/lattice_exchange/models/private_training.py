@@ -24,6 +24,11 @@ _MAX_CHUNK_RESIDUAL_SIZE = 2**17
 _MOMENTUM_WINDOW_SHARE = 1 / 6
 
 
+def compute_momentum(step_count: int) -> float:
+    """Return the decay of the gradients' moving average in a round of `step_count` steps."""
+    return max(0.0, 1 - 1 / (_MOMENTUM_WINDOW_SHARE * step_count))
+
+
 def list_chunks(unit_count: int, architecture: Architecture, rows_per_unit: int = 1) -> list[slice]:
     """Return the ranges of units in which to process a batch."""
     size = _MAX_CHUNK_RESIDUAL_SIZE // max(architecture.residual_width, 1)
@@ -73,7 +78,7 @@ class PrivateTrainer:
         self, parameters: FloatArray, learning_rates: Sequence[float], weight_decay: float
     ) -> FloatArray:
         """Follow a bias-corrected moving average of the noisy gradients, in place."""
-        momentum = max(0.0, 1 - 1 / (_MOMENTUM_WINDOW_SHARE * len(learning_rates)))
+        momentum = compute_momentum(len(learning_rates))
         velocity = np.zeros_like(parameters)
         for step, learning_rate in enumerate(learning_rates, start=1):
             # No gradient overflows within this range. An overflow takes a slower branch, which

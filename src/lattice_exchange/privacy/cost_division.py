@@ -8,22 +8,36 @@ most `w**2` times the session's cost. Each batch pays the same share of what it 
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Self
+from typing import NamedTuple, Self
 
 from lattice_exchange.privacy.budget import PrivacyBudget
 from lattice_exchange.protocol.message_types import TrainingPurpose
 
 # Keeps the rounded product of a share and a cost within a batch's remainder.
 _ROUNDING_MARGIN = 1 - 1e-12
-_GENERATION_BUDGET_SHARE = 0.6
+# At the default ceiling, the first generation has rho 0.40 and 0.16.
+_PILOT_SHARE, _MIXTURE_SHARE = 0.43, 0.17
+# Beyond this many units, the pilots' share falls by this power (journal/pilot-budget.md).
+_MAX_FULL_SHARE_UNIT_COUNT, _SIZE_EXPONENT = 200_000, 0.75
 
 
-def compute_generation_share(mean_row_weight: float = 1.0) -> float:
-    """Return the share of the remaining pilot budget that one generation of solo pilots costs.
+class GenerationShares(NamedTuple):
+    """The shares of the remaining pilot budget that one generation's releases may cost."""
+
+    pilots: float
+    mixture: float
+
+
+def divide_generation_budget(unit_count: int = 0, mean_row_weight: float = 1.0) -> GenerationShares:
+    """Return the shares for a listing of `unit_count` units. The defaults give the largest.
 
     After a small append, the new rows keep more of their budget for the next generations.
     """
-    return _GENERATION_BUDGET_SHARE * math.sqrt(mean_row_weight)
+    size_factor = max(unit_count / _MAX_FULL_SHARE_UNIT_COUNT, 1) ** -_SIZE_EXPONENT
+    append_factor = math.sqrt(mean_row_weight)
+    return GenerationShares(
+        _PILOT_SHARE * size_factor * append_factor, _MIXTURE_SHARE * append_factor
+    )
 
 
 @dataclass(frozen=True)

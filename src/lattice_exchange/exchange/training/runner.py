@@ -113,7 +113,9 @@ class PilotRunner:
         }[purpose]
         # A step samples one row of a patient. Their number is not audited, so it can only lower.
         row_count = min(row_count, budget.unit_count or row_count)
-        return PilotCandidate(seller_id, table_id, row_count, rho, budget.order, row_weight)
+        return PilotCandidate(
+            seller_id, table_id, row_count, rho, budget.order, row_weight, budget.unit_count
+        )
 
     def choose_attempt(self, plan: pilots.PilotPlan, commitment_id: str) -> pilots.PilotPlan | None:
         """Give `plan` a new ID after incomplete or outdated attempts; None after too many."""

@@ -14,7 +14,7 @@ from lattice_exchange.audit.parameters import (
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
 from lattice_exchange.privacy.budget import PrivacyBudget
 from lattice_exchange.privacy.class_counts import plan_count_cost
-from lattice_exchange.privacy.cost_division import CostDivision, compute_generation_share
+from lattice_exchange.privacy.cost_division import CostDivision, divide_generation_budget
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan_enrollment
@@ -190,7 +190,7 @@ def _add_automatic_costs(
     if "pilot" not in state.get_settings().policy.approved_purposes:
         return budget
     division = CostDivision.from_budget(budget, "pilot", unit_counts)
-    rho = compute_generation_share(division.mean_row_weight) * division.max_rho
+    rho = sum(divide_generation_budget(0, division.mean_row_weight)) * division.max_rho
     costs = {
         key: compute_gaussian_curve(share * rho) for key, share in division.cost_shares.items()
     }

@@ -17,6 +17,7 @@ import numpy as np
 from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE
 from lattice_exchange.models.network import Architecture, initialize_parameters
+from lattice_exchange.models.private_training import compute_momentum
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -206,7 +207,11 @@ def build_round(plan: PilotPlan, state: PilotState) -> RoundRequest:
         return RoundRequest(state.round_index, state.parameters, (), 0.0)
     progress = (state.round_index + 0.5) / plan.round_count
     factor = 1 - (1 - _FINAL_RATE_FACTOR) * max(0, 2 * progress - 1)
-    learning_rates = (plan.learning_rate * factor,) * plan.steps_per_round
+    warmup = np.ones(plan.steps_per_round)
+    if plan.architecture.hidden_units:
+        # Momentum restarts in each round, and a full step along one raw gradient is unstable.
+        warmup -= compute_momentum(len(warmup)) ** np.arange(1, len(warmup) + 1)
+    learning_rates = tuple((plan.learning_rate * factor * warmup / warmup.mean()).tolist())
     return RoundRequest(state.round_index, state.parameters, learning_rates, plan.weight_decay)
 
 

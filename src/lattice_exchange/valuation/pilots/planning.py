@@ -21,9 +21,9 @@ from lattice_exchange.privacy.accounting import (
     calibrate_noise_multiplier,
     compute_training_rho,
 )
-from lattice_exchange.privacy.cost_division import compute_generation_share
+from lattice_exchange.privacy.cost_division import divide_generation_budget
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.protocol.training_messages import MAX_ROUND_WORK
+from lattice_exchange.protocol.training_messages import MAX_EXPECTED_BATCH_SIZE, MAX_ROUND_WORK
 from lattice_exchange.valuation.pilots.coordinator import (
     Participant,
     PilotPlan,
@@ -36,6 +36,7 @@ class _Duration(NamedTuple):
     epoch_count: int
     min_steps_per_round: int
     max_steps_per_round: int
+    max_batch_size: int
 
 
 SOLO_WIDTH = 128
@@ -46,22 +47,27 @@ GENERATION_GROWTH = 1.15
 
 _OUTCOME_BUDGET_SHARE = 0.12
 # The least share of a row's budget that remains after a generation and the audits of its pilots.
-MIN_GENERATION_REMAINDER = (1 - compute_generation_share()) * (1 - _OUTCOME_BUDGET_SHARE) ** 2
+MIN_GENERATION_REMAINDER = (1 - sum(divide_generation_budget())) * (1 - _OUTCOME_BUDGET_SHARE) ** 2
 _JOB_BUDGET_SHARE = 0.25
 # The linear pilot's part of a generation's cost. The sketch already gives a linear model of the
 # table's columns, so this rises with the share of the features that the projection drops.
 _MIN_LINEAR_SHARE, _MAX_LINEAR_SHARE = 0.1, 0.7
+# Beyond this many rows, the linear pilot has little noise, and its part falls with their root.
+_MAX_FULL_LINEAR_ROW_COUNT = 50_000
 # With fewer units for the root of its parameter count, an MLP pilot learns only noise.
 _MIN_MLP_ROW_RATIO = 5
 
 _ROUND_COUNT = 16
 # A payment waits for an outcome pilot, whose test allows for its smaller effective size.
-_MAX_OUTCOME_STEPS_PER_ROUND = 24
+_MAX_OUTCOME_SAMPLE_COUNT = 3 * 2**20
 # Subsampling amplifies privacy fully only at noise multipliers above about 1.5, which takes large
 # batches. At 12 epochs of 1,024 steps, the same rho needs twice the noise.
-_MLP_DURATION = _Duration(epoch_count=30, min_steps_per_round=16, max_steps_per_round=64)
-_LINEAR_DURATION = _Duration(epoch_count=20, min_steps_per_round=8, max_steps_per_round=32)
-_MAX_BATCH_SIZE = 8192
+_MLP_DURATION = _Duration(30, min_steps_per_round=16, max_steps_per_round=32, max_batch_size=32_768)
+_LINEAR_DURATION = _Duration(20, min_steps_per_round=8, max_steps_per_round=32, max_batch_size=8192)
+# On a wide encoder, the linear pilot of a small table gets more epochs, to reach this many samples.
+_MIN_WIDE_SAMPLE_COUNT, _MAX_WIDE_EPOCH_COUNT = 800_000, 64
+# A larger table first gets more steps of this batch size, and then larger batches.
+_TARGET_BATCH_SIZE = 12_288
 # Below this many effective rows per audited row, a job cannot improve on the stored pilots.
 _MIN_JOB_SIZE_RATIO = 0.5
 # Beyond this ratio of noise variance to sampling variance, more privacy buys little accuracy.
@@ -76,6 +82,7 @@ class PilotCandidate:
         row_count: Its audited rows, or its patients if they are fewer.
         remaining_rho: The most that any of its rows has left for the purpose.
         mean_row_weight: Below 1 if some rows have less left. See `Budget`.
+        unit_count: The units that its node samples, if they are more than `row_count`.
     """
 
     seller_id: str
@@ -84,6 +91,7 @@ class PilotCandidate:
     remaining_rho: float
     order: int = DEFAULT_ORDER
     mean_row_weight: float = 1.0
+    unit_count: int = 0
 
     @property
     def weighted_row_count(self) -> int:
@@ -109,7 +117,9 @@ def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[Pi
     """Plan one generation of pilots on one listing alone: `linear`, and then the MLP."""
     dropped_share = 1 - linear.dimension / max(linear.residual_width, linear.dimension)
     linear_share = _MIN_LINEAR_SHARE + (_MAX_LINEAR_SHARE - _MIN_LINEAR_SHARE) * dropped_share
-    budget_share = compute_generation_share(candidate.mean_row_weight)
+    size_ratio = max(candidate.row_count / _MAX_FULL_LINEAR_ROW_COUNT, 1)
+    linear_share = max(linear_share / math.sqrt(size_ratio), _MIN_LINEAR_SHARE)
+    budget_share = divide_generation_budget(candidate.row_count, candidate.mean_row_weight).pilots
     mlp = msgspec.structs.replace(linear, hidden_units=SOLO_WIDTH)
     if candidate.row_count < _MIN_MLP_ROW_RATIO * math.sqrt(mlp.parameter_count):
         linear_share = 1.0
@@ -137,7 +147,7 @@ def plan_outcome_pilot(candidate: PilotCandidate, solo: PilotResult) -> PilotPla
         solo.architecture,
         [candidate],
         _OUTCOME_BUDGET_SHARE,
-        max_steps=_MAX_OUTCOME_STEPS_PER_ROUND,
+        max_sample_count=_MAX_OUTCOME_SAMPLE_COUNT,
     )
 
 
@@ -176,7 +186,7 @@ def _plan_training(
     budget_share: float,
     *,
     weights: Sequence[float] | None = None,
-    max_steps: int = _MLP_DURATION.max_steps_per_round,
+    max_sample_count: float = math.inf,
     has_label_round: bool = False,
 ) -> PilotPlan | None:
     """Plan training that costs each candidate at most `budget_share` of its remaining budget."""
@@ -184,27 +194,29 @@ def _plan_training(
         c.remaining_rho * budget_share < MIN_RHO or not c.row_count for c in candidates
     ):
         return None
-    # The ratio of a gradient's signal to its noise, over the whole of training.
-    signal = math.hypot(
-        *(c.weighted_row_count * math.sqrt(budget_share * c.remaining_rho) for c in candidates)
+    row_count = max(candidate.row_count for candidate in candidates)
+    duration = _select_duration(architecture, row_count)
+    max_round_size = min(
+        max_sample_count / _ROUND_COUNT, MAX_ROUND_WORK / architecture.parameter_count
     )
-    signal /= math.sqrt(architecture.parameter_count)
-    duration = _get_duration(architecture)
-    sample_count = duration.epoch_count * max(c.row_count for c in candidates)
-    sample_count = min(sample_count, _ROUND_COUNT * MAX_ROUND_WORK // architecture.parameter_count)
+    round_size = duration.epoch_count * row_count / _ROUND_COUNT
+    steps_per_round = round(min(round_size, max_round_size) / _TARGET_BATCH_SIZE)
     steps_per_round = min(
-        max(round(sample_count / (_MAX_BATCH_SIZE * _ROUND_COUNT)), duration.min_steps_per_round),
-        duration.max_steps_per_round,
-        max_steps,
+        max(steps_per_round, duration.min_steps_per_round), duration.max_steps_per_round
     )
-    label_step_count = steps_per_round // 2 if has_label_round else 0
+    max_batch_size = min(duration.max_batch_size, max_round_size / steps_per_round)
+    label_step_count = 3 * steps_per_round // 4 if has_label_round else 0
     step_count = _ROUND_COUNT * steps_per_round + label_step_count
     participants = tuple(
-        _plan_participant(candidate, weight, architecture, step_count, budget_share)
+        _plan_participant(candidate, weight, architecture, step_count, budget_share, max_batch_size)
         for candidate, weight in zip(
             candidates, weights or [c.row_count for c in candidates], strict=True
         )
     )
+    # The ratio of a gradient's signal to its noise over the whole of training: n * sqrt(rho / D),
+    # less what subsampling fails to amplify.
+    signal = math.hypot(*(x.row_count * x.sampling_rate / x.noise_multiplier for x in participants))
+    signal *= math.sqrt(step_count / (2 * architecture.parameter_count))
     step_length, clip_factor, total_decay = _tune_optimizer(architecture, signal, steps_per_round)
     digest = hashlib.sha256(f"{name}/{architecture.hidden_units}".encode()).hexdigest()
     return PilotPlan(
@@ -222,8 +234,13 @@ def _plan_training(
     )
 
 
-def _get_duration(architecture: Architecture) -> _Duration:
-    return _MLP_DURATION if architecture.hidden_units else _LINEAR_DURATION
+def _select_duration(architecture: Architecture, row_count: int) -> _Duration:
+    if architecture.hidden_units:
+        return _MLP_DURATION
+    epoch_count = min(_MIN_WIDE_SAMPLE_COUNT // row_count, _MAX_WIDE_EPOCH_COUNT)
+    if architecture.residual_width and epoch_count > _LINEAR_DURATION.epoch_count:
+        return _LINEAR_DURATION._replace(epoch_count=epoch_count)
+    return _LINEAR_DURATION
 
 
 class _Optimizer(NamedTuple):
@@ -236,12 +253,15 @@ def _tune_optimizer(architecture: Architecture, signal: float, steps_per_round: 
     """With less noise, longer steps converge further and looser clipping leaves less bias."""
     if not architecture.hidden_units:
         # The best total length lets the accumulated noise move a row's logits by about 1.
-        total_length = 1.1 * signal * math.sqrt(2 * architecture.parameter_count)
+        total_length = 1.2 * signal * math.sqrt(2 * architecture.parameter_count)
         step_length = total_length / (_ROUND_COUNT * steps_per_round * architecture.dimension)
         return _Optimizer(min(step_length, 4), min(max(math.sqrt(signal / 1150), 0.3), 1), 0)
-    step_length = min(max(1.9 * (signal / 450) ** 0.7, 0.5), 7)
-    step_length *= (_MLP_DURATION.min_steps_per_round / steps_per_round) ** 0.22
-    return _Optimizer(step_length, min(max(math.sqrt(signal / 1400), 0.5), 2), 0.4)
+    # The accumulated noise grows with the signal, and the weight decay removes it again.
+    # Longer steps than `max_length` silence most hidden units.
+    max_length = 24 * min(64 / architecture.dimension, 1) ** 0.75
+    step_length = min(max((signal / 120) ** 1.3, 0.5), max_length)
+    clip_factor = min(max(math.sqrt(signal / 1200), 0.5), 0.75)
+    return _Optimizer(step_length, clip_factor, min(max(math.sqrt(signal / 2400), 0.4), 0.8))
 
 
 def _plan_participant(
@@ -250,10 +270,13 @@ def _plan_participant(
     architecture: Architecture,
     step_count: int,
     budget_share: float,
+    max_batch_size: float,
 ) -> Participant:
-    epoch_count = _get_duration(architecture).epoch_count
-    batch_size = min(epoch_count * candidate.row_count / step_count, _MAX_BATCH_SIZE)
-    sampling_rate = batch_size / candidate.row_count
+    epoch_count = _select_duration(architecture, candidate.row_count).epoch_count
+    batch_size = min(epoch_count * candidate.row_count / step_count, max_batch_size)
+    sampling_rate = min(
+        batch_size / candidate.row_count, MAX_EXPECTED_BATCH_SIZE / max(2 * candidate.unit_count, 1)
+    )
     noise_multiplier = max(
         calibrate_noise_multiplier(
             sampling_rate, step_count, budget_share * candidate.remaining_rho, candidate.order
