@@ -88,7 +88,7 @@ def _build_task(
     if metric == "sensitivity":
         label = str(point.positive_class) if groups is None else _GROUP_NAMES[point.positive_class]
         options |= {"positive_label": label, "specificity": point.specificity}
-    model = msgspec.structs.asdict(task.baseline.model)
+    model = msgspec.to_builtins(task.baseline.model)
     return BenchmarkTask(
         corpus_index=index,
         buyer_id=task.baseline.buyer_id,
