@@ -8,7 +8,7 @@ from typing import Self
 
 from lattice_exchange.protocol.api import CatalogueEntry
 from lattice_exchange.protocol.api_payments import Payment
-from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, Ranking
+from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT, Quote, QuoteRequest, Ranking
 
 
 class AnswerChecker:
@@ -49,7 +49,16 @@ class AnswerChecker:
         sellers = ranking.sellers
         gains = [seller.predicted_gain for seller in sellers]
         reported_ids = [seller.seller_id for seller in (*sellers, *ranking.omitted)]
+        flags = [seller.is_approximate for seller in sellers]
         conditions = {
+            "too_few_exact": not any(flags[: None if seller_ids else DEFAULT_EXACT_COUNT]),
+            "approximate_before_exact": flags == sorted(flags),
+            "wrong_price": all(
+                x.price_cents is None
+                if x.is_approximate
+                else 0 <= x.price_cents <= x.list_price_cents
+                for x in sellers
+            ),
             "wrong_owner": ranking.task_id == task_id,
             "wrong_order": gains == sorted(gains, reverse=True),
             "wrong_sellers": sorted(reported_ids) == sorted(seller_ids or self._current_ids),

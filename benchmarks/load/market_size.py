@@ -10,9 +10,8 @@ from pathlib import Path
 import psutil
 
 from lattice_exchange.exchange.market.worker_state import load_market
-from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
-from lattice_exchange.valuation.pricing.search import NEAREST_COUNT
-from lattice_exchange.valuation.result_cache import LocalResultCache
+from lattice_exchange.valuation.estimation.seller_features import FeatureBuilder
+from lattice_exchange.valuation.estimation.session import TaskSession
 from testing.cheating.populations import Population
 from testing.synthetic_cache import SyntheticCache
 
@@ -35,9 +34,9 @@ def measure_market(cache: SyntheticCache, seller_count: int) -> dict[str, float]
     profiles = profiles | {replaced.seller_id: cache.save_profile(replaced)}
     second = measure_step("summary_after_one_change", cache.build_snapshot, first, profiles)
     market = measure_step("worker_loads_change", load_market, second.files)
-    search = cache.prepare_task(), LocalResultCache(), market, tuple(profiles), NEAREST_COUNT
-    for name in ("nearest_of_new_task", "nearest_of_known_task"):
-        measure_step(name, lambda: [market.profiles[key] for key in select_nearest_ids(*search)])
+    builder = FeatureBuilder(TaskSession(cache.prepare_task()))
+    for name in ("features_of_new_task", "features_of_known_task"):
+        measure_step(name, lambda: list(map(builder.get_features, market.blocks)))
     return figures | {"descriptors": psutil.Process().num_fds()}
 
 

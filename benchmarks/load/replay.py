@@ -29,7 +29,7 @@ from lattice_exchange.exchange.workers.shared_cache import (
     TaskResultCache,
     create_cache_memory,
 )
-from lattice_exchange.protocol.api_quotes import QuoteRequest
+from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT, QuoteRequest
 from lattice_exchange.simulation.evidence import (
     SellerEvidence,
     build_simulated_market,
@@ -38,6 +38,7 @@ from lattice_exchange.simulation.evidence import (
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.pricing.screening import Screening, screen_market
 from lattice_exchange.valuation.statistics.context import MarketContext, build_context
 from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -62,11 +63,9 @@ class Replay:
     call_counts: Counter[str] = field(default_factory=Counter)
     answers: list[list[float]] = field(default_factory=list)
 
-    def run_task(self, slot: workload.TaskSlot, quote_count: int, ranked_count: int) -> None:
-        """Prepare the task, quote it, and rank some sellers."""
-        version = slot.get_initial_task()
-        rows = (*_convert_rows(version.train), *_convert_rows(version.validation))
-        data = TaskData(*rows, slot.model, version.metric, version.weighting)
+    def run_task(self, slot: workload.TaskSlot, quote_count: int) -> None:
+        """Prepare the task, rank and search the market, and request the quotes."""
+        data = build_task_data(slot)
         key = f"{slot.buyer_id}-{slot.model.kind}"
 
         def train_networks() -> TrainedNetworks:
@@ -78,17 +77,15 @@ class Replay:
         with self._record_time(f"{slot.model.kind}_new_task"):
             task = prepare_task(self.context, data, networks=networks)
         valuator = Valuator(task, TaskResultCache(self.cache, key))
+        with self._record_time("ranking"):
+            rank_market(valuator, self.market)
         with self._record_time("first_search"):
             self._value_request(valuator, workload.build_first_request(""))
         for _ in range(quote_count):
             request = self.generator.draw_request(slot)
-            kind = "search" if request.is_search else f"{slot.model.kind}_{version.weighting}_mix"
+            kind = "search" if request.is_search else f"{slot.model.kind}_{data.weighting}_mix"
             with self._record_time("quote"), self._record_time(kind):
                 self._value_request(valuator, request)
-        valuator = Valuator(task, TaskResultCache(self.cache, f"{key}/ranking"))
-        for seller_id in list(self.market.profiles)[:ranked_count]:
-            with self._record_time("ranked_seller"):
-                valuator.rank_sellers(self.market, [seller_id], Tariff())
 
     def _value_request(self, valuator: Valuator, request: QuoteRequest) -> None:
         seller_ids = request.seller_ids or self.market.profiles.keys() - request.excluded_seller_ids
@@ -106,6 +103,22 @@ class Replay:
         self.call_counts[name] += 1
 
 
+def build_task_data(slot: workload.TaskSlot) -> TaskData:
+    """Return the initial task of `slot`."""
+    version = slot.get_initial_task()
+    rows = (*_convert_rows(version.train), *_convert_rows(version.validation))
+    return TaskData(*rows, slot.model, version.metric, version.weighting)
+
+
+def rank_market(valuator: Valuator, market: Market) -> Screening:
+    """Do the work of a default ranking's jobs, one after another."""
+    session = valuator.session
+    screening = screen_market(session, market, sorted(market.profiles))
+    valuator.rank_sellers(market, screening.select_leaders(DEFAULT_EXACT_COUNT), Tariff())
+    screening.approximate_gains()
+    return screening
+
+
 def main() -> None:
     """Print the mean CPU milliseconds of each kind of request."""
     parser = argparse.ArgumentParser(description=__doc__)
@@ -113,7 +126,6 @@ def main() -> None:
     add("--market", type=Path, required=True)
     add("--buyers", nargs="+", help="each has two tasks; default: six, which cover all objectives")
     add("--quotes", type=int, default=workload.QUOTES_PER_TASK["wide"], help="quotes of each task")
-    add("--ranked", type=int, default=20, help="sellers to rank for each task, from a cold cache")
     add("--seed", type=int, default=0)
     add("--output", type=Path, help="NPY file for the answers")
     add("--compare", type=Path, help="an earlier --output; prints the mean and largest change")
@@ -127,7 +139,7 @@ def main() -> None:
     replay = Replay(context, market, generator, cache, directory.root)
     buyer_ids = arguments.buyers or directory.list_buyer_ids()[:6]
     for slot in workload.create_slots(directory, buyer_ids, random):
-        replay.run_task(slot, arguments.quotes, arguments.ranked)
+        replay.run_task(slot, arguments.quotes)
     counts = sorted(replay.call_counts.items())
     report = {name: round(1e3 * replay.cpu_seconds[name] / count, 1) for name, count in counts}
     if arguments.output:

@@ -59,12 +59,14 @@ def test_ranking_states_the_offer_of_each_sellers_quote(model):
     assert list(map(get_offer, ranking)) == list(map(get_offer, quotes))
 
 
-def test_empty_search_has_priced_the_sellers_beyond_the_nearest(monkeypatch):
-    monkeypatch.setattr("lattice_exchange.valuation.valuator.NEAREST_COUNT", 2)
+def test_empty_search_has_priced_the_sellers_beyond_the_first_page(monkeypatch):
+    monkeypatch.setattr("lattice_exchange.valuation.pricing.candidates.PAGE_SIZE", 2)
     features, labels = draw_records(1_800, 12)
     features += np.random.default_rng(0).normal(0.2, 0.7, features.shape)
     market = InProcessMarket(REFERENCE).add_sellers(
-        near0=draw_records(6_000, 10), near1=draw_records(6_000, 11), far=Records(features, labels)
+        near0=draw_records(6_000, 10),
+        near1=draw_records(6_000, 11),
+        remote=Records(features, labels),
     )
     task = TaskData(*draw_records(120, 3), *draw_records(3_000, 4), ModelSpec())
     valuator = market.create_valuator(task)
@@ -75,7 +77,7 @@ def test_empty_search_has_priced_the_sellers_beyond_the_nearest(monkeypatch):
 
     assert empty_quote.cheapest_price_cents == far_price
     assert empty_quote.omitted_counts == {"over_budget": 3}
-    assert [line.seller_id for line in quote.lines] == ["far"]
+    assert [line.seller_id for line in quote.lines] == ["remote"]
 
 
 def test_budget_of_the_cheapest_price_buys_a_mix():

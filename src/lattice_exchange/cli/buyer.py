@@ -176,17 +176,25 @@ def rank_sellers(
     context: typer.Context,
     task_id: str,
     seller_ids: SellersOption = None,
+    exact_count: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            help="Leading sellers to value exactly. Default: all that are named, or 8 of a market "
+            "with over 40.",
+        ),
+    ] = None,
     submit: SubmitOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Value each seller alone, best first."""
     client = connect_client(context, Client)
     if submit:
-        job = client.submit_ranking_job(task_id, seller_ids)
+        job = client.submit_ranking_job(task_id, seller_ids, exact_count=exact_count)
         print_result(job, as_json=as_json, text_fields=("job_id", "status"))
         return
     with show_progress("Ranking sellers"):
-        ranking = client.rank_sellers(task_id, seller_ids)
+        ranking = client.rank_sellers(task_id, seller_ids, exact_count=exact_count)
     _print_valuation(ranking, as_json=as_json)
 
 
@@ -483,6 +491,11 @@ def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:
             print(describe_ranked_model(valuation.ranked_model))
         print_result(valuation, as_json=False, text_fields=("current_score", "free_score"))
         columns = ("seller_id", "delivered_score", "price_cents", "priced_gain", "predicted_gain")
-        print_result(valuation.sellers, as_json=False, text_fields=columns)
+        exact = [seller for seller in valuation.sellers if not seller.is_approximate]
+        print_result(exact, as_json=False, text_fields=columns)
+        if approximate := valuation.sellers[len(exact) :]:
+            print("Approximate, without prices. --exact-count values more sellers exactly.")
+            fields = ("seller_id", "predicted_gain", "gain_interval")
+            print_result(approximate, as_json=False, text_fields=fields)
         for seller in valuation.omitted:
             print(f"omitted {seller.seller_id}: {seller.reason}")

@@ -39,6 +39,7 @@ from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import CatalogueEntry
 from lattice_exchange.protocol.api_payments import Delivery, Payment, PaymentRequest
 from lattice_exchange.protocol.api_quotes import (
+    DEFAULT_EXACT_COUNT,
     QuoteRequest,
     Ranking,
     RankingRequest,
@@ -233,9 +234,19 @@ class Client(AccountHolderClient):
         """Yield the buyer's stored quotes."""
         return map(self._verify_quote, self._transport.iterate_items(api_routes.LIST_QUOTES))
 
-    def rank_sellers(self, task: Task | str, seller_ids: Iterable[str] | None = None) -> Ranking:
-        """Value each seller alone, best first. `seller_ids` defaults to all listed sellers."""
-        request = RankingRequest(_get_id(task, "task_id"), _list_seller_ids(seller_ids))
+    def rank_sellers(
+        self,
+        task: Task | str,
+        seller_ids: Iterable[str] | None = None,
+        *,
+        exact_count: int | None = None,
+    ) -> Ranking:
+        """Value each seller alone, best first. `seller_ids` defaults to all listed sellers.
+
+        Of over 40 sellers, those after the first `exact_count` have `is_approximate` and no price.
+        The default is all of `seller_ids`, or 8 of the whole market.
+        """
+        request = _build_ranking_request(task, seller_ids, exact_count)
         return self._transport.call_route(api_routes.RANK_SELLERS, request)
 
     def submit_quote_job(
@@ -268,10 +279,11 @@ class Client(AccountHolderClient):
         task: Task | str,
         seller_ids: Iterable[str] | None = None,
         *,
+        exact_count: int | None = None,
         idempotency_key: str | None = None,
     ) -> ValuationJob:
         """Start `rank_sellers` as a job that survives the loss of the client or of a node."""
-        request = RankingRequest(_get_id(task, "task_id"), _list_seller_ids(seller_ids))
+        request = _build_ranking_request(task, seller_ids, exact_count)
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), ranking=request)
         return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
 
@@ -447,6 +459,14 @@ def _build_quote_request(
         frozenset(_list_seller_ids(excluded_seller_ids) or ()),
         estimate,
     )
+
+
+def _build_ranking_request(
+    task: Task | str, seller_ids: Iterable[str] | None, exact_count: int | None
+) -> RankingRequest:
+    if exact_count is None and seller_ids is None:
+        exact_count = DEFAULT_EXACT_COUNT
+    return RankingRequest(_get_id(task, "task_id"), _list_seller_ids(seller_ids), exact_count)
 
 
 def _list_seller_ids(sellers: Iterable[str] | None) -> list[str] | None:

@@ -32,7 +32,7 @@ from lattice_exchange.models.tiles import (
     load_tile,
     multiply_tiles,
 )
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 BLOCK_ROW_COUNT = 256
 _MIN_ROW_RANGE = 1e-20
@@ -89,11 +89,11 @@ class FixedPointRows(NamedTuple):
             codes[part] = np.rint(rows[part] / steps[part, None])
         return cls(pack_blocks(codes), steps, rows.shape[1])
 
-    def restore_rows(self) -> FloatArray:
-        """Return the float32 rows."""
-        shape = len(self.blocks) * BLOCK_ROW_COUNT, self.blocks.shape[1]
-        codes = self.blocks.transpose(0, 2, 1).reshape(shape)[: len(self.steps), : self.width]
-        return np.asarray(codes * self.steps[:, None])
+    def restore_rows(self, indices: IntArray | slice = slice(None)) -> FloatArray:
+        """Return the float32 rows at `indices`."""
+        block_indices, offsets = np.divmod(np.arange(len(self.steps))[indices], BLOCK_ROW_COUNT)
+        codes = self.blocks[block_indices, : self.width, offsets]
+        return np.asarray(codes * self.steps[indices, None])
 
     def apply_weights(self, weights: FloatArray) -> FloatArray:
         """Return `(rows @ weights).T`."""

@@ -31,6 +31,8 @@ from lattice_exchange.protocol.specs import (
 QUOTE_FORMAT_VERSION = 3
 MAX_MIX_SIZE = 64
 MAX_CANDIDATE_COUNT = 10_000
+# The exact entries that the SDK and the console request of a whole market's ranking.
+DEFAULT_EXACT_COUNT = 8
 # A gain on fewer rows, or on more subgroups, would reveal an unsold model's predictions.
 MIN_CLASS_ROW_COUNT = 20
 MIN_GROUP_ROW_COUNT = 100
@@ -453,27 +455,38 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
             msgspec.structs.force_setattr(self, "improvement", improvement)
 
 
-class RankingRequest(RequestBody, frozen=True):
-    """Value each of `seller_ids` alone. Null ranks all listed sellers."""
+class RankingRequest(RequestBody, frozen=True, omit_defaults=True):
+    """Value each of `seller_ids` alone. Null ranks all listed sellers.
+
+    Attributes:
+        exact_count: Entries after this many may be approximate. Null makes all of them exact.
+    """
 
     task_id: Identifier
     seller_ids: SellerIds | None = None
+    exact_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_CANDIDATE_COUNT)] | None = None
 
 
 class RankedSeller(msgspec.Struct, frozen=True):
-    """One seller's estimate. It is not an offer: request a quote to buy."""
+    """One seller's estimate. It is not an offer: request a quote to buy.
+
+    Attributes:
+        is_approximate: The seller was not priced, so its prices and its offer are null. Its gain
+            and interval may come from a regression on other sellers' estimates.
+    """
 
     seller_id: str
     commitment_id: str
     distance: float
     predicted_gain: float
     gain_interval: tuple[float, float]
-    priced_gain: float
-    price_cents: int
+    priced_gain: float | None
+    price_cents: int | None
     offered_gain: float | None = None
     offered_interval: tuple[float, float] | None = None
-    list_price_cents: int = 0
+    list_price_cents: int | None = 0
     delivered_score: float | None = None
+    is_approximate: bool = False
 
 
 class Ranking(msgspec.Struct, frozen=True):

@@ -12,15 +12,15 @@ from lattice_exchange.protocol.explanations import COPY_REASONS
 from lattice_exchange.valuation.estimation.breakdown import Breakdown, build_breakdown
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate
-from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.pricing.candidates import iterate_candidates
 from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_intervals
 from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.pricing.reserve import find_validation_defect
-from lattice_exchange.valuation.pricing.search import NEAREST_COUNT, SearchResult, search_mixes
+from lattice_exchange.valuation.pricing.search import SearchResult, search_mixes
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
@@ -101,7 +101,7 @@ class Valuator:
     def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
         market = builder.market
         reasons = builder.find_ineligible_sellers(request.seller_ids)
-        result = self._search_by_distance(builder, set(request.seller_ids) - set(reasons), request)
+        result = self._search_pages(builder, sorted({*request.seller_ids} - {*reasons}), request)
         bias = result.selection_bias
         offer = builder.build_offer(result.shares, is_final=True)
         valuation = self._describe_offer(builder, offer, bias)
@@ -114,16 +114,13 @@ class Valuator:
             valuation, request, reasons | result.reasons, default_reason="not_selected"
         )
 
-    def _search_by_distance(
-        self, builder: OfferBuilder, seller_ids: set[str], request: ValuationRequest
+    def _search_pages(
+        self, builder: OfferBuilder, seller_ids: Sequence[str], request: ValuationRequest
     ) -> SearchResult:
-        """Search `NEAREST_COUNT` sellers at a time, nearest first, until a mix is affordable."""
-        task, cache, market = self.session.task, self.session.cache, builder.market
-        ranked_ids = select_nearest_ids(task, cache, market, seller_ids, len(seller_ids))
+        """Search one page of candidates at a time, until a mix is affordable."""
         reasons: dict[str, str] = {}
         prices = []
-        for start in range(0, len(ranked_ids), NEAREST_COUNT):
-            candidates = _get_profiles(market, ranked_ids[start : start + NEAREST_COUNT])
+        for candidates in iterate_candidates(builder, seller_ids, request.max_seller_count):
             result = search_mixes(builder, candidates, request)
             reasons |= result.reasons
             if result.shares:

@@ -9,11 +9,14 @@ from cachetools import LRUCache
 
 from lattice_exchange.exchange.market import mapped_market
 from lattice_exchange.exchange.market.worker_state import load_market
-from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
+from lattice_exchange.valuation.estimation.seller_features import (
+    DISTANCE,
+    FeatureBuilder,
+    SellerFeatures,
+)
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE
-from lattice_exchange.valuation.result_cache import LocalResultCache
 from testing.cheating.populations import Population
 from testing.synthetic_cache import SyntheticCache
 
@@ -39,9 +42,10 @@ def copy_profile(cache, source, index):
     )
 
 
-def test_random_changes_give_the_summary_and_nearest_sellers_of_a_full_build(cache):
+def test_random_changes_give_the_summary_and_features_of_a_full_build(cache):
     random, profiles, task = np.random.default_rng(0), draw_profiles(cache), cache.prepare_task()
-    cached, results, session = save_profiles(cache, profiles), LocalResultCache(), TaskSession(task)
+    cached, session = save_profiles(cache, profiles), TaskSession(task)
+    builder = FeatureBuilder(session)
     snapshot, copy_counts = cache.build_snapshot(None, cached), []
     # Few sellers change, so that copies are also replaced and removed.
     indices = random.choice(SELLER_COUNT + 40, 12, replace=False)
@@ -62,14 +66,14 @@ def test_random_changes_give_the_summary_and_nearest_sellers_of_a_full_build(cac
         assert market.summary == expected.summary
         assert sorted(market.seller_ids) == sorted(profiles)
         seller_ids = [key for key in profiles if random.random() < 0.8]
-        originals = [
-            profiles[key]
-            for key in seller_ids
-            if not profiles[key].is_reference_copy and key not in expected.summary.original_ids
-        ]
-        originals.sort(key=lambda profile: (session.get_distance(profile), profile.seller_id))
-        nearest_ids = select_nearest_ids(task, results, market, seller_ids, len(originals) - 1)
-        assert nearest_ids == [profile.seller_id for profile in originals[:-1]]
+        features, expected_features = (
+            SellerFeatures.select_sellers(list(map(builder.get_features, x.blocks)), seller_ids)
+            for x in (market, expected)
+        )
+        np.testing.assert_allclose(features.values, expected_features.values, atol=1e-3)
+        assert features.sample_keys.tolist() == expected_features.sample_keys.tolist()
+        distances = [session.get_distance(profiles[key]) for key in seller_ids]
+        np.testing.assert_allclose(features.values[:, DISTANCE], distances, rtol=1e-6)
         copy_counts.append(len(market.summary.original_ids))
     assert cache.build_snapshot(None, cached).copy_pairs == snapshot.copy_pairs != frozenset()
     assert max(copy_counts) > 2

@@ -1,50 +1,171 @@
-"""A ranking of many sellers runs as several worker jobs."""
+"""A ranking of many sellers runs as several worker jobs, and is exact for its leaders."""
 
 import asyncio
+from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
+import numpy as np
+import pytest
+
+from lattice_exchange.exchange.quotes import quote_jobs
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection
-from lattice_exchange.protocol.api_quotes import RankingRequest
+from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT, RankingRequest
+from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
+from lattice_exchange.valuation.pricing.screening import screen_market
+from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from testing.cheating.fabrication import Records
+from testing.in_process_market import GaussianClasses, InProcessMarket
+
+CLASS_COUNT = 6
+COMPLEMENTARY_IDS = ["part0", "part1"]
+
+draw_records = GaussianClasses(CLASS_COUNT, width=24).draw_records
+TASK = TaskData(*draw_records(120, 2), *draw_records(1_500, 3), ModelSpec())
+GROUPS = np.arange(CLASS_COUNT) % 2
+TASKS = {
+    "accuracy": TASK,
+    "mlp": replace(TASK, model=ModelSpec("mlp", 16), weighting="optimized"),
+    "auroc": replace(TASK, metric="auroc"),
+    "weighted": replace(TASK, metric="balanced_accuracy", model=ModelSpec(class_weight="balanced")),
+    "groups": replace(
+        TASK,
+        train_labels=GROUPS[TASK.train_labels],
+        validation_labels=GROUPS[TASK.validation_labels],
+        class_groups=GROUPS,
+        metric="sensitivity",
+        operating_point=OperatingPoint(1, 0.9),
+    ),
+}
 
 
 class RecordingPool:
-    """Predicts each seller's number as its gain. Later jobs finish first."""
+    """Runs jobs in this process. Of those that run together, the later one finishes first."""
 
     worker_count = 8
     running_count = max_running_count = 0
 
-    async def run_for_buyer(self, *arguments, **_):
-        numbers = [int(seller_id) for seller_id in arguments[5]]
+    async def run_for_buyer(self, _buyer_id, _affinity_key, function, *arguments, **_):
         self.running_count += 1
         self.max_running_count = max(self.max_running_count, self.running_count)
-        for _ in range(100 - numbers[0]):
+        for _ in range(20 // self.running_count):
             await asyncio.sleep(0)
         self.running_count -= 1
-        return [(MagicMock(predicted_gain=number), 1.0) for number in numbers]
+        return function(*arguments)
 
 
-def test_each_seller_keeps_its_result_and_most_workers_stay_free():
-    selection = SellerSelection(MagicMock(), tuple(map(str, range(65))), [])
-    pool = RecordingPool()
-    service = QuoteService(
-        **dict.fromkeys(("directory", "schemas", "signer", "quote_store", "metrics"), MagicMock()),
-        tasks=SimpleNamespace(
-            load_task=AsyncMock(
-                return_value=MagicMock(file="task", task=MagicMock(validation_row_count=2_000))
-            )
-        ),
-        selector=SimpleNamespace(
-            select_sellers=AsyncMock(return_value=selection), get_min_prices=dict
-        ),
-        workers=pool,
-        clock=lambda: 0.0,
-        ledger=SimpleNamespace(get_credit=AsyncMock(return_value=MagicMock())),
-    )
+@pytest.fixture(scope="module")
+def market():
+    """Sellers with few label errors, with shuffled labels, and with half of the classes."""
+    sellers, random = {}, np.random.default_rng(0)
+    for index in range(60):
+        features, labels = draw_records(int(random.integers(1_500, 4_000)), 10 + index)
+        error_rate = random.uniform(0.0, 0.3) if index < 16 else 1.0
+        labels = np.where(random.random(len(labels)) < error_rate, np.roll(labels, 1), labels)
+        sellers[f"{'valid' if index < 16 else 'noisy'}{index}"] = Records(features, labels)
+    for index, seller_id in enumerate(COMPLEMENTARY_IDS):
+        sellers[seller_id] = draw_records(4_000, 90 + index, range(3 * index, 3 * index + 3))
+    return InProcessMarket(draw_records(120, 1)).add_sellers(**sellers)
 
-    ranking = asyncio.run(service.rank_sellers("buyer", RankingRequest("task")))
 
-    expected = [(str(number), number) for number in reversed(range(65))]
-    assert [(seller.seller_id, seller.predicted_gain) for seller in ranking.sellers] == expected
+@pytest.fixture(scope="module")
+def valuator(market):
+    return market.create_valuator(TASK)
+
+
+@pytest.fixture
+def rank_sellers(market, monkeypatch):
+    def request_ranking(valuator, exact_count, pool=None):
+        monkeypatch.setattr(quote_jobs, "load_valuator", lambda _: valuator)
+        monkeypatch.setattr(quote_jobs, "load_market", lambda _: market.snapshot)
+        listings = {key: SimpleNamespace(commitment_id=key) for key in market.evidence}
+        snapshot = MagicMock(blocks=market.snapshot.blocks, listings=listings)
+        selection = SellerSelection(snapshot, tuple(sorted(market.evidence)), [])
+        unused_names = "directory", "schemas", "signer", "quote_store", "metrics"
+        service = QuoteService(
+            **dict.fromkeys(unused_names, MagicMock(settings=Tariff())),
+            tasks=SimpleNamespace(load_task=AsyncMock(return_value=MagicMock(file="task"))),
+            selector=SimpleNamespace(
+                select_sellers=AsyncMock(return_value=selection), get_min_prices=dict
+            ),
+            workers=pool or RecordingPool(),
+            clock=lambda: 0.0,
+            ledger=SimpleNamespace(
+                get_credit=AsyncMock(return_value=MagicMock(cents_by_seller={}))
+            ),
+        )
+        request = RankingRequest("task", exact_count=exact_count)
+        return asyncio.run(service.rank_sellers("buyer", request)).sellers
+
+    return request_ranking
+
+
+def test_each_seller_keeps_its_result_and_most_workers_stay_free(market, valuator, rank_sellers):
+    sellers = rank_sellers(valuator, None, pool := RecordingPool())
+
+    seller_ids = [seller.seller_id for seller in sellers]
+    expected = valuator.rank_sellers(market.snapshot, seller_ids, Tariff())
+    gains = [seller.predicted_gain for seller in sellers]
+    assert sorted(seller_ids) == sorted(market.evidence)
+    assert gains == [x.predicted_gain for x in expected] == sorted(gains, reverse=True)
+    assert [seller.price_cents for seller in sellers] == [x.price_cents for x in expected]
     assert pool.max_running_count == 2
+
+
+@pytest.mark.parametrize("task", TASKS.values(), ids=TASKS)
+def test_leaders_are_exact_and_the_other_entries_have_no_price(market, rank_sellers, task):
+    valuator = market.create_valuator(task)
+
+    sellers, expected = (rank_sellers(valuator, x) for x in (DEFAULT_EXACT_COUNT, None))
+
+    leaders, others = sellers[:DEFAULT_EXACT_COUNT], sellers[DEFAULT_EXACT_COUNT:]
+    exact, gains = {x.seller_id: x for x in expected}, [x.predicted_gain for x in sellers]
+    assert sorted(x.seller_id for x in sellers) == sorted(exact)
+    assert gains == sorted(gains, reverse=True)
+    assert leaders == [exact[x.seller_id] for x in leaders]
+    assert gains[:3] == pytest.approx([x.predicted_gain for x in expected[:3]], abs=0.3)
+    assert all(x.is_approximate and x.price_cents is x.priced_gain is None for x in others)
+    assert all(x.distance == exact[x.seller_id].distance for x in others)
+    lower, upper = np.transpose([x.gain_interval for x in others])
+    assert np.all((lower <= gains[len(leaders) :]) & (gains[len(leaders) :] <= upper))
+    exact_gains = [exact[x.seller_id].predicted_gain for x in others]
+    assert np.mean((lower <= exact_gains) & (exact_gains <= upper)) >= 0.9
+
+
+def test_exact_count_sets_the_number_of_exact_entries(valuator, rank_sellers):
+    sellers = rank_sellers(valuator, 35)
+
+    assert [x.is_approximate for x in sellers] == [False] * 35 + [True] * (len(sellers) - 35)
+
+
+def test_search_reuses_the_screening_of_a_ranking(market, rank_sellers, monkeypatch):
+    valuator = market.create_valuator(TASK)
+    sellers = rank_sellers(valuator, DEFAULT_EXACT_COUNT)
+    monkeypatch.setattr(valuator.session, "estimate_mix", MagicMock(side_effect=AssertionError))
+
+    screening = screen_market(valuator.session, market.snapshot, sorted(market.evidence))
+
+    assert screening.select_leaders(1) == [sellers[0].seller_id]
+    assert len(screening.gains) < 2 / 3 * len(sellers)
+
+
+def test_search_finds_complementary_sellers_that_harm_alone(market, valuator):
+    seller_ids = [key for key in market.evidence if not key.startswith("valid")]
+
+    quote = market.request_quote(valuator, seller_ids, max_seller_count=2)
+
+    assert [line.seller_id for line in quote.lines] == COMPLEMENTARY_IDS
+
+
+def test_search_finds_the_cheapest_seller_and_one_with_credit(market, valuator, rank_sellers):
+    sold = [seller for seller in rank_sellers(valuator, None) if seller.price_cents]
+    min_price_cents, last = min(seller.price_cents for seller in sold), sold[-1]
+    request = ValuationRequest(tuple(market.evidence), budget_cents=0)
+
+    cheap_quote = market.request_quote(valuator, budget_cents=min_price_cents)
+    credits = {last.seller_id: last.price_cents}
+    free_quote = valuator.value_request(market.snapshot, request, Tariff(), credits)
+
+    assert 0 < cheap_quote.price_cents <= min_price_cents
+    assert last.seller_id in [line.seller_id for line in free_quote.lines]

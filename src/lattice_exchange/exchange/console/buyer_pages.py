@@ -34,6 +34,7 @@ from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_payments import Payment, PaymentRequest, Receipt
 from lattice_exchange.protocol.api_quotes import (
+    DEFAULT_EXACT_COUNT,
     MAX_CANDIDATE_COUNT,
     Quote,
     QuoteRequest,
@@ -209,8 +210,15 @@ async def _render_task(
     sellers = (await page.call_api(api_routes.LIST_SELLERS, limit=MAX_CANDIDATE_COUNT)).items
     ranking, estimates = None, {}
     if should_rank:
-        ranking = await page.call_api(api_routes.RANK_SELLERS, data=RankingRequest(task_id))
+        request = RankingRequest(task_id, exact_count=DEFAULT_EXACT_COUNT)
+        ranking = await page.call_api(api_routes.RANK_SELLERS, data=request)
         estimates = {estimate.seller_id: estimate for estimate in ranking.sellers}
+        approximate_ids = {key for key, estimate in estimates.items() if estimate.is_approximate}
+        if exact_ids := sorted(approximate_ids.intersection(selected_ids)):
+            request = RankingRequest(task_id, exact_ids)
+            selection = await page.call_api(api_routes.RANK_SELLERS, data=request)
+            estimates |= {estimate.seller_id: estimate for estimate in selection.sellers}
+            estimates = dict(sorted(estimates.items(), key=lambda item: -item[1].predicted_gain))
         ranks = {seller_id: index for index, seller_id in enumerate(estimates)}
         sellers.sort(key=lambda seller: ranks.get(seller.seller_id, math.inf))
     return page.render_form(

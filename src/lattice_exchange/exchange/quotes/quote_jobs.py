@@ -9,7 +9,9 @@ from lattice_exchange.exchange.market.worker_state import (
     load_valuator,
 )
 from lattice_exchange.exchange.workers.cache_files import FilePath
+from lattice_exchange.valuation.estimation.seller_features import FeatureBuilder, SellerFeatures
 from lattice_exchange.valuation.pricing.min_prices import apply_min_prices
+from lattice_exchange.valuation.pricing.screening import SoloGain, get_solo_gain
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 
@@ -25,6 +27,22 @@ def value_request(
     valuator, market = load_valuator(task_file), load_market(files)
     value_mix = partial(valuator.value_request, market, tariff=tariff, credits=credits)
     return apply_min_prices(value_mix(request), request, min_prices or {}, value_mix)
+
+
+def compute_features(
+    files: MarketFiles, task_file: FilePath, block_indices: Sequence[int]
+) -> list[SellerFeatures]:
+    """Return the features of the market's blocks at `block_indices`."""
+    builder, blocks = FeatureBuilder(load_valuator(task_file).session), load_market(files).blocks
+    return [builder.get_features(blocks[index]) for index in block_indices]
+
+
+def screen_sellers(
+    files: MarketFiles, task_file: FilePath, seller_ids: Sequence[str]
+) -> list[SoloGain]:
+    """Return the screening gain of each of `seller_ids`."""
+    session, profiles = load_valuator(task_file).session, load_market(files).profiles
+    return [get_solo_gain(session, profiles[seller_id]) for seller_id in seller_ids]
 
 
 def rank_sellers(

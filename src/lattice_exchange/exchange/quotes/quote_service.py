@@ -10,12 +10,12 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.background import gather_or_cancel
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.quotes import quote_jobs
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
+from lattice_exchange.exchange.quotes.rankings import RankingBuilder
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection, SellerSelector
 from lattice_exchange.exchange.tasks.task_service import CachedTask, TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
@@ -25,7 +25,6 @@ from lattice_exchange.protocol.api_quotes import (
     Quote,
     QuoteLine,
     QuoteRequest,
-    RankedSeller,
     Ranking,
     RankingRequest,
     Task,
@@ -42,9 +41,6 @@ ValueT = TypeVar("ValueT")
 
 # A search of the whole market names this many unavailable sellers, and counts the rest.
 _MAX_NAMED_UNAVAILABLE_COUNT = 16
-_SELLERS_PER_RANKING_JOB = 12
-# Of a node's workers, the share that one ranking may occupy.
-_RANKING_WORKER_SHARE = 0.25
 
 
 @dataclass(frozen=True)
@@ -124,27 +120,12 @@ class QuoteService:
             self.selector.select_sellers(buyer_id, request.seller_ids),
             self.ledger.get_credit(buyer_id),
         )
-        results = await self._value_sellers(cached, selection, credit.cents_by_seller)
-        sellers = [
-            RankedSeller(
-                seller_id=seller_id,
-                commitment_id=selection.get_commitment_id(seller_id),
-                distance=distance,
-                predicted_gain=result.predicted_gain,
-                gain_interval=result.gain_interval,
-                priced_gain=result.priced_gain,
-                price_cents=result.price_cents,
-                list_price_cents=result.list_price_cents,
-                offered_gain=result.offered_gain,
-                offered_interval=result.offered_interval,
-                delivered_score=add_gain(result.baseline_score, result.deliverable_gain)
-                if result.lines
-                else None,
-            )
-            for seller_id, (result, distance) in zip(selection.available_ids, results, strict=True)
-        ]
-        sellers.sort(key=lambda seller: -seller.predicted_gain)
-        first = results[0][0]
+        sellers, first = await RankingBuilder(self.workers, cached, selection).build_entries(
+            request.exact_count,
+            self._get_tariff(),
+            credit.cents_by_seller,
+            self.selector.get_min_prices(),
+        )
         baseline_score, current_score = first.baseline_score, first.current_score
         if current_score is None and cached.task.model.has_fast_estimate:
             current_score = add_gain(baseline_score, 0)
@@ -186,33 +167,6 @@ class QuoteService:
                 self.selector.get_min_prices(),
                 validation_row_count=cached.task.validation_row_count,
             )
-
-    async def _value_sellers(
-        self, cached: CachedTask, selection: SellerSelection, credits: Mapping[str, int]
-    ) -> list[tuple[Valuation, float]]:
-        """Use jobs about as long as a quote's. If one fails, the others are cancelled."""
-        tariff = self._get_tariff()
-        slots = asyncio.Semaphore(math.ceil(_RANKING_WORKER_SHARE * self.workers.worker_count))
-
-        async def run_job(start: int) -> list[tuple[Valuation, float]]:
-            async with slots:
-                return await self.workers.run_for_buyer(
-                    cached.task.buyer_id,
-                    os.fspath(cached.file),
-                    quote_jobs.rank_sellers,
-                    selection.snapshot.files,
-                    cached.file,
-                    selection.available_ids[start : start + _SELLERS_PER_RANKING_JOB],
-                    tariff,
-                    credits,
-                    self.selector.get_min_prices(),
-                    validation_row_count=cached.task.validation_row_count,
-                    is_bulk=True,
-                )
-
-        starts = range(0, len(selection.available_ids), _SELLERS_PER_RANKING_JOB)
-        batches = await gather_or_cancel(map(run_job, starts))
-        return [result for results in batches for result in results]
 
     def _get_tariff(self) -> Tariff:
         settings = self.directory.settings

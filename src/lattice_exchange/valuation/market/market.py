@@ -7,7 +7,6 @@ from itertools import chain
 
 import numpy as np
 
-from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split_into_blocks
 from lattice_exchange.valuation.statistics.clones import (
@@ -53,11 +52,6 @@ class Market:
     def seller_ids(self) -> list[str]:
         """All sellers, in the order of `blocks`."""
         return _list_seller_ids(self.blocks)
-
-    @cached_property
-    def seller_ranks(self) -> IntArray:
-        """The rank of each of `seller_ids` by ID, which breaks ties alike on every node."""
-        return np.argsort(np.argsort(self.seller_ids))
 
 
 def build_market(profiles: Iterable[SellerProfile]) -> Market:

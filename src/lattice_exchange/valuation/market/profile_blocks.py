@@ -12,6 +12,7 @@ from typing import Self, TypeVar
 import numpy as np
 
 from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.market.seller_index import SellerIndex
 from lattice_exchange.valuation.statistics.distance import Embedding
 from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates, pool_covariances
 
@@ -32,6 +33,7 @@ class ProfileBlock:
     block_id: str
     seller_ids: tuple[str, ...]
     listing_sequences: tuple[int, ...]
+    index: SellerIndex
     embeddings: Embedding
     means: MomentEstimates
     pooled_covariances: MomentEstimates
@@ -45,6 +47,7 @@ class ProfileBlock:
             block_id=hashlib.sha256(contents.encode()).hexdigest()[:32],
             seller_ids=tuple(profile.seller_id for profile in profiles),
             listing_sequences=tuple(profile.listing_sequence for profile in profiles),
+            index=SellerIndex.from_profiles(profiles),
             embeddings=Embedding(
                 np.stack([profile.embedding.points for profile in profiles]),
                 np.stack([profile.embedding.squared_norms for profile in profiles]),

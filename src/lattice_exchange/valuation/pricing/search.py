@@ -1,6 +1,6 @@
 """The best mix within a seller limit and a budget, which applies to the price after credit.
 
-Distance and a cheap proxy shortlist the sellers, a beam search on the proxy proposes mixes, and
+Screening and a cheap proxy shortlist the sellers, a beam search on the proxy proposes mixes, and
 only a few finalists get an estimate and a price.
 """
 
@@ -14,12 +14,14 @@ import numpy as np
 from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.pricing.candidates import Candidates
 from lattice_exchange.valuation.pricing.credit import compute_price
 from lattice_exchange.valuation.pricing.offers import OfferBuilder, build_cache_key
 from lattice_exchange.valuation.types import ValuationRequest
 
-NEAREST_COUNT = 96
 _SHORTLIST_COUNT = 8
+# Of a screened market, the shortlist also has this many sellers with the highest screening gains.
+_SCREENED_COUNT = 4
 _BEAM_WIDTH = 3
 # Finalists of several sellers. Single ones are estimated for the beam search anyway.
 _FINALIST_COUNT = 3
@@ -74,7 +76,7 @@ class _Finalist:
 
 
 def search_mixes(
-    builder: OfferBuilder, candidates: Sequence[SellerProfile], request: ValuationRequest
+    builder: OfferBuilder, candidates: Candidates, request: ValuationRequest
 ) -> SearchResult:
     """Choose among `candidates`. A budget that covers the best mix does not change the result."""
     run_search = functools.partial(_search_within_budget, builder, candidates, request)
@@ -91,18 +93,27 @@ def search_mixes(
 
 def _search_within_budget(
     builder: OfferBuilder,
-    candidates: Sequence[SellerProfile],
+    candidates: Candidates,
     request: ValuationRequest,
     budget_cents: float,
 ) -> SearchResult:
     session = builder.session
     affordable_gain = budget_cents / max(builder.tariff.cents_per_point, 1)
     max_gain = min(affordable_gain + builder.unpriced_gain, 100)
-    credit_gains = _estimate_credit_gains(builder, candidates) if max_gain < 100 else {}
-    ranked = sorted(candidates, key=lambda p: abs(max_gain - builder.get_proxy_gain(p)))
+    profiles = builder.market.profiles
+
+    def rank_sellers(seller_ids: Sequence[str]) -> list[SellerProfile]:
+        ranked = (profiles[seller_id] for seller_id in seller_ids)
+        return sorted(ranked, key=lambda profile: abs(max_gain - builder.get_proxy_gain(profile)))
+
+    seller_ids, has_budget = candidates.seller_ids, budget_cents < math.inf
+    credit_gains = _estimate_credit_gains(builder, seller_ids) if max_gain < 100 else {}
     shortlist_count = max(_SHORTLIST_COUNT, request.max_seller_count or 0)
-    credited = [builder.market.profiles[key] for key in credit_gains][:shortlist_count]
-    shortlist = list({x.seller_id: x for x in (*ranked[:shortlist_count], *credited)}.values())
+    ranked = rank_sellers(seller_ids if has_budget else seller_ids[: candidates.leader_count])
+    screened = [profiles[key] for key in candidates.screened_ids[:_SCREENED_COUNT]]
+    credited = [profiles[key] for key in credit_gains][:shortlist_count]
+    shortlisted = *ranked[:shortlist_count], *screened, *credited
+    shortlist = list({profile.seller_id: profile for profile in shortlisted}.values())
     max_seller_count = request.max_seller_count or MAX_MIX_SIZE
     selection = _FinalistSelection(builder, budget_cents, max_seller_count)
     proposals = session.cache.get_or_compute(
@@ -118,11 +129,12 @@ def _search_within_budget(
         selection.add_mix(credited[:max_seller_count])
     if not selection.finalists:
         # An empty quote states its cause and the cheapest price, so it has to price every seller.
+        ranked = rank_sellers(seller_ids)
         for profile in ranked:
             selection.add_mix([profile])
         # Sellers with complementary classes gain only together, so the shortlist can miss them.
-        for profiles in _list_nested_mixes(builder, candidates):
-            selection.add_mix(profiles)
+        for mix in _list_nested_mixes(builder, ranked):
+            selection.add_mix(mix)
     finalists = list(selection.finalists.values())
     if not finalists:
         reasons = selection.reasons | dict.fromkeys(selection.excess_ids, "over_budget")
@@ -137,17 +149,16 @@ def _search_within_budget(
     )
 
 
-def _estimate_credit_gains(
-    builder: OfferBuilder, candidates: Sequence[SellerProfile]
-) -> dict[str, float]:
-    """Return the points that the credit with each of `candidates` can pay for, largest first."""
+def _estimate_credit_gains(builder: OfferBuilder, seller_ids: Sequence[str]) -> dict[str, float]:
+    """Return the points that the credit with each of `seller_ids` can pay for, largest first."""
+    profiles = builder.market.profiles
     gains = {
-        profile.seller_id: min(
+        seller_id: min(
             cents / max(builder.tariff.cents_per_point, 1),
-            max(builder.fuse_sellers([profile]).gain - builder.unpriced_gain, 0.0),
+            max(builder.fuse_sellers([profiles[seller_id]]).gain - builder.unpriced_gain, 0.0),
         )
-        for profile in candidates
-        if (cents := builder.credits.get(profile.seller_id))
+        for seller_id in seller_ids
+        if (cents := builder.credits.get(seller_id))
     }
     return dict(sorted(gains.items(), key=lambda item: (-item[1], item[0])))
 

@@ -1,0 +1,58 @@
+"""The order in which a search considers the sellers of a large market."""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from lattice_exchange.valuation.estimation.seller_features import FUSED_SCORE
+from lattice_exchange.valuation.pricing.offers import OfferBuilder
+from lattice_exchange.valuation.pricing.screening import MAX_EXHAUSTIVE_COUNT, screen_market
+
+PAGE_SIZE = 96
+# Leaders by the screening gain, and as many by the fused score. That does not grow with a seller's
+# size, and does not fall if the seller lacks classes that others can supply.
+_LEADER_COUNT = 12
+
+
+class Candidates(NamedTuple):
+    """The sellers of one search.
+
+    Attributes:
+        leader_count: Without a binding budget, only the first ones are shortlisted.
+        screened_ids: Those with the highest screening gains, if the market was screened.
+    """
+
+    seller_ids: Sequence[str]
+    leader_count: int
+    screened_ids: Sequence[str] = ()
+
+
+def iterate_candidates(
+    builder: OfferBuilder, seller_ids: Sequence[str], max_seller_count: int | None
+) -> Iterator[Candidates]:
+    """Yield all `seller_ids` in pages. A search needs a further page only if it has no offer."""
+    if len(seller_ids) > MAX_EXHAUSTIVE_COUNT:
+        first_page, seller_ids = _select_first_page(builder, seller_ids, max_seller_count or 0)
+        yield first_page
+    for start in range(0, len(seller_ids), PAGE_SIZE):
+        yield Candidates(seller_ids[start : start + PAGE_SIZE], PAGE_SIZE)
+
+
+def _select_first_page(
+    builder: OfferBuilder, seller_ids: Sequence[str], max_seller_count: int
+) -> tuple[Candidates, list[str]]:
+    """Return the leaders, the sellers with credit and some of every price; and the other IDs."""
+    screening = screen_market(builder.session, builder.market, seller_ids)
+    order = np.argsort(-screening.features.values[:, FUSED_SCORE], kind="stable")
+    ranked_ids = [seller_ids[index] for index in order.tolist()]
+    screened_ids = screening.select_leaders(max(_LEADER_COUNT, max_seller_count))
+    page = dict.fromkeys(screened_ids + ranked_ids[: max(_LEADER_COUNT, 4 * max_seller_count // 3)])
+    leader_count = len(page)
+    credited_ids = sorted(filter(builder.credits.get, ranked_ids), key=builder.credits.__getitem__)
+    page |= dict.fromkeys(credited_ids[-PAGE_SIZE:])
+    step = math.ceil(len(ranked_ids) / max(PAGE_SIZE - leader_count, 1))
+    page |= dict.fromkeys(ranked_ids[::step] if len(ranked_ids) > PAGE_SIZE else ranked_ids)
+    other_ids = [seller_id for seller_id in ranked_ids if seller_id not in page]
+    return Candidates(list(page), leader_count, screened_ids), other_ids

@@ -1,0 +1,127 @@
+"""Which sellers of a large market get a screening estimate, and approximate gains for the others.
+
+Each round screens the sellers with the highest approximate gain. That is a ridge regression of the
+gains so far on the sellers' features. journal/shortlist.md compares the alternatives.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.valuation.estimation.seller_features import (
+    LOG_ROW_COUNT,
+    FeatureBuilder,
+    SellerFeatures,
+)
+from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.market.profile import SellerProfile
+
+# The rounds would screen most of this many sellers anyway.
+MAX_EXHAUSTIVE_COUNT = 40
+_SAMPLE_COUNT = 6
+_ROUND_SIZE = 6
+_MIN_ROUND_COUNT, _MAX_ROUND_COUNT = 2, 6
+# A further round runs if the last one raised the leaders' mean gain by this many points.
+_MIN_IMPROVEMENT = 0.1
+_PROXY_PENALTY, _FEATURE_PENALTY = 0.01, 1.0
+_MAX_STANDARD_SCORE = 4.0
+
+
+class SoloGain(NamedTuple):
+    """One seller's gain and its 90% interval, in points."""
+
+    gain: float
+    lower: float
+    upper: float
+
+
+def get_solo_gain(session: TaskSession, profile: SellerProfile) -> SoloGain:
+    """Return the screening estimate of `profile` alone, under the task's weighting."""
+
+    def estimate_gain() -> SoloGain:
+        estimate = session.estimate_mix([profile]).estimate
+        return SoloGain(estimate.predicted_gain, *estimate.gain_interval)
+
+    return session.cache.get_or_compute(("solo_gain", profile.evidence_id), estimate_gain)
+
+
+class Screening:
+    """The state of the rounds. It depends only on `features` and on the recorded `gains`.
+
+    Attributes:
+        gains: The screening estimates by seller ID. The caller adds those of each round.
+    """
+
+    def __init__(self, features: SellerFeatures) -> None:
+        self.features = features
+        self.gains: dict[str, SoloGain] = {}
+        self._indices = {seller_id: index for index, seller_id in enumerate(features.seller_ids)}
+        scores = _standardize_columns(features.values)
+        self._proxy = _standardize_columns(scores[:, : LOG_ROW_COUNT + 1].sum(axis=1))
+        self._design = np.column_stack([np.ones(len(scores)), self._proxy, scores])
+        self._penalty = np.diag([0, _PROXY_PENALTY] + [_FEATURE_PENALTY] * scores.shape[1])
+
+    def iterate_rounds(self, leader_count: int = DEFAULT_EXACT_COUNT) -> Iterator[list[str]]:
+        """Yield the sellers to screen next. A larger `leader_count` only adds a last round."""
+        leader_ids = self._select_unscreened(-self._proxy, DEFAULT_EXACT_COUNT)
+        sample_ids = self._select_unscreened(self.features.sample_keys, _SAMPLE_COUNT)
+        yield list(dict.fromkeys(leader_ids + sample_ids))
+        for round_count in range(1, _MAX_ROUND_COUNT + 1):
+            previous_gain = self._compute_leader_gain()
+            yield self._select_unscreened(-self._fit_gains()[0][:, 0], _ROUND_SIZE)
+            improvement = self._compute_leader_gain() - previous_gain
+            if round_count >= _MIN_ROUND_COUNT and improvement < _MIN_IMPROVEMENT:
+                break
+        if (extra_count := 2 * (leader_count - DEFAULT_EXACT_COUNT)) > 0:
+            yield self._select_unscreened(-self._fit_gains()[0][:, 0], extra_count)
+
+    def select_leaders(self, count: int) -> list[str]:
+        """Return the `count` screened sellers with the highest gains, best first."""
+        return sorted(self.gains, key=lambda key: (-self.gains[key].gain, key))[:count]
+
+    def approximate_gains(self) -> dict[str, SoloGain]:
+        """Return `gains`, and the regression's values for all other sellers.
+
+        Each end of such an interval moves outwards by its largest leave-one-out error.
+        """
+        values, errors = self._fit_gains()
+        values[:, 1] = np.minimum(values[:, 1] + errors[:, 1].min(), values[:, 0])
+        values[:, 2] = np.maximum(values[:, 2] + errors[:, 2].max(), values[:, 0])
+        approximations = map(SoloGain._make, values.tolist())
+        return dict(zip(self.features.seller_ids, approximations, strict=True)) | self.gains
+
+    def _fit_gains(self) -> tuple[FloatArray, FloatArray]:
+        """Return each seller's fitted `SoloGain`, and the leave-one-out errors of `gains`."""
+        design = self._design[[self._indices[seller_id] for seller_id in self.gains]]
+        targets = np.array(list(self.gains.values()))
+        projection = np.linalg.solve(design.T @ design + self._penalty, design.T)
+        coefficients, leverages = projection @ targets, np.vecdot(design, projection.T)
+        errors = (targets - design @ coefficients) / (1 - leverages[:, None])
+        return self._design @ coefficients, errors
+
+    def _compute_leader_gain(self) -> float:
+        leader_ids = self.select_leaders(DEFAULT_EXACT_COUNT)
+        return sum(self.gains[seller_id].gain for seller_id in leader_ids) / len(leader_ids)
+
+    def _select_unscreened(self, sort_keys: FloatArray | IntArray, count: int) -> list[str]:
+        indices = np.argsort(sort_keys, kind="stable")[: count + len(self.gains)]
+        seller_ids = (self.features.seller_ids[index] for index in indices.tolist())
+        return [seller_id for seller_id in seller_ids if seller_id not in self.gains][:count]
+
+
+def screen_market(session: TaskSession, market: Market, seller_ids: Sequence[str]) -> Screening:
+    """Run all rounds in this process. After a ranking of `seller_ids`, every estimate is cached."""
+    parts = list(map(FeatureBuilder(session).get_features, market.blocks))
+    screening = Screening(SellerFeatures.select_sellers(parts, seller_ids))
+    for round_ids in screening.iterate_rounds():
+        screening.gains |= {key: get_solo_gain(session, market.profiles[key]) for key in round_ids}
+    return screening
+
+
+def _standardize_columns(values: FloatArray) -> FloatArray:
+    scores = (values - values.mean(axis=0)) / (values.std(axis=0) + 1e-6)
+    return np.asarray(scores.clip(-_MAX_STANDARD_SCORE, _MAX_STANDARD_SCORE))
