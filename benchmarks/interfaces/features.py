@@ -153,13 +153,15 @@ def use_http(cluster: LocalCluster, name: str) -> Iterator[str]:
     yield "Statement"
 
 
-def use_command_line(cluster: LocalCluster, name: str) -> Iterator[str]:
+def run_buyer_command(cluster: LocalCluster, *arguments: object) -> dict:
     state = cluster.state
     command = [sys.executable, "-m", "lattice_exchange", "buyer", "--api-url", state.api_urls[0]]
     command += ["--ca-file", state.ca_file, "--api-key", state.buyer_api_keys[BUYER_ID]]
+    return json.loads(subprocess.check_output([*command, *map(str, arguments), "--json"]))
 
-    def run_command(*arguments: object) -> dict:
-        return json.loads(subprocess.check_output([*command, *map(str, arguments), "--json"]))
+
+def use_command_line(cluster: LocalCluster, name: str) -> Iterator[str]:
+    run_command = partial(run_buyer_command, cluster)
 
     def list_file_options(suffix: str) -> list[str]:
         files = get_buyer_files(cluster.market, suffix)
@@ -188,39 +190,40 @@ def use_command_line(cluster: LocalCluster, name: str) -> Iterator[str]:
     yield "Statement"
 
 
+def click_button(page: Page, label: str, expected_path: str) -> None:
+    page.get_by_role("button", name=label).click()
+    page.wait_for_load_state()
+    if page.get_by_role("alert").count() or expected_path not in page.url:
+        raise SystemExit(f"{label}: {page.get_by_role('main').inner_text()}")
+
+
+def submit_task(page: Page, files: dict[str, Path], model: ModelSpec, name: str) -> None:
+    page.goto("/console/tasks/new")
+    page.get_by_label("Name").fill(name)
+    page.locator("[name=kind]").select_option(model.kind)
+    page.get_by_label("L2 penalty").fill(str(model.l2_penalty))
+    for split, path in files.items():
+        page.locator(f"[name={split}]").set_input_files(path)
+    click_button(page, "Create task", "/tasks/task_")
+
+
 def use_console(page: Page, cluster: LocalCluster, name: str) -> Iterator[str]:
-    def click_button(label: str, expected_path: str) -> None:
-        page.get_by_role("button", name=label).click()
-        page.wait_for_load_state()
-        if page.get_by_role("alert").count() or expected_path not in page.url:
-            raise SystemExit(f"{label}: {page.get_by_role('main').inner_text()}")
-
-    def create_task(suffix: str, model: ModelSpec) -> None:
-        page.goto("/console/tasks/new")
-        page.get_by_label("Name").fill(name)
-        page.locator("[name=kind]").select_option(model.kind)
-        page.get_by_label("L2 penalty").fill(str(model.l2_penalty))
-        for split, path in get_buyer_files(cluster.market, suffix).items():
-            page.locator(f"[name={split}]").set_input_files(path)
-        click_button("Create task", "/tasks/task_")
-
-    create_task(".csv", ModelSpec())
+    submit_task(page, get_buyer_files(cluster.market, ".csv"), ModelSpec(), name)
     yield "Create a logistic task from CSV"
-    create_task(".npz", MODEL)
+    submit_task(page, get_buyer_files(cluster.market), MODEL, name)
     task_url = page.url
     yield "Create a task"
     for seller_id in MIX:
         page.get_by_label(seller_id).check()
-    click_button("Quote the selected sellers", "/quotes/")
+    click_button(page, "Quote the selected sellers", "/quotes/")
     yield "First quote, 2 sellers"
     page.goto(f"{task_url}?rank=true")
     page.get_by_role("columnheader", name="Predicted gain").wait_for()
     yield "Rank sellers"
     page.get_by_label("Most sellers").fill("2")
-    page.get_by_label("Ignore earlier purchases").check()
-    click_button("Search for the best mix", "/quotes/")
+    click_button(page, "Search for the best mix", "/quotes/")
     yield "Search"
-    click_button("Pay", "/payments/")
+    click_button(page, "Pay", "/payments/")
     page.get_by_role("heading", level=1).get_by_text("settled").wait_for()
     yield "Pay"
     with page.expect_download() as download:

@@ -19,7 +19,7 @@ from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market.schema_files import build_chunk_key
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY
-from lattice_exchange.protocol.api import SCHEMA_CHUNK_BYTES
+from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES
 from lattice_exchange.store.config import load_store_config, open_store
 from testing.cli import call_lattice, run_lattice
 from testing.clusters import create_buyer_task, create_test_cluster
@@ -37,7 +37,7 @@ def directory(tmp_path_factory):
 def cluster(directory):
     cluster = create_test_cluster(directory, seller_count=1, worker_count=1, wait_for_pilots=False)
     model = build_encoder_model(width=read_table(cluster.market.reference_path).features.shape[1])
-    model.doc_string = np.random.default_rng(0).bytes(SCHEMA_CHUNK_BYTES).hex()  # Three chunks.
+    model.doc_string = np.random.default_rng(0).bytes(UPLOAD_CHUNK_BYTES).hex()  # Three chunks.
     onnx.save(model, directory / "encoder.onnx")
     (directory / "probes").mkdir()
     for seed in range(2):

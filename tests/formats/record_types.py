@@ -13,7 +13,7 @@ from lattice_exchange.exchange.market import evidence, market_cache
 from lattice_exchange.exchange.parties import directory, transfer_log
 from lattice_exchange.exchange.quotes import valuation_jobs
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
-from lattice_exchange.exchange.tasks import task_jobs, task_quota
+from lattice_exchange.exchange.tasks import storage_quota, task_jobs, task_quota, task_store
 from lattice_exchange.exchange.training import reservations
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
@@ -77,7 +77,8 @@ DOCUMENT_TYPES = {
     "seller-checkpoint/*": checkpoints._StoredCheckpoint,
     "task-history/*": Task,
     "task-quota/*": task_quota._QuotaUsage,
-    "task/*": Task,
+    "task-storage/*": storage_quota._StorageUsage,
+    "task/*": task_store.StoredTask,
     "update-usage/*": listings._UpdateUsage,
     "valuation/job/*": valuation_jobs._JobRecord,
 }

@@ -29,7 +29,7 @@ class BaseClient:
         api_key: The key that the operator issued.
         ca_file: The market's root certificate. Defaults to the system's trust store.
         timeout_seconds: How long to wait for one response. A call with all of its retries ends
-            within `timeout_seconds + retry_seconds`, plus the time to transfer an upload.
+            within `timeout_seconds + retry_seconds`, plus the time to upload and prepare a task.
         retry_seconds: How long to keep retrying after a transient failure. With 0, each node is
             tried at most once. Under overload, a quote waits for its turn if that is expected
             within twice this time, and is otherwise refused at once.

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from lattice_exchange.client.base import AccountHolderClient
+from lattice_exchange.client.chunk_upload import upload_task
 from lattice_exchange.client.current_model import (
     add_current_scores,
     reads_columns_by_index,
@@ -80,7 +81,7 @@ class Client(AccountHolderClient):
         specificity: float | None = None,
         current_scores: Any = None,
     ) -> Task:
-        """Upload a task. The same arguments always give the same task.
+        """Upload a task. The same arguments give the same task, and no rows are sent twice.
 
         Args:
             train: `(features, labels)`, a data frame, or the path of a feature file.
@@ -137,7 +138,7 @@ class Client(AccountHolderClient):
         query = {"has_text_labels": "true"} if spelling.has_text_labels else {}
         if spelling.feature_name_pattern:
             query["feature_name_pattern"] = spelling.feature_name_pattern
-        return self._transport.call_route(api_routes.CREATE_TASK, request, query=query)
+        return upload_task(self._transport, request, query)
 
     def get_task(self, task_id: str) -> Task:
         """Return a stored task."""

@@ -310,7 +310,7 @@ class _Call:
                 self._start_attempt(node)
                 return
         delay_seconds = self._request.wait_seconds + self._latency.compute_hedge_delay()
-        max_attempt_count = 1 if self._request.route.is_upload else 2
+        max_attempt_count = 1 if self._request.route.is_large_upload else 2
         if (
             now - self._last_attempt_at >= delay_seconds
             and sum(not attempt.is_suspect for attempt in attempts) < max_attempt_count
@@ -356,7 +356,7 @@ class _Call:
                 self._request,
                 max(0.0, min(self._dispatcher.timeout_seconds, self._deadline - now)),
                 # An upload is too large to hedge on suspicion, so it cannot risk a dead connection.
-                reuse_connection=reuse_connection and not self._request.route.is_upload,
+                reuse_connection=reuse_connection and not self._request.route.is_large_upload,
             )
         )
         self._attempt_count += 1

@@ -1,7 +1,8 @@
 """Encodes a call as an HTTP request, and decodes its response or failure."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any, cast
 from urllib.parse import urlencode
@@ -17,8 +18,9 @@ from lattice_exchange.client.errors import (
 )
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import ErrorResponse, RequestBody
-from lattice_exchange.protocol.api_quotes import TaskRequest, derive_task_id, encode_task_request
+from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
 from lattice_exchange.protocol.api_routes import ResponseT, Route
+from lattice_exchange.protocol.chunks import ChunkReader, derive_task_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
 
@@ -118,27 +120,38 @@ class Failure:
         return self.code is ErrorCode.SELLER_UNAVAILABLE and self.retry_after_seconds > 0
 
 
-def encode_request(
-    route: Route[Any], body: RequestBody | None, query: Query, path_parameters: Mapping[str, str]
-) -> Request:
-    """Return the request for one call, or raise `InputError`."""
+@contextmanager
+def _refuse_invalid_unicode() -> Iterator[None]:
     try:
-        return _build_request(route, body, query, path_parameters)
+        yield
     except UnicodeEncodeError:
         raise InputError(ErrorCode.INVALID_REQUEST, "an argument is not valid Unicode") from None
 
 
-def _build_request(
-    route: Route[Any], body: RequestBody | None, query: Query, path_parameters: Mapping[str, str]
+@_refuse_invalid_unicode()
+def predict_task_id(request: TaskRequest, read_chunk: ChunkReader | None = None) -> str:
+    """Return the ID by which to choose the node for `request`, or raise `InputError`."""
+    _require_finite_fields(request)
+    return derive_task_id(request, read_chunk, _encode_array_value)
+
+
+@_refuse_invalid_unicode()
+def encode_request(
+    route: Route[Any],
+    body: RequestBody | None,
+    query: Query,
+    path_parameters: Mapping[str, str],
+    task_id: str | None = None,
 ) -> Request:
+    """Return the request for one call, or raise `InputError`. `task_id` defaults to the body's."""
     with classify_errors():
         path = route.format_path(**path_parameters)
-    content, task_id = None, getattr(body, "task_id", None)
+    content, task_id = None, task_id or getattr(body, "task_id", None)
     if body is not None:
         _require_finite_fields(body)
         if isinstance(body, TaskRequest):
             content = encode_task_request(body, _encode_array_value)
-            task_id = derive_task_id(content)
+            task_id = task_id or predict_task_id(body)
         else:
             encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
             content = encode(body, enc_hook=_encode_array_value)

@@ -6,20 +6,21 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from lattice_exchange.client.chunk_upload import upload_chunks
 from lattice_exchange.client.errors import build_error
 from lattice_exchange.client.transport import Transport
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import SCHEMA_CHUNK_BYTES, SchemaFileInfo
-from lattice_exchange.protocol.api_operator import SchemaChunk
+from lattice_exchange.protocol.api import SchemaFileInfo
+from lattice_exchange.protocol.chunks import split_content
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.files import write_private_file
 
 
 def upload_file(transport: Transport, content: bytes) -> tuple[str, ...]:
     """Store `content` at the exchange, and return the hashes of its chunks."""
-    offsets = range(0, len(content), SCHEMA_CHUNK_BYTES)
-    chunks = (SchemaChunk(content[offset : offset + SCHEMA_CHUNK_BYTES]) for offset in offsets)
-    return tuple(transport.call_route(api_routes.UPLOAD_SCHEMA_CHUNK, x).sha256 for x in chunks)
+    chunks = split_content(content)
+    upload_chunks(transport, api_routes.UPLOAD_SCHEMA_CHUNK, dict(chunks).values())
+    return tuple(chunk_hash for chunk_hash, _ in chunks)
 
 
 def fetch_file(

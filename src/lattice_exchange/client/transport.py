@@ -74,10 +74,15 @@ class Transport:
         body: RequestBody | None = None,
         *,
         query: Query | None = None,
+        affinity_key: str | None = None,
         **path_parameters: str,
     ) -> ResponseT:
-        """Send one request, with retries, and return its decoded response."""
-        future = self._submit_request(encode_request(route, body, query or {}, path_parameters))
+        """Send one request, with retries, and return its decoded response.
+
+        `affinity_key` is the task whose node should serve it, if `body` does not name one.
+        """
+        request = encode_request(route, body, query or {}, path_parameters, affinity_key)
+        future = self.submit_request(request)
         try:
             return decode_response(route, future.result())
         finally:
@@ -92,7 +97,7 @@ class Transport:
         **path_parameters: str,
     ) -> ResponseT:
         """Like `call_route`, but without blocking the caller's event loop or using a thread."""
-        future = self._submit_request(encode_request(route, body, query or {}, path_parameters))
+        future = self.submit_request(encode_request(route, body, query or {}, path_parameters))
         return decode_response(route, await asyncio.wrap_future(future))
 
     def iterate_items(self, route: Route[Page[ItemT]], **path_parameters: str) -> Iterator[ItemT]:
@@ -111,7 +116,8 @@ class Transport:
         weakref.finalize(self, _start_closing, dispatcher).atexit = False
         self._loop, self._dispatcher = get_background_loop(), dispatcher
 
-    def _submit_request(self, request: Request) -> futures.Future[bytes]:
+    def submit_request(self, request: Request) -> futures.Future[bytes]:
+        """Start `request` with its retries. Cancelling the result ends them."""
         if _owner_process_ids.get(self._dispatcher) != os.getpid():
             self._open_dispatcher()
         call = self._dispatcher.send_request(request, _deadline.get() - time.monotonic())

@@ -208,7 +208,9 @@ class BatchConverter:
                     f"{self._row_count + is_different.argmax() + 1}, expected {lengths[0]}",
                 )
             array = array.flatten()
-        values = array.cast(pa.float32(), safe=False).to_numpy(zero_copy_only=False)
+        if array.null_count or not pa.types.is_float16(array.type):
+            array = array.cast(pa.float32(), safe=False)
+        values = array.to_numpy(zero_copy_only=False)
         return np.asarray(values.reshape(row_count, len(values) // row_count))
 
     def _parse_numbers(self, arrays: Sequence[pa.Array], indices: Sequence[int]) -> NDArray[Any]:

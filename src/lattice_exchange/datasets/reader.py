@@ -70,6 +70,7 @@ def stream_table(
     columns: ColumnNames = _USUAL_COLUMNS,
     expected_width: int | None = None,
     report_progress: Callable[[int, int], None] | None = None,
+    keeps_float16: bool = False,
 ) -> Iterator[Table]:
     """Yield `source` as validated, non-empty blocks of about 8 MiB.
 
@@ -80,6 +81,7 @@ def stream_table(
         columns: Names of the label column and of the optional columns.
         expected_width: The required number of features.
         report_progress: Called after each block with the completed and the total amount.
+        keeps_float16: Do not convert float16 features to float32.
 
     Raises:
         LatticeError: The table is empty, invalid or past a limit, possibly after some blocks
@@ -93,7 +95,9 @@ def stream_table(
                 _validate_columns(raw_block, columns, expected_width)
                 class_lists = _resolve_class_lists(raw_block.class_lists, source, columns)
             raw_block = replace(raw_block, class_lists=class_lists)
-            block = validate_block(raw_block, row_count, expected_width)
+            block = validate_block(
+                raw_block, row_count, expected_width, keeps_float16=keeps_float16
+            )
             row_count, expected_width = row_count + len(block.labels), block.features.shape[1]
             yield block
             if report_progress is not None:

@@ -165,7 +165,13 @@ def validate_shapes(
             )
 
 
-def validate_block(block: RawBlock, first_row_index: int, expected_width: int | None) -> Table:
+def validate_block(
+    block: RawBlock,
+    first_row_index: int,
+    expected_width: int | None,
+    *,
+    keeps_float16: bool = False,
+) -> Table:
     """Convert `block` to canonical types. Errors name rows and columns, never values."""
     width = block.features.shape[1]
     require_at_most("the row count", first_row_index + len(block.features), MAX_ROW_COUNT)
@@ -182,8 +188,10 @@ def validate_block(block: RawBlock, first_row_index: int, expected_width: int | 
     for role, class_list in block.class_lists.items():
         names = class_list.decode_indices(categories[role], role, first_row_index)
         categories[role] = _convert_categories(names, role, first_row_index)
+    dtype = np.float16 if keeps_float16 and block.features.dtype == np.float16 else np.float32
+    column_names = block.usage.feature_sources
     return Table(
-        features=_convert_features(block.features, block.usage.feature_sources, first_row_index),
+        features=_convert_features(block.features, column_names, first_row_index, dtype),
         labels=categories["label"],
         groups=categories.get("group"),
         patients=categories.get("patient"),
@@ -199,8 +207,8 @@ def validate_block(block: RawBlock, first_row_index: int, expected_width: int | 
 
 
 def _convert_features(
-    values: NDArray[Any], column_names: Sequence[str], first_row_index: int
-) -> NDArray[np.float32]:
+    values: NDArray[Any], column_names: Sequence[str], first_row_index: int, dtype: type
+) -> NDArray[Any]:
     def describe_value(flat_index: int, problem: str) -> str:
         row_index, index = divmod(flat_index, values.shape[1])
         message = f"feature {index + 1} of data row {first_row_index + row_index + 1} is {problem}"
@@ -217,7 +225,7 @@ def _convert_features(
         try:
             if values.dtype.kind == "O" and _TIME_TYPES.intersection(map(type, values.flat)):
                 raise TypeError  # NumPy would convert NaT to a finite number.
-            features = np.ascontiguousarray(values, dtype=np.float32)
+            features: NDArray[Any] = np.ascontiguousarray(values, dtype=dtype)
         except (TypeError, ValueError, OverflowError):
             index = next((i for i, value in enumerate(values.flat) if not _is_number(value)), 0)
             problem = describe_value(index, "missing or not a number")

@@ -1,10 +1,12 @@
 """The wire form of the tables that the SDK and the console upload. No patient ID is included."""
 
+import io
 from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import cache
 from typing import Any, TypeAlias
 
+import msgspec
 import numpy as np
 
 from lattice_exchange.datasets.column_checks import (
@@ -19,10 +21,16 @@ from lattice_exchange.datasets.feature_order import (
     find_name_pattern,
 )
 from lattice_exchange.datasets.labels import normalize_label
-from lattice_exchange.datasets.limits import MAX_LOADED_VALUE_COUNT, require_at_most
+from lattice_exchange.datasets.limits import require_at_most
 from lattice_exchange.datasets.reader import has_separate_labels, read_table, stream_table
 from lattice_exchange.datasets.table import ColumnNames, ColumnUsage
-from lattice_exchange.protocol.api import MAX_ROW_COUNT, Dataset, SchemaInfo, encode_dataset
+from lattice_exchange.protocol.api import (
+    MAX_ROW_COUNT,
+    MAX_TASK_BYTES,
+    Dataset,
+    SchemaInfo,
+    encode_dataset,
+)
 from lattice_exchange.protocol.api_quotes import TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 
@@ -37,7 +45,7 @@ def read_task_datasets(
     label_column: str | None = None,
     group_column: str | None = None,
     excluded_columns: Iterable[str] = (),
-    max_value_count: int = MAX_LOADED_VALUE_COUNT,
+    max_value_count: int = MAX_TASK_BYTES // 4,
     *,
     forbids_reordering: bool = False,
 ) -> tuple[Dataset, Dataset, TaskSpelling]:
@@ -59,11 +67,11 @@ def read_task_datasets(
     def read_dataset(source: DataSource, columns: ColumnNames, *, has_groups: bool) -> Dataset:
         """Check the limits after each block, because a small file can decode to a huge table."""
         nonlocal value_count, has_text_labels, name_pattern
-        features, labels = [], []
+        features, labels, dtype = io.BytesIO(), [], None
         groups: list[str] = []
         if has_label_column and has_separate_labels(source):
             columns = replace(columns, label=None)
-        for block in stream_table(source, columns=columns):
+        for block in stream_table(source, columns=columns, keeps_float16=True):
             if block.first_row_index == 0:
                 column_names.update(block.usage.names)
                 name_pattern = name_pattern or find_name_pattern(block.usage.feature_sources)
@@ -86,8 +94,15 @@ def read_task_datasets(
                 block = align_features(block, schema.input_width, schema.feature_names)
             if forbids_reordering and block.first_row_index == 0:
                 _require_schema_order(block.usage, get_cached_schema())
-            features.append(block.features)
-        return encode_dataset(np.concatenate(features), labels, _unify_spellings(groups) or None)
+            dtype = dtype or block.features.dtype.newbyteorder("<").str
+            features.write(block.features.astype(dtype, "C", "safe", copy=False).data)
+        dataset = encode_dataset(block.features[:0], labels, _unify_spellings(groups) or None)
+        # `getvalue` does not copy, so the features are in memory once.
+        return msgspec.structs.replace(
+            dataset,
+            features=features.getvalue(),
+            dtype="float16" if dtype == "<f2" else msgspec.UNSET,
+        )
 
     columns = _build_column_names(label_column, group_column, excluded_columns)
     columns = replace(columns, has_optional_exclusions=True)

@@ -84,6 +84,17 @@ async def run_in_background(*coroutines: Coroutine[Any, Any, object]) -> AsyncIt
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
+@asynccontextmanager
+async def start_subtask(coroutine: Coroutine[Any, Any, T]) -> AsyncIterator[asyncio.Task[T]]:
+    """Yield a task for `coroutine`. If the context does not await it, its outcome is discarded."""
+    task = asyncio.create_task(coroutine)
+    try:
+        yield task
+    finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+
+
 async def gather_or_cancel(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
     """Return the results of `coroutines` in order. The first error cancels the others."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
@@ -92,6 +103,19 @@ async def gather_or_cancel(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list
     finally:
         for task in tasks:
             task.cancel()
+
+
+async def map_concurrently(
+    function: Callable[[T], Awaitable[object]], items: Iterable[T], max_call_count: int
+) -> None:
+    """Call `function` on each item, `max_call_count` at a time. The first error ends all calls."""
+    remaining = iter(items)
+
+    async def call_function() -> None:
+        for item in remaining:
+            await function(item)
+
+    await gather_or_cancel(call_function() for _ in range(max_call_count))
 
 
 def _log_failure(task: asyncio.Task[object]) -> None:

@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 
 from lattice_exchange.exchange.market_config import MarketConfig
-from lattice_exchange.protocol.api import Identifier
+from lattice_exchange.protocol.api import MAX_TASK_BYTES, Identifier
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.store.config import StoreConfig, resolve_store_path
 
@@ -39,6 +39,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
         request_timeout_seconds: Deadline of a synchronous quote or ranking.
         max_connection_count: Open API connections, above which idle ones are closed.
+        max_upload_bytes: Limits one request's body, and a validation set's features as float32.
+        max_task_bytes: Limits the features of a task as float32, and its files in the console.
         task_lifetime_seconds: Time from the creation of a task to its expiry, unless it is sold.
         unsold_quote_retention_seconds: Time from the expiry of an unsold quote to its purge.
     """
@@ -67,6 +69,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     request_timeout_seconds: PositiveFloat = 120.0
     max_connection_count: PositiveInt = 8_192
     max_upload_bytes: PositiveInt = 256 * 2**20
+    max_task_bytes: Annotated[int, msgspec.Meta(ge=1, le=MAX_TASK_BYTES)] = MAX_TASK_BYTES
     task_lifetime_seconds: PositiveFloat = 30 * 86_400.0
     unsold_quote_retention_seconds: PositiveFloat = 3_600.0
 

@@ -40,7 +40,7 @@ async def _serve_node(config: ExchangeConfig) -> None:
         server = ApiServer(
             create_app(
                 node.build_api_services(),
-                [build_console_router(config.max_upload_bytes)],
+                [build_console_router(config.max_task_bytes)],
                 handle_error,
             ),
             (config.listen_host, config.api_port),

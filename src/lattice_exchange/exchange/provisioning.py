@@ -27,6 +27,7 @@ _SHARED_SETTING_NAMES = (
     "archive_wait_seconds",
     "buyer_stores",
     "market",
+    "max_task_bytes",
     "max_upload_bytes",
     "task_lifetime_seconds",
     "unsold_quote_retention_seconds",

@@ -21,8 +21,10 @@ QUEUE_DELAY_HEADER = "Lattice-Queue-Seconds"
 MAX_ROW_COUNT = 200_000
 MAX_INPUT_WIDTH = 8_192
 MAX_CLASS_COUNT = 128
-SCHEMA_CHUNK_BYTES = 2**21
+UPLOAD_CHUNK_BYTES = 2**21
 MAX_SCHEMA_FILE_BYTES = 2**30
+# Both datasets of a task, as float32.
+MAX_TASK_BYTES = 2**31
 MAX_PAGE_SIZE = 1_000
 MAX_AMOUNT_CENTS = 10**13
 
@@ -32,6 +34,10 @@ Identifier = Annotated[
 IdempotencyKey = Annotated[str, msgspec.Meta(min_length=1, max_length=255)]
 Name = Annotated[str, msgspec.Meta(max_length=200)]
 Sha256 = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
+ChunkHashes = Annotated[
+    list[Sha256], msgspec.Meta(max_length=MAX_TASK_BYTES // UPLOAD_CHUNK_BYTES + 1)
+]
+FeatureType = Literal["float16", "float32"]
 Role = Literal["buyer", "seller", "operator"]
 ItemT = TypeVar("ItemT")
 
@@ -56,20 +62,55 @@ class Page(msgspec.Struct, Generic[ItemT], frozen=True):
     next_cursor: str | None = None
 
 
+class Chunk(RequestBody, frozen=True):
+    """A part of a schema's file or of a dataset's features, which a later request names."""
+
+    content: Annotated[bytes, msgspec.Meta(min_length=1, max_length=UPLOAD_CHUNK_BYTES)]
+
+
+class StoredChunk(msgspec.Struct, frozen=True):
+    """The hash by which a request names an uploaded chunk."""
+
+    sha256: Sha256
+
+
+class ChunkList(RequestBody, frozen=True):
+    """The SHA-256 hashes of some chunks."""
+
+    chunk_hashes: ChunkHashes
+
+
 class Dataset(RequestBody, frozen=True):
     """Labelled feature vectors.
 
     Attributes:
         width: Number of features in a row.
-        features: Little-endian float32 values in row-major order.
+        features: Little-endian values in row-major order. Empty if `chunk_hashes` is set.
         labels: One class name, or class index in decimal digits, for each row.
         groups: One subgroup name for each row. Used in validation sets only.
+        dtype: The type of the values. Defaults to float32.
+        chunk_hashes: In a task, the uploaded chunks whose concatenation replaces `features`. All
+            but the last have 2 MiB.
     """
 
     width: Annotated[int, msgspec.Meta(ge=0, le=MAX_INPUT_WIDTH)]
     features: bytes
     labels: Annotated[list[Name], msgspec.Meta(max_length=MAX_ROW_COUNT)]
     groups: Annotated[list[Name], msgspec.Meta(max_length=MAX_ROW_COUNT)] | None = None
+    dtype: FeatureType | msgspec.UnsetType = msgspec.UNSET
+    chunk_hashes: ChunkHashes | msgspec.UnsetType = msgspec.UNSET
+
+    def __post_init__(self) -> None:
+        if self.features and self.chunk_hashes:
+            raise ValueError("features must be empty if chunk_hashes is set")
+
+    def get_dtype(self) -> np.dtype[np.floating]:
+        """Return the NumPy type of the values."""
+        return np.dtype(self.dtype or "float32").newbyteorder("<")
+
+    def count_values(self) -> int:
+        """Return the number of feature values that `labels` and `width` imply."""
+        return len(self.labels) * self.width
 
 
 def encode_dataset(
@@ -98,16 +139,17 @@ def encode_dataset(
 
 
 def decode_features(dataset: Dataset, parameter: str) -> NDArray[np.float32]:
-    """Return a read-only (row_count, width) view of `dataset`; errors name `parameter`."""
+    """Return the (row_count, width) features, which may be read-only; errors name `parameter`."""
     row_count = len(dataset.labels)
-    expected_byte_count = 4 * row_count * dataset.width
+    expected_byte_count = dataset.get_dtype().itemsize * dataset.count_values()
     if len(dataset.features) != expected_byte_count:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"{parameter} has {row_count} labels and width {dataset.width}, so features must "
             f"have {expected_byte_count} bytes, got {len(dataset.features)}",
         )
-    return np.frombuffer(dataset.features, dtype="<f4").reshape(row_count, dataset.width)
+    values = np.frombuffer(dataset.features, dataset.get_dtype())
+    return values.astype(np.float32, copy=False).reshape(row_count, dataset.width)
 
 
 class Identity(msgspec.Struct, frozen=True):

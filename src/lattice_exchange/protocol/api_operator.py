@@ -9,7 +9,7 @@ from lattice_exchange.protocol.api import (
     MAX_CLASS_COUNT,
     MAX_INPUT_WIDTH,
     MAX_SCHEMA_FILE_BYTES,
-    SCHEMA_CHUNK_BYTES,
+    UPLOAD_CHUNK_BYTES,
     Dataset,
     IdempotencyKey,
     Identifier,
@@ -21,20 +21,8 @@ from lattice_exchange.protocol.api import (
 PartyStatus = Literal["active", "suspended", "revoked"]
 PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=10**9)]
 ChunkHashes = Annotated[
-    tuple[Sha256, ...], msgspec.Meta(max_length=MAX_SCHEMA_FILE_BYTES // SCHEMA_CHUNK_BYTES)
+    tuple[Sha256, ...], msgspec.Meta(max_length=MAX_SCHEMA_FILE_BYTES // UPLOAD_CHUNK_BYTES)
 ]
-
-
-class SchemaChunk(RequestBody, frozen=True):
-    """A part of a file that a later `SchemaRequest` publishes."""
-
-    content: Annotated[bytes, msgspec.Meta(min_length=1, max_length=SCHEMA_CHUNK_BYTES)]
-
-
-class StoredChunk(msgspec.Struct, frozen=True):
-    """The hash by which a `SchemaRequest` names an uploaded chunk."""
-
-    sha256: Sha256
 
 
 class SchemaRequest(RequestBody, frozen=True, omit_defaults=True):

@@ -1,6 +1,5 @@
 """HTTP wire types for tasks, quotes, rankings and accepted valuations."""
 
-import hashlib
 import math
 from collections.abc import Callable, Sequence
 from typing import Annotated, ClassVar, Literal, NamedTuple
@@ -85,6 +84,11 @@ class TaskRequest(RequestBody, frozen=True):
     specificity: Annotated[float, msgspec.Meta(gt=0, lt=1)] | None = None
     current_scores: CurrentScores | None = None
 
+    def list_chunk_hashes(self) -> tuple[str, ...]:
+        """Return the distinct chunks of both datasets."""
+        hashes = (*(self.train.chunk_hashes or ()), *(self.validation.chunk_hashes or ()))
+        return tuple(dict.fromkeys(hashes))
+
 
 def encode_task_request(
     request: TaskRequest, enc_hook: Callable[[object], object] | None = None
@@ -101,11 +105,6 @@ def _get_set_fields(struct: msgspec.Struct) -> dict[str, object]:
         for name, value in fields.items()
         if value is not None and value is not msgspec.UNSET
     }
-
-
-def derive_task_id(encoded_request: bytes) -> str:
-    """Return the ID of an encoded `TaskRequest`, which a client can use to choose a node."""
-    return f"task_{hashlib.sha256(encoded_request).hexdigest()[:32]}"
 
 
 class TaskSpelling(NamedTuple):

@@ -40,6 +40,11 @@ class Route(Generic[ResponseT]):
     is_upload: bool = False
 
     @property
+    def is_large_upload(self) -> bool:
+        """Whether the request body may be much larger than one chunk."""
+        return self.is_upload and self.request_type is not api.Chunk
+
+    @property
     def may_apply_on_failure(self) -> bool:
         """Whether a call that ends with `unavailable` may have paid or changed the market."""
         return self is CREATE_PAYMENT or (self.method != "GET" and self.roles == OPERATOR)
@@ -64,6 +69,9 @@ GET_SCHEMA_FILE = Route("GET", "/v1/schema/files/{sha256}", ANY_ROLE, bytes)
 LIST_SELLERS = Route("GET", "/v1/sellers", BUYER + OPERATOR, Page[api.CatalogueEntry])
 
 CREATE_TASK = Route("POST", "/v1/tasks", BUYER, api_quotes.Task, api_quotes.TaskRequest, True)
+FIND_MISSING_CHUNKS = Route("POST", "/v1/task-chunks/missing", BUYER, api.ChunkList, api.ChunkList)
+# With the query parameter `write_behind=true`, it may answer before the store has the chunk.
+UPLOAD_TASK_CHUNK = Route("POST", "/v1/task-chunks", BUYER, api.StoredChunk, api.Chunk, True)
 LIST_TASKS = Route("GET", "/v1/tasks", BUYER, Page[api_quotes.Task])
 GET_TASK = Route("GET", "/v1/tasks/{task_id}", BUYER, api_quotes.Task)
 CREATE_QUOTE = Route("POST", "/v1/quotes", BUYER, SignedDocument, api_quotes.QuoteRequest)
@@ -96,12 +104,7 @@ GET_SELLER_STATUS = Route("GET", "/v1/seller/status", SELLER, api_operator.Selle
 LIST_SELLER_AUDITS = Route("GET", "/v1/seller/audits", SELLER, Page[api_operator.AuditReport])
 
 UPLOAD_SCHEMA_CHUNK = Route(
-    "POST",
-    "/v1/operator/schema/chunks",
-    OPERATOR,
-    api_operator.StoredChunk,
-    api_operator.SchemaChunk,
-    True,
+    "POST", "/v1/operator/schema/chunks", OPERATOR, api.StoredChunk, api.Chunk, True
 )
 PUBLISH_SCHEMA = Route(
     "POST", "/v1/operator/schema", OPERATOR, api.SchemaInfo, api_operator.SchemaRequest, True

@@ -28,6 +28,7 @@ class ErrorCode(StrEnum):
     UNKNOWN_SELLER = "unknown_seller"
     SELLER_UNAVAILABLE = "seller_unavailable"
     NUMERICAL_FAILURE = "numerical_failure"
+    TASK_PENDING = "task_pending"
     CANCELLED = "cancelled"
     # Payment
     INVALID_SIGNATURE = "invalid_signature"

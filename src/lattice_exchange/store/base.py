@@ -238,6 +238,10 @@ class Store(ABC):
         """Return the documents that exist among `keys`."""
 
     @abstractmethod
+    async def get_expiries(self, keys: Sequence[str]) -> dict[str, float | None]:
+        """Return `expires_at` of the documents that exist among `keys`, without their values."""
+
+    @abstractmethod
     async def scan_documents(
         self,
         prefix: str,
@@ -320,6 +324,10 @@ class Store(ABC):
     async def get_document(self, key: str, *, allow_stale: bool = False) -> Document | None:
         """Return the document at `key`, or None."""
         return (await self.get_many([key], allow_stale=allow_stale)).get(key)
+
+    async def get_unchanging(self, key: str) -> Document | None:
+        """Read a value that never changes from any replica. Only a quorum confirms its absence."""
+        return await self.get_document(key, allow_stale=True) or await self.get_document(key)
 
     async def iterate_documents(
         self,

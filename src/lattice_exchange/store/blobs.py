@@ -108,8 +108,7 @@ def remove_blob_content(document: Document) -> Document:
 
 
 async def _get_document(store: Store, key: str, allow_stale: bool) -> Document | None:
-    document = await store.get_document(key, allow_stale=True) if allow_stale else None
-    return document or await store.get_document(key)
+    return await (store.get_unchanging(key) if allow_stale else store.get_document(key))
 
 
 def _build_manifest_key(key: str) -> str:

@@ -146,6 +146,12 @@ class MongoStore(Store):
             return await self._read_documents(key_list, allow_stale=True)
         return await self._key_reads.submit_request(key_list)
 
+    async def get_expiries(self, keys: Sequence[str]) -> dict[str, float | None]:
+        key_filter = {"_id": {"$in": list(keys)}}
+        find_rows = partial(self._find_rows, key_filter, len(keys), field_names=[EXPIRY_FIELD])
+        rows = await self._run_read(find_rows) if keys else []
+        return {row["_id"]: row.get(EXPIRY_FIELD) for row in rows}
+
     async def scan_documents(
         self,
         prefix: str,

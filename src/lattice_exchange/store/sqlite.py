@@ -156,6 +156,11 @@ class SqliteStore(Store):
         key_list = list(keys)
         return await self._run_read(lambda connection: _select_keys(connection, key_list))
 
+    async def get_expiries(self, keys: Sequence[str]) -> dict[str, float | None]:
+        query = f"SELECT key, expires_at FROM documents {_KEYS_CLAUSE}"
+        parameters = [msgspec.json.encode(keys).decode()]
+        return await self._run_read(lambda connection: dict(connection.execute(query, parameters)))
+
     async def scan_documents(
         self,
         prefix: str,

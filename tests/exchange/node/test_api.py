@@ -15,8 +15,8 @@ import psutil
 import pytest
 
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import encode_dataset
-from lattice_exchange.protocol.api_operator import Quota, SchemaChunk, SchemaRequest, SettingsUpdate
+from lattice_exchange.protocol.api import Chunk, ChunkList, encode_dataset
+from lattice_exchange.protocol.api_operator import Quota, SchemaRequest, SettingsUpdate
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import LatticeError
 from testing.clusters import create_buyer_task, create_test_cluster
@@ -146,7 +146,9 @@ def valid_bodies(cluster, api, task):
         "PUBLISH_SCHEMA": SchemaRequest(
             reference, schema["class_names"], schema["encoder"], schema["encoder_version"]
         ),
-        "UPLOAD_SCHEMA_CHUNK": SchemaChunk(b"chunk"),
+        "FIND_MISSING_CHUNKS": ChunkList(["c" * 64]),
+        "UPLOAD_TASK_CHUNK": Chunk(b"chunk"),
+        "UPLOAD_SCHEMA_CHUNK": Chunk(b"chunk"),
         "ADMIT_PARTY": {"party_id": "described", "role": "buyer"},
         "UPDATE_PARTY": {"status": "active"},
         "RECORD_DEPOSIT": transfer | {"idempotency_key": "deposit"},

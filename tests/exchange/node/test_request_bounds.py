@@ -23,6 +23,7 @@ FORM_HEADERS = {"Content-Type": "application/x-www-form-urlencoded"}
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     settings = {"max_upload_bytes": MAX_UPLOAD_BYTES, "max_connection_count": MAX_CONNECTION_COUNT}
+    settings["max_task_bytes"] = MAX_UPLOAD_BYTES
     directory = tmp_path_factory.mktemp("bounds")
     with create_test_cluster(directory, seller_count=1, exchange_settings=settings) as cluster:
         yield cluster

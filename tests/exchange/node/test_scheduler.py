@@ -139,22 +139,12 @@ def test_long_jobs_get_half_of_the_workers_while_valuations_arrive_and_then_all_
     run_jobs(scheduler, 1)
     enqueue_jobs(scheduler, "enrollment", 10, kind="background")
     scheduler.assign_job([0], now=0.0)
-    enqueue_jobs(scheduler, "upload/buyer", 10, kind="upload")
+    enqueue_jobs(scheduler, "deliveries", 10, kind="background")
 
     assert 1 + len(start_jobs(scheduler, now=0.0)) == 4
     assert len(start_jobs(scheduler, now=RESERVATION_SECONDS)) == 3
     enqueue_jobs(scheduler, "buyer")
     assert start_jobs(scheduler, now=RESERVATION_SECONDS) == ["buyer"]
-
-
-def test_uploads_at_their_limit_do_not_block_background_work():
-    scheduler = Scheduler(worker_count=2)
-    enqueue_jobs(scheduler, "upload/buyer", 3, kind="upload")
-    assert start_jobs(scheduler, now=0.0) == ["upload/buyer"]
-
-    enqueue_jobs(scheduler, "profiles", 3, kind="background")
-
-    assert start_jobs(scheduler, now=0.0) == ["profiles"]
 
 
 @pytest.mark.parametrize("worker_count", [2, 8])
@@ -194,15 +184,6 @@ def test_bulk_valuations_yield_to_quotes_but_keep_a_share():
     for _ in range(70):
         scheduler.enqueue_job(Job(0.05, "buyer", queued_at=ARRIVAL_OFFSET_SECONDS["bulk"] + 0.1))
     assert run_jobs(scheduler, 70).count("bulk/buyer") > 20
-
-
-def test_uploads_overtake_a_backlog_of_quotes():
-    scheduler = Scheduler(worker_count=4)
-    enqueue_jobs(scheduler, "buyer", 50)
-    for _ in range(3):
-        scheduler.enqueue_job(Job(0.5, "upload/buyer", queued_at=1.0, kind="upload"))
-
-    assert run_jobs(scheduler, 3) == ["upload/buyer"] * 3
 
 
 def test_reported_delay_counts_all_buyers_but_only_the_own_flood():

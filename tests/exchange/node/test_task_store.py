@@ -1,17 +1,23 @@
 """Expiry, purge and retention of stored tasks."""
 
 import asyncio
+import math
 import time
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
+from msgspec.structs import replace
 
+from lattice_exchange.exchange.tasks.chunk_store import ChunkStore, build_chunk_key
+from lattice_exchange.exchange.tasks.storage_quota import BYTES_PER_DAILY_TASK, StorageQuota
 from lattice_exchange.exchange.tasks.task_store import TaskStore
-from lattice_exchange.protocol.api_quotes import Task
+from lattice_exchange.protocol.api_operator import Quota
+from lattice_exchange.protocol.api_quotes import Task, TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.blobs import CHUNK_BYTES
 from lattice_exchange.store.config import SqliteConfig, open_store
+from testing.archives import describe_broken_references
 
 PURGE_DELAY_SECONDS = 600.0
 REQUEST = b"rows" * CHUNK_BYTES
@@ -91,3 +97,72 @@ def test_concurrent_callers_share_one_stale_read_of_a_request(tmp_path):
         assert [call.kwargs for call in get_document.mock_calls] == [{"allow_stale": True}]
 
     run_with_store(tmp_path, read_request)
+
+
+async def insert_chunks(store, names, expires_at):
+    chunks = ChunkStore(AsyncMock(return_value=store))
+    for name in names:
+        await chunks.insert_chunk("buyer", name, name.encode(), expires_at)
+    return chunks
+
+
+def test_chunk_lasts_as_long_as_its_latest_task(tmp_path):
+    async def share_chunks(store, tasks):
+        names, now = ["unused", "unsold", "shared"], time.time()
+        chunks = await insert_chunks(store, names, now)
+        await tasks.save_task(build_task(100), b"request", ["shared"])
+        other = replace(build_task(200), task_id="other")
+
+        await asyncio.gather(
+            tasks.retain_task("buyer", "task"), tasks.save_task(other, b"request", names[1:])
+        )
+        await tasks.save_task(replace(build_task(50), task_id="short"), b"request", names[1:])
+        await insert_chunks(store, names, now)
+        await store.purge_expired(now)
+
+        expected = {"unsold": other.expires_at + PURGE_DELAY_SECONDS, "shared": math.inf}
+        assert await chunks.get_expiries("buyer", names) == expected
+        assert await chunks.read_chunk("buyer", "shared") == b"shared"
+        with pytest.raises(LatticeError, match="has no chunk unused"):
+            await tasks.save_task(replace(other, task_id="late"), b"request", names)
+        assert await tasks.find_task("buyer", "late") is None
+
+    run_with_store(tmp_path, share_chunks)
+
+
+@pytest.mark.parametrize("has_expiring_copy", [True, False])
+def test_sold_task_without_a_permanent_chunk_is_found_and_repaired(tmp_path, has_expiring_copy):
+    async def lose_chunk(store, tasks):
+        await insert_chunks(store, ["rows"], time.time())
+        await tasks.save_task(build_task(100), b"request", ["rows"])
+        await tasks.update_spelling("buyer", "task", TaskSpelling(has_text_labels=True))
+        await tasks.retain_task("buyer", "task")
+        assert await describe_broken_references(store) == []
+        await store.delete_document(key := build_chunk_key("buyer", "rows"))
+        await insert_chunks(store, ["rows"] * has_expiring_copy, time.time())
+        assert [key in problem for problem in await describe_broken_references(store)] == [True]
+
+        await tasks.repair_incomplete_tasks("buyer")
+
+        assert await describe_broken_references(store) == []
+        assert (await tasks.find_task("buyer", "task") is not None) == has_expiring_copy
+
+    run_with_store(tmp_path, lose_chunk)
+
+
+def test_nodes_share_a_buyers_storage_quota_until_its_uploads_expire(tmp_path):
+    async def exhaust_quota(store, _):
+        directory, clock = Mock(get_quota=lambda _: Quota(tasks_per_day=6)), Mock(return_value=10.0)
+        first, second = (
+            StorageQuota(AsyncMock(return_value=store), directory, 300.0, clock) for _ in range(2)
+        )
+        await first.charge_bytes("buyer", 5 * BYTES_PER_DAILY_TASK)
+
+        clock.return_value = 309.0
+        with pytest.raises(LatticeError, match="tasks_per_day=6"):
+            await second.charge_bytes("buyer", BYTES_PER_DAILY_TASK)
+        await second.charge_bytes("other", 5 * BYTES_PER_DAILY_TASK)
+        clock.return_value = 310.0
+        await second.charge_bytes("buyer", 5 * BYTES_PER_DAILY_TASK)
+
+    run_with_store(tmp_path, exhaust_quota)

@@ -15,7 +15,8 @@ from lattice_exchange.exchange.wiring import open_node
 from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
-from lattice_exchange.protocol.api_quotes import TaskRequest, derive_task_id, encode_task_request
+from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
+from lattice_exchange.protocol.chunks import derive_task_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.config import SqliteConfig
@@ -45,25 +46,31 @@ async def open_node_with_buyer(directory, **settings):
 def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_path):
     async def cancel_and_retry():
         async with open_node_with_buyer(tmp_path) as node:
-            run_job, is_submitted, job_names = node.workers.run_for_buyer, asyncio.Event(), []
+            run_job, is_submitted, job_names = node.workers.run_upload_job, asyncio.Event(), []
 
             async def record_job(*arguments, **options):
-                job_names.append(arguments[2].__name__)
+                job_names.append(arguments[1].__name__)
                 is_submitted.set()
                 return await run_job(*arguments, **options)
 
-            node.workers.run_for_buyer = record_job
+            node.workers.run_upload_job = record_job
             first = asyncio.create_task(node.tasks.create_task("buyer", REQUEST))
             await is_submitted.wait()
             first.cancel()
             with pytest.raises(asyncio.CancelledError):
                 await first
             task = await node.tasks.create_task("buyer", REQUEST)
-            return task.validation_row_count, job_names
+            return task.validation_row_count, sorted(job_names)
 
     assert asyncio.run(cancel_and_retry()) == (
         400,
-        ["write_standardized_task", *["fit_model"] * 2, "write_task"],
+        [
+            *["fit_model"] * 2,
+            "hash_upload",
+            "validate_upload",
+            "write_standardized_task",
+            "write_task",
+        ],
     )
 
 
@@ -75,10 +82,10 @@ def test_only_a_buyers_tasks_with_equal_training_share_networks_and_no_result_ch
     async def create_tasks():
         async with open_node_with_buyer(tmp_path) as node:
             await node.directory.admit_party(AdmissionRequest("other", "buyer"))
-            run_job, job_names = node.workers.run_for_buyer, []
+            run_job, job_names = node.workers.run_upload_job, []
 
             async def record_job(*arguments, **options):
-                job_names.append(arguments[2].__name__)
+                job_names.append(arguments[1].__name__)
                 return await run_job(*arguments, **options)
 
             async def create_task(buyer_id, request):
@@ -87,7 +94,7 @@ def test_only_a_buyers_tasks_with_equal_training_share_networks_and_no_result_ch
                 prepared = load_task(await node.tasks.get_task_file(buyer_id, task.task_id))
                 return "fit_model" in job_names, asdict(prepared)
 
-            node.workers.run_for_buyer = record_job
+            node.workers.run_upload_job = record_job
             return [
                 await create_task("buyer", REQUEST),
                 await create_task("buyer", revalidated),
@@ -110,7 +117,7 @@ def test_stored_task_is_prepared_although_a_new_one_would_be_refused(tmp_path):
                 await node.tasks.create_task("buyer", request)
             encoded_request = encode_task_request(request)
             task = await node.tasks.create_task("buyer", REQUEST)
-            task = replace(task, task_id=derive_task_id(encoded_request))
+            task = replace(task, task_id=derive_task_id(request))
             await node.tasks._task_store.save_task(task, encoded_request)
             return load_task(await node.tasks.get_task_file("buyer", task.task_id))
 

@@ -94,6 +94,38 @@ def test_large_valuation_runs_at_low_priority_and_blocks_no_other_buyer():
     run_with_pool(run_beside_large_valuation)
 
 
+@pytest.mark.parametrize("is_large", [False, True])
+def test_uploads_of_one_buyer_block_no_other_work(is_large):
+    async def run_beside_uploads(pool):
+        run_job = partial(pool.run_upload_job, "flood", is_large=is_large)
+        niceness = await run_job(os.nice, 0)
+        uploads = [asyncio.create_task(run_job(time.sleep, 3_600)) for _ in range(4)]
+        await asyncio.sleep(0)
+
+        assert await pool.run_for_buyer("flood", "task", abs, -1) == 1
+        assert await pool.run_upload_job("other", abs, -1) == 1
+        assert await pool.run_upload_job("other", abs, -1, is_large=True) == 1
+        assert niceness == max(await pool.run_job(os.nice, 0), 19 * is_large)
+        assert [upload.cancel() for upload in uploads] == [True] * 4
+        await asyncio.wait(uploads)
+
+    run_with_pool(run_beside_uploads)
+
+
+def test_upload_does_not_wait_for_valuations_and_replaces_its_killed_worker():
+    async def run_beside_valuation(pool):
+        valuation = asyncio.create_task(pool.run_for_buyer("buyer", "task", time.sleep, 3_600))
+        process_id = await pool.run_upload_job("buyer", os.getpid)
+        assert await pool.run_upload_job("other", os.getpid) == process_id
+
+        os.kill(process_id, signal.SIGKILL)
+
+        assert await pool.run_upload_job("buyer", os.getpid) != process_id
+        assert valuation.cancel()
+
+    run_with_pool(run_beside_valuation)
+
+
 def test_worker_of_a_large_task_ends_with_an_abandoned_job_or_for_another_task():
     async def replace_workers(pool):
         first = psutil.Process(await run_large_job(pool, os.getpid))

@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+import os
+import shutil
 import uuid
 from collections.abc import Sequence
 from contextlib import suppress
@@ -30,8 +32,9 @@ from lattice_exchange.exchange.console.uploads import (
 )
 from lattice_exchange.exchange.http.buyer_routes import admit_buyer_request
 from lattice_exchange.exchange.http.middleware import UploadBudget
+from lattice_exchange.exchange.workers.cache_files import CacheFile
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Page
+from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES, Dataset, Page, SchemaInfo
 from lattice_exchange.protocol.api_payments import Payment, PaymentRequest, Receipt
 from lattice_exchange.protocol.api_quotes import (
     DEFAULT_EXACT_COUNT,
@@ -41,6 +44,7 @@ from lattice_exchange.protocol.api_quotes import (
     RankingRequest,
     Task,
     TaskRequest,
+    TaskSpelling,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import decode_document
@@ -48,6 +52,8 @@ from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec, parse_hidde
 
 _OVERVIEW_PAGE_SIZE = PAGE_SIZE // 2
 _CONCURRENT_UPLOAD_COUNT = 2
+# Larger files are parsed at the lowest priority.
+_LARGE_UPLOAD_BYTES = 2**27
 _PAYMENT_WAIT_SECONDS = 5
 
 
@@ -183,13 +189,13 @@ async def download_model(page: PageContext, payment_id: str) -> Response[bytes]:
     return build_download(content, "model.npz", "application/octet-stream")
 
 
-def build_upload_router(max_upload_bytes: int) -> Router:
+def build_upload_router(max_task_bytes: int) -> Router:
     """Return the route that takes files, with its own size limit and memory budget."""
     return Router(
         "/",
         route_handlers=[create_task],
-        request_max_body_size=max_upload_bytes,
-        middleware=[UploadBudget(max_upload_bytes, _CONCURRENT_UPLOAD_COUNT).wrap_app],
+        request_max_body_size=max_task_bytes,
+        middleware=[UploadBudget(max_task_bytes, _CONCURRENT_UPLOAD_COUNT).wrap_app],
     )
 
 
@@ -287,14 +293,9 @@ async def _submit_task(page: PageContext) -> Task:
         overrides["boosting"] = page.convert_form(BoostingSpec)
     model = page.convert_form(ModelSpec, **overrides)
     label_groups = parse_label_groups(str(page.form.get("label_groups", "")).splitlines())
-    files = await _read_upload(page, "train"), await _read_upload(page, "validation")
     schema = await page.call_api(api_routes.GET_SCHEMA)
-    column_fields = {name: str(page.form.get(name, "")) for name in COLUMN_FIELD_NAMES}
-    max_bytes = page.call.services.config.max_upload_bytes
-    async with admit_buyer_request(page.call) as buyer_id:
-        train, validation, spelling = await page.call.services.workers.run_for_buyer(
-            buyer_id, None, parse_uploads, *files, schema, column_fields, max_bytes
-        )
+    # Only this node has the chunks, so they must stay referenced until the task is stored.
+    (train, validation), spelling, _chunk_files = await _read_datasets(page, schema)
     page.reserve_decoded_bytes(count_dataset_bytes(train) + count_dataset_bytes(validation))
     request = page.convert_form(
         TaskRequest,
@@ -311,25 +312,60 @@ async def _submit_task(page: PageContext) -> Task:
     return await page.call_api(api_routes.CREATE_TASK, data=request, **spelling._asdict())
 
 
+async def _read_datasets(
+    page: PageContext, schema: SchemaInfo
+) -> tuple[list[Dataset], TaskSpelling, list[CacheFile]]:
+    """Return the training and the validation set, with large features as this node's chunks."""
+    services = page.call.services
+    upload_files = [await _save_upload(page, name) for name in ("train", "validation")]
+    feature_files = [services.tasks.cache_directory.allocate_file("features") for _ in upload_files]
+    async with admit_buyer_request(page.call) as buyer_id:
+        datasets, spelling = await services.workers.run_upload_job(
+            buyer_id,
+            parse_uploads,
+            upload_files,
+            feature_files,
+            schema,
+            {name: str(page.form.get(name, "")) for name in COLUMN_FIELD_NAMES},
+            services.config.max_task_bytes,
+            is_large=sum(map(os.path.getsize, upload_files)) > _LARGE_UPLOAD_BYTES,
+        )
+    chunk_files: list[CacheFile] = []
+    for index, file in enumerate(feature_files):
+        if not datasets[index].features:
+            chunks = await services.tasks.chunks.cache_file(buyer_id, file)
+            chunk_hashes, files = zip(*chunks, strict=True)
+            chunk_files += files
+            datasets[index] = replace(datasets[index], chunk_hashes=list(chunk_hashes))
+    return datasets, spelling, chunk_files
+
+
 async def _add_current_scores(
     page: PageContext, request: TaskRequest, class_names: Sequence[str], has_text_labels: bool
 ) -> TaskRequest:
-    content = await _read_upload(page, "current_scores")
+    file = await _save_upload(page, "current_scores")
     encoder = CurrentScoreEncoder(request, class_names, has_text_labels=has_text_labels)
     async with admit_buyer_request(page.call) as buyer_id:
-        scores = await page.call.services.workers.run_for_buyer(
-            buyer_id, None, parse_current_scores, content, encoder
+        scores = await page.call.services.workers.run_upload_job(
+            buyer_id, parse_current_scores, file, encoder
         )
     dataset_bytes = count_dataset_bytes(request.train) + count_dataset_bytes(request.validation)
     page.reserve_decoded_bytes(dataset_bytes + len(scores.probabilities))
     return replace(request, current_scores=scores)
 
 
-async def _read_upload(page: PageContext, parameter: str) -> bytes:
+async def _save_upload(page: PageContext, parameter: str) -> CacheFile:
     upload = page.form.get(parameter)
     if not isinstance(upload, UploadFile):
         raise LatticeError(ErrorCode.INVALID_REQUEST, f"{parameter} must be a file")
-    return await upload.read()
+    file = page.call.services.tasks.cache_directory.allocate_file("upload")
+
+    def copy_upload() -> None:
+        with open(file, "wb") as output:
+            shutil.copyfileobj(upload.file, output, UPLOAD_CHUNK_BYTES)
+
+    await asyncio.to_thread(copy_upload)
+    return file
 
 
 HANDLERS = [

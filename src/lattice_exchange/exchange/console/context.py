@@ -60,7 +60,7 @@ class PageContext:
 
     async def read_form(self, *, is_upload: bool) -> None:
         """Set `form`, or raise `forbidden` unless a page of this session submitted it."""
-        max_bytes = self.call.services.config.max_upload_bytes
+        max_bytes = self.call.services.config.max_task_bytes
         if is_upload and (self._request.content_length or 0) > max_bytes:
             require_same_origin(self._request)
             self.form = await _read_leading_fields(self._request)

@@ -36,7 +36,7 @@ _MAX_PUBLIC_FORM_BYTES = 4_096
 _STYLESHEET = (resources.files(__package__) / "templates" / "console.css").read_bytes()
 
 
-def build_console_router(max_upload_bytes: int) -> Router:
+def build_console_router(max_task_bytes: int) -> Router:
     """Return the routes under `/console`."""
     return Router(
         CONSOLE_PATH,
@@ -46,7 +46,7 @@ def build_console_router(max_upload_bytes: int) -> Router:
             sign_in,
             sign_out,
             show_overview,
-            buyer_pages.build_upload_router(max_upload_bytes),
+            buyer_pages.build_upload_router(max_task_bytes),
             *buyer_pages.HANDLERS,
             *simulation_pages.HANDLERS,
             *account_pages.HANDLERS,

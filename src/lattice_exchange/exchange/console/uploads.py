@@ -1,48 +1,53 @@
-"""Parsing of uploaded feature files, which runs in a worker process."""
+"""Parsing of uploaded feature files in a worker process. Their content passes through files."""
 
-import tempfile
+from collections.abc import Sequence
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from lattice_exchange.datasets.current_scores import CurrentScoreEncoder
 from lattice_exchange.datasets.uploads import read_task_datasets
+from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.protocol.api import Dataset, SchemaInfo
 from lattice_exchange.protocol.api_quotes import CurrentScores, TaskSpelling
+from lattice_exchange.protocol.chunks import MAX_INLINE_BYTES
 
 COLUMN_FIELD_NAMES = ("label_column", "group_column", "excluded_columns")
 
 
 def parse_uploads(
-    train_content: bytes,
-    validation_content: bytes,
+    upload_files: Sequence[FilePath],
+    feature_files: Sequence[FilePath],
     schema: SchemaInfo,
     column_fields: dict[str, str],
     max_feature_bytes: int,
-) -> tuple[Dataset, Dataset, TaskSpelling]:
-    """Read a task's two files. Formats are recognized by content, so their names are not used."""
-    with tempfile.TemporaryDirectory() as directory:
-        train_path, validation_path = Path(directory, "train"), Path(directory, "validation")
-        train_path.write_bytes(train_content)
-        validation_path.write_bytes(validation_content)
-        return read_task_datasets(
-            train_path,
-            validation_path,
-            lambda: schema,
-            label_column=column_fields["label_column"].strip() or None,
-            group_column=column_fields["group_column"].strip() or None,
-            excluded_columns=filter(
-                None, map(str.strip, column_fields["excluded_columns"].split(","))
-            ),
-            max_value_count=max_feature_bytes // 4,
-        )
+) -> tuple[list[Dataset], TaskSpelling]:
+    """Read the training and the validation set, whose formats are recognized by content.
+
+    Large features are written to `feature_files`, and their datasets are returned without them.
+    """
+    train_file, validation_file = upload_files
+    *datasets, spelling = read_task_datasets(
+        train_file,
+        validation_file,
+        lambda: schema,
+        label_column=column_fields["label_column"].strip() or None,
+        group_column=column_fields["group_column"].strip() or None,
+        excluded_columns=filter(None, map(str.strip, column_fields["excluded_columns"].split(","))),
+        max_value_count=max_feature_bytes // 4,
+    )
+    for index, (dataset, file) in enumerate(zip(datasets, feature_files, strict=True)):
+        if len(dataset.features) > MAX_INLINE_BYTES:
+            Path(file).write_bytes(dataset.features)
+            datasets[index] = replace(dataset, features=b"")
+    return datasets, spelling
 
 
-def parse_current_scores(content: bytes, encoder: CurrentScoreEncoder) -> CurrentScores:
+def parse_current_scores(file: FilePath, encoder: CurrentScoreEncoder) -> CurrentScores:
     """Read a file of the predictions of the buyer's own model."""
-    with tempfile.TemporaryDirectory() as directory:
-        (path := Path(directory, "current_scores")).write_bytes(content)
-        return encoder.encode_scores(path)
+    return encoder.encode_scores(Path(file))
 
 
 def count_dataset_bytes(dataset: Dataset) -> int:
-    """Return about the size that `dataset` has in an upload to the API."""
-    return len(dataset.features) + sum(map(len, [*dataset.labels, *(dataset.groups or ())]))
+    """Return about the size of `dataset` with float32 features."""
+    return 4 * dataset.count_values() + sum(map(len, [*dataset.labels, *(dataset.groups or ())]))

@@ -12,7 +12,7 @@ from lattice_exchange.exchange.http.endpoints import (
     implement_route,
 )
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Page
+from lattice_exchange.protocol.api import Chunk, ChunkList, Page, StoredChunk
 from lattice_exchange.protocol.api_quotes import (
     QuoteRequest,
     Ranking,
@@ -33,15 +33,39 @@ async def create_task(
     data: Upload[TaskRequest],
     has_text_labels: bool = False,
     feature_name_pattern: str = "",
+    allow_pending: bool = False,
 ) -> Task:
     """Store a task and train its baseline. The same body returns the same task.
 
     `has_text_labels` states that labels such as `01` or `True` are strings.
     `feature_name_pattern`, such as `emb_{0}`, names the inputs of the delivered model.
+    With `allow_pending`, a timeout gives `task_pending`: repeat the request at this node.
     """
-    async with admit_buyer_request(call, is_upload=True) as buyer_id:
+    code = ErrorCode.TASK_PENDING if allow_pending else ErrorCode.UNAVAILABLE
+    async with admit_buyer_request(call, is_upload=True, timeout_code=code) as buyer_id:
         spelling = TaskSpelling(has_text_labels, feature_name_pattern)
         return await call.services.tasks.create_task(buyer_id, data, spelling)
+
+
+@implement_route(api_routes.FIND_MISSING_CHUNKS)
+async def find_missing_chunks(call: ApiCall, data: ChunkList) -> ChunkList:
+    """Return those of the chunks that the caller must upload before a task can name them."""
+    chunks, buyer_id = call.services.tasks.chunks, call.identity.party_id
+    return ChunkList(await chunks.find_missing_chunks(buyer_id, data.chunk_hashes))
+
+
+@implement_route(api_routes.UPLOAD_TASK_CHUNK)
+async def upload_task_chunk(
+    call: ApiCall, data: Upload[Chunk], write_behind: bool = False
+) -> StoredChunk:
+    """Store a chunk of a dataset's features, for the caller's own tasks.
+
+    With `write_behind`, the node may answer first. A task that names a lost chunk gets `not_found`.
+    """
+    chunks, buyer_id = call.services.tasks.chunks, call.identity.party_id
+    return StoredChunk(
+        await chunks.receive_chunk(buyer_id, data.content, write_behind=write_behind)
+    )
 
 
 @implement_route(api_routes.LIST_TASKS)
@@ -105,7 +129,9 @@ async def cancel_valuation(call: ApiCall, job_id: str) -> ValuationJob:
 
 
 @asynccontextmanager
-async def admit_buyer_request(call: ApiCall, *, is_upload: bool = False) -> AsyncIterator[str]:
+async def admit_buyer_request(
+    call: ApiCall, *, is_upload: bool = False, timeout_code: ErrorCode = ErrorCode.UNAVAILABLE
+) -> AsyncIterator[str]:
     """Yield the buyer's ID, after admission control and under the request timeout."""
     services, buyer_id = call.services, call.identity.party_id
     max_pending_count = services.directory.get_quota(buyer_id).pending_valuation_count
@@ -116,7 +142,7 @@ async def admit_buyer_request(call: ApiCall, *, is_upload: bool = False) -> Asyn
                 yield buyer_id
     except TimeoutError:
         raise LatticeError(
-            ErrorCode.UNAVAILABLE,
+            timeout_code,
             f"no result within request_timeout_seconds={timeout_seconds:g}; a retry continues a "
             "task's creation, and a valuation job has no deadline",
         ) from None
@@ -124,6 +150,8 @@ async def admit_buyer_request(call: ApiCall, *, is_upload: bool = False) -> Asyn
 
 ENDPOINTS = [
     create_task,
+    find_missing_chunks,
+    upload_task_chunk,
     list_tasks,
     get_task,
     create_quote,

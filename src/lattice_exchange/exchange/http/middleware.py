@@ -4,6 +4,7 @@ import asyncio
 import gc
 import time
 from collections import Counter
+from http import HTTPStatus
 
 from litestar._kwargs.extractors import create_query_default_dict
 from litestar._parsers import parse_cookie_string, parse_query_string
@@ -79,6 +80,13 @@ class UploadBudget:
 
         async def handle_request(scope: Scope, receive: Receive, send: Send) -> None:
             reservation: Counter[Identity | None] = Counter()
+            is_accepted = False
+
+            async def send_message(message: Message) -> None:
+                nonlocal is_accepted
+                if message["type"] == "http.response.start":
+                    is_accepted = message["status"] == HTTPStatus.OK
+                await send(message)
 
             def record_decoding(decoded_bytes: int) -> None:
                 self._uncollected_bytes += decoded_bytes  # They exist even if they are refused.
@@ -93,10 +101,10 @@ class UploadBudget:
 
             scope.setdefault("state", {})[_RESERVE_FUNCTION_KEY] = record_decoding
             try:
-                await app(scope, receive_message, send)
+                await app(scope, receive_message, send_message)
             finally:
                 self._reserved_bytes -= reservation
-                self._release_body(scope, reservation.total())
+                self._release_body(scope, 0 if is_accepted else reservation.total())
 
         return handle_request
 

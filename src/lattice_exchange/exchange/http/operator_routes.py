@@ -28,7 +28,7 @@ from lattice_exchange.exchange.parties.directory import build_action_put, hash_r
 from lattice_exchange.exchange.parties.transfer_log import log_transfer
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Page, SchemaInfo
+from lattice_exchange.protocol.api import Chunk, Page, SchemaInfo, StoredChunk
 from lattice_exchange.protocol.api_operator import (
     Admission,
     AdmissionRequest,
@@ -39,10 +39,8 @@ from lattice_exchange.protocol.api_operator import (
     Party,
     PartyUpdate,
     ReplicaStatus,
-    SchemaChunk,
     SchemaRequest,
     SettingsUpdate,
-    StoredChunk,
     TransferRequest,
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
@@ -55,7 +53,7 @@ Precondition = Annotated[
 
 
 @implement_route(api_routes.UPLOAD_SCHEMA_CHUNK)
-async def upload_schema_chunk(call: ApiCall, data: Upload[SchemaChunk]) -> StoredChunk:
+async def upload_schema_chunk(call: ApiCall, data: Upload[Chunk]) -> StoredChunk:
     """Store a chunk of an encoder or probe file. It has no effect until a schema names it."""
     return StoredChunk(await call.services.schemas.store_chunk(data.content))
 

@@ -1,17 +1,22 @@
 """Turns uploaded rows into arrays, or into an error that names the parameter and the cause."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.protocol.api import Dataset, decode_features
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.chunks import ChunkReader, iterate_chunk_values
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 
 
 def decode_dataset(
-    dataset: Dataset, parameter: str, input_width: int, class_names: Sequence[str]
+    dataset: Dataset,
+    parameter: str,
+    input_width: int,
+    class_names: Sequence[str],
+    read_chunk: ChunkReader | None = None,
 ) -> tuple[FloatArray, IntArray]:
     """Return the features and class indices of the untrusted `dataset`."""
     if not dataset.labels:
@@ -21,10 +26,13 @@ def decode_dataset(
             ErrorCode.WRONG_WIDTH,
             f"{parameter} has {dataset.width} features a row, expected {input_width}",
         )
-    features = decode_features(dataset, parameter)
-    is_finite = np.isfinite(features)
-    if not is_finite.all():
-        row_index, column_index = np.unravel_index(np.argmin(is_finite), features.shape)
+    if dataset.chunk_hashes and read_chunk:
+        blocks = iterate_chunk_values(dataset, parameter, read_chunk)
+        features = _concatenate_values(blocks, dataset.count_values()).reshape(-1, input_width)
+    else:
+        features = decode_features(dataset, parameter)
+    if not (np.isfinite(features.min()) and np.isfinite(features.max())):
+        row_index, column_index = np.unravel_index(np.isfinite(features).argmin(), features.shape)
         raise LatticeError(
             ErrorCode.NON_FINITE_VALUE,
             f"{parameter} has a NaN or infinite value in data row {row_index + 1}, "
@@ -32,3 +40,12 @@ def decode_dataset(
         )
     with prefix_errors(parameter):
         return features, encode_labels(np.array(dataset.labels), class_names)
+
+
+def _concatenate_values(blocks: Iterable[FloatArray], value_count: int) -> FloatArray:
+    """Unlike `np.concatenate`, hold one block at a time, because each keeps a file open."""
+    values, offset = np.empty(value_count, np.float32), 0
+    for block in blocks:
+        values[offset : offset + len(block)] = block
+        offset += len(block)
+    return values

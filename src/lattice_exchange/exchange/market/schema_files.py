@@ -37,7 +37,5 @@ async def read_chunk(store: Store, file: SchemaFile, chunk_index: int) -> bytes:
 
 
 async def _find_chunk(store: Store, chunk_hash: str) -> bytes | None:
-    """A chunk never changes, so any replica that has it may answer."""
-    key = build_chunk_key(chunk_hash)
-    document = await store.get_document(key, allow_stale=True) or await store.get_document(key)
+    document = await store.get_unchanging(build_chunk_key(chunk_hash))
     return None if document is None else document.value

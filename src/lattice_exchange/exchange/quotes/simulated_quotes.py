@@ -29,9 +29,7 @@ class SimulatedQuoteService:
     cache_directory: CacheDirectory
 
     def __post_init__(self) -> None:
-        self._inputs = SimulationInputs(
-            self.quotes.tasks, self.quotes.schemas, self.evidence, self.cache_directory
-        )
+        self._inputs = SimulationInputs(self.evidence, self.cache_directory)
 
     def acquire_slot(self, buyer_id: str) -> AbstractAsyncContextManager[None]:
         """Wait until this node can start a simulation for `buyer_id`."""
@@ -73,7 +71,7 @@ class SimulatedQuoteService:
         if draft.request.is_search:
             seller_ids = tuple(line.seller_id for line in draft.valuation.lines)
         upload, sketch_files = await asyncio.gather(
-            self._inputs.load_upload(task, snapshot),
+            self.quotes.tasks.load_upload(task),
             self._inputs.load_sketches(seller_ids, snapshot),
         )
         return await self.quotes.workers.run_at_idle_priority(

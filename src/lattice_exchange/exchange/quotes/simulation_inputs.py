@@ -1,20 +1,15 @@
-"""Cache files of what only a simulation reads: a task's original rows and sellers' sketches."""
+"""Cache files of the sellers' sketches, which only a simulation reads."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, MutableMapping, Sequence
 from functools import partial
-from pickle import PickleBuffer
 
 from lattice_exchange.exchange.background import gather_or_cancel
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot
-from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
-from lattice_exchange.exchange.tasks.task_jobs import TaskUpload
-from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
-from lattice_exchange.protocol.api_quotes import Task
 
 _MAX_CACHED_BYTES = 2 * 2**30
 
@@ -22,31 +17,13 @@ _MAX_CACHED_BYTES = 2 * 2**30
 class SimulationInputs:
     """Reads each input from the store once, while it stays among the recently used."""
 
-    def __init__(
-        self,
-        tasks: TaskService,
-        schemas: SchemaRegistry,
-        evidence: EvidenceStore,
-        cache_directory: CacheDirectory,
-    ) -> None:
-        self._tasks = tasks
-        self._schemas = schemas
+    def __init__(self, evidence: EvidenceStore, cache_directory: CacheDirectory) -> None:
         self._evidence = evidence
         self._cache_directory = cache_directory
         self._files: MutableMapping[str, CacheFile] = create_file_cache(
             _MAX_CACHED_BYTES, lambda file: file
         )
         self._reads: KeyedTasks[CacheFile] = KeyedTasks("read_simulation_input")
-
-    async def load_upload(self, task: Task, snapshot: MarketSnapshot) -> TaskUpload:
-        """Return the request that created `task`."""
-
-        async def read_request() -> PickleBuffer:
-            return PickleBuffer(await self._tasks.get_request(task))
-
-        file = await self._load_file(f"task/{task.buyer_id}/{task.task_id}", read_request)
-        schema = self._schemas.get_schema()
-        return TaskUpload(file, snapshot.files.context, schema.input_width, schema.class_names)
 
     async def load_sketches(
         self, seller_ids: Sequence[str], snapshot: MarketSnapshot

@@ -53,10 +53,8 @@ class ModelBuilder:
         encoded_request = await self.tasks.get_request(task)
         source, gain, layers, (class_gains, group_gains) = await self.workers.run_job(
             select_model,
-            await self.market_cache.get_context_file(),
             await self.tasks.get_task_file(task.buyer_id, task.task_id),
-            encoded_request,
-            schema,
+            await self.tasks.load_upload(task),
             await self._load_profiles(sellers),
             await self.evidence.get_pilot_results(await self._list_job_ids(quote, sellers)),
         )

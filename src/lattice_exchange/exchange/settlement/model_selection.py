@@ -5,10 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import worker_state
-from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
-from lattice_exchange.exchange.tasks.task_validation import decode_task
+from lattice_exchange.exchange.tasks.task_jobs import TaskUpload
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.models.export import Layer
 from lattice_exchange.models.network import apply_layers, compute_log_softmax
@@ -41,18 +39,15 @@ class SelectedModel(NamedTuple):
 
 
 def select_model(
-    context_file: FilePath,
     task_file: FilePath,
-    encoded_request: bytes,
-    schema: Schema,
+    upload: TaskUpload,
     profiles: Mapping[str, SellerProfile],
     job_results: list[PilotResult],
 ) -> tuple[ModelSource, float, tuple[Layer, ...], DeliveredGains]:
     """Return the result of `select_task_model`, with its gains by class and by subgroup."""
     valuator = worker_state.load_valuator(task_file)
-    context = worker_state.load_shared_object(context_file)
-    request = decode_task_request(encoded_request)
-    data = decode_task(request, schema.input_width, schema.class_names)[0]
+    context = worker_state.load_shared_object(upload.context_file)
+    data = upload.decode_request()[0]
     model = select_task_model(context, data, valuator, profiles, job_results)
     breakdown, logits = valuator.breakdown, apply_layers(model.layers, sort_validation_rows(data))
     return *model, breakdown.describe_gains(breakdown.measure_gains(logits))

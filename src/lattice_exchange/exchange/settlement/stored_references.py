@@ -13,11 +13,11 @@ from lattice_exchange.exchange.market.schemas import SCHEMA_KEY
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.settlement.purchases import Purchase
 from lattice_exchange.exchange.settlement.sold_documents import list_sold_keys
-from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, build_request_key
+from lattice_exchange.exchange.tasks import chunk_store
+from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, StoredTask, build_request_key
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.types import Listing, Payment, PaymentStatus
-from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.store.archive.snapshot import describe_store
 from lattice_exchange.store.base import TRANSACTION_PREFIX, Document, Store
 from lattice_exchange.store.blobs import (
@@ -31,7 +31,7 @@ from lattice_exchange.store.external_sort import ExternalSorter
 # Nothing here refers to these, and they are most of a store.
 _UNREFERENCED_PREFIXES = ("ledger/", "quote/")
 _REFERRING_LEDGER_PREFIXES = (keys.PAYMENT_PREFIX, keys.LISTING_PREFIX)
-_SOLD_PREFIXES = ("quote/", "task/", LOST_PREFIX)
+_SOLD_PREFIXES = ("quote/", "task/", chunk_store.TASK_CHUNK_PREFIX, LOST_PREFIX)
 
 
 class ReferenceChecker:
@@ -62,10 +62,10 @@ class ReferenceChecker:
             if key.startswith(MANIFEST_PREFIX) and document.expires_at is None:
                 chunk_keys = " ".join(list_chunk_keys(document))
                 self._records.add_record(scope + key, "chunks", chunk_keys.encode())
-            elif key.startswith(CHUNK_PREFIX):
-                self._chunk_records.add_record(scope + key, "stored")
             elif key.startswith(_SOLD_PREFIXES) and document.expires_at is None:
                 self._records.add_record(scope + _describe_copy(key), "stored")
+            elif key.startswith(CHUNK_PREFIX):
+                self._chunk_records.add_record(scope + key, "stored")
             elif key.startswith(keys.PAYMENT_PREFIX) and not store_name:
                 self._add_payment(document.decode(Payment))
             elif key.startswith(keys.LISTING_PREFIX):
@@ -159,7 +159,9 @@ def _iterate_references(document: Document) -> Iterator[str]:
         for file in schema.files:
             yield from map(build_chunk_key, file.chunk_hashes)
     elif key.startswith("task/") and document.expires_at is None:
-        yield MANIFEST_PREFIX + build_request_key(document.decode(Task))
+        yield MANIFEST_PREFIX + build_request_key(task := document.decode(StoredTask))
+        for chunk_hash in task.chunk_hashes:
+            yield _describe_copy(chunk_store.build_chunk_key(task.buyer_id, chunk_hash))
     elif key.startswith("purchase/") and (purchase := document.decode(Purchase)).result:
         model_key, digest = f"purchased-model/{name}", purchase.model_sha256
         yield model_key if digest is None else f"{MANIFEST_PREFIX}{model_key}/{digest}"

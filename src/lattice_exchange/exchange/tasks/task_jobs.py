@@ -1,6 +1,6 @@
 """The worker jobs that prepare a task."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -11,6 +11,7 @@ from lattice_exchange.exchange.market.worker_state import (
 from lattice_exchange.exchange.tasks.task_validation import decode_task, validate_new_task
 from lattice_exchange.exchange.workers.cache_files import FilePath, load_object, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.chunks import derive_task_id
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.tasks.baseline import TrainedNetworks, build_free_rows
 from lattice_exchange.valuation.tasks.free_alternative import TaskFit, fit_free_models
@@ -22,17 +23,25 @@ from lattice_exchange.valuation.types import TaskData
 
 @dataclass(frozen=True)
 class TaskUpload:
-    """The file of an encoded, untrusted `TaskRequest`, and the schema that it must fit."""
+    """The files of an untrusted `TaskRequest` and its chunks, and the schema that it must fit."""
 
     request_file: FilePath
+    chunk_files: Mapping[str, FilePath]
     context_file: FilePath
     input_width: int
     class_names: Sequence[str]
 
     def decode_request(self) -> tuple[TaskData, list[str]]:
         """Return the task's data and its subgroup names."""
-        request = decode_task_request(load_object(self.request_file))
-        return decode_task(request, self.input_width, self.class_names)
+        return decode_task(self.load_request(), self.input_width, self.class_names, self.load_chunk)
+
+    def load_request(self) -> TaskRequest:
+        """Return the request, whose large features are in chunks."""
+        return decode_task_request(load_object(self.request_file))
+
+    def load_chunk(self, chunk_hash: str) -> memoryview:
+        """Map one chunk into memory."""
+        return memoryview(load_object(self.chunk_files[chunk_hash]))
 
 
 class _StoredTaskRequest(TaskRequest, frozen=True, forbid_unknown_fields=False):
@@ -44,19 +53,22 @@ def decode_task_request(encoded_request: bytes) -> TaskRequest:
     return msgspec.msgpack.decode(encoded_request, type=_StoredTaskRequest)
 
 
-def write_standardized_task(
-    upload: TaskUpload, new_model: ModelSpec | None, rows_file: FilePath
-) -> list[str]:
-    """Validate the task, write its `StandardizedTask`, and return its subgroup names.
+def hash_upload(upload: TaskUpload) -> str:
+    """Return the task's ID."""
+    return derive_task_id(upload.load_request(), upload.load_chunk)
 
-    Args:
-        new_model: The requested model, if the task is new and so must pass `validate_new_task`.
-    """
+
+def validate_upload(upload: TaskUpload, model: ModelSpec) -> list[str]:
+    """Refuse a new task before anything is trained on it, or return its subgroup names."""
     data, group_names = upload.decode_request()
-    if new_model is not None:
-        validate_new_task(data, new_model, len(upload.class_names))
-    save_object(standardize_task(load_shared_object(upload.context_file), data), rows_file)
+    validate_new_task(data, model, len(upload.class_names))
     return group_names
+
+
+def write_standardized_task(upload: TaskUpload, rows_file: FilePath) -> None:
+    """Write the `StandardizedTask` that the later jobs map."""
+    data, _ = upload.decode_request()
+    save_object(standardize_task(load_shared_object(upload.context_file), data), rows_file)
 
 
 def fit_model(rows_file: FilePath, fits: Sequence[TaskFit], networks_file: FilePath) -> None:

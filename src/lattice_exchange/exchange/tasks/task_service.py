@@ -2,19 +2,33 @@
 
 import asyncio
 from collections.abc import MutableMapping
+from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from lattice_exchange.datasets.feature_order import validate_name_pattern
 from lattice_exchange.datasets.label_groups import resolve_label_groups
+from lattice_exchange.datasets.limits import require_at_most
+from lattice_exchange.exchange.background import start_subtask
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
+from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
-from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
+from lattice_exchange.exchange.tasks.storage_quota import StorageQuota
+from lattice_exchange.exchange.tasks.task_inputs import SplitRequest, UploadLoader
+from lattice_exchange.exchange.tasks.task_jobs import (
+    TaskUpload,
+    decode_task_request,
+    hash_upload,
+    validate_upload,
+)
 from lattice_exchange.exchange.tasks.task_preparation import TaskPreparer
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_store import (
@@ -24,19 +38,20 @@ from lattice_exchange.exchange.tasks.task_store import (
     is_expired,
 )
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.workers.fair_slots import FairSlots
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import (
     Task,
     TaskRequest,
     TaskSpelling,
-    derive_task_id,
-    encode_task_request,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import MarketClock
 
 _MAX_CACHED_BYTES = 4 * 2**30
+# A chunk is stored this much longer than a task, so that the tasks of one day need not extend it.
+_CHUNK_REUSE_SECONDS = 86_400.0
 _DEFAULT_SPELLING = TaskSpelling()
 
 
@@ -64,15 +79,24 @@ class TaskService:
         cache_directory: CacheDirectory,
         network_store: NetworkStore,
     ) -> None:
-        self._lifetime_seconds = config.task_lifetime_seconds
+        self._config = config
         self._task_store = TaskStore(get_store, config.market.hold_seconds)
         self._clock = clock
         self._quota = quota
         self._directory = directory
         self._schemas = schemas
-        self._preparer = TaskPreparer(
-            schemas, market_cache, workers, cache_directory, network_store
+        self._workers = workers
+        self.cache_directory = cache_directory
+        retention_seconds = config.task_lifetime_seconds + config.market.hold_seconds
+        retention_seconds += min(config.task_lifetime_seconds, _CHUNK_REUSE_SECONDS)
+        self._storage_quota = StorageQuota(get_store, directory, retention_seconds, clock)
+        self.chunks = ChunkCache(
+            ChunkStore(get_store), self._storage_quota, cache_directory, retention_seconds, clock
         )
+        self._loader = UploadLoader(schemas, market_cache, self.chunks, cache_directory)
+        self._preparer = TaskPreparer(workers, cache_directory, network_store)
+        # One large task at a time bounds the memory. Another buyer gets an additional slot.
+        self._large_task_slots = FairSlots(1)
         self._cached_tasks: MutableMapping[str, CachedTask] = create_file_cache(
             _MAX_CACHED_BYTES, lambda cached: cached.file
         )
@@ -87,15 +111,15 @@ class TaskService:
         The work outlives a caller that times out, and a retry joins it.
         """
         validate_name_pattern(spelling.feature_name_pattern)
-        encoded_request = encode_task_request(request)
-        task_id = await asyncio.to_thread(derive_task_id, encoded_request)
+        self._check_feature_bytes(request)
+        split = await asyncio.to_thread(SplitRequest.from_request, request)
         creation = self._creations.start_task(
-            (buyer_id, task_id), self._store_task, buyer_id, task_id, request, encoded_request
+            (buyer_id, split.request_hash), self._find_or_store_task, buyer_id, split, spelling
         )
         task = await asyncio.shield(creation)
         if task.get_spelling() == spelling:
             return task
-        return await self._task_store.update_spelling(buyer_id, task_id, spelling)
+        return await self._task_store.update_spelling(buyer_id, task.task_id, spelling)
 
     async def find_task(self, buyer_id: str, task_id: str) -> Task | None:
         """Return the buyer's task, or None."""
@@ -108,6 +132,10 @@ class TaskService:
     async def get_request(self, task: Task) -> bytes:
         """Return the encoded `TaskRequest` of `task`."""
         return await self._task_store.get_request(task)
+
+    async def load_upload(self, task: Task) -> TaskUpload:
+        """Return the files from which a worker decodes the original rows of `task`."""
+        return await self._loader.load_upload(task.buyer_id, await self._load_request(task))
 
     async def list_tasks(self, buyer_id: str, cursor: str | None, limit: int) -> Page[Task]:
         """Return a page of the buyer's tasks, newest first."""
@@ -131,22 +159,49 @@ class TaskService:
     async def close(self) -> None:
         """Cancel the unfinished creations and preparations."""
         await asyncio.gather(self._creations.close(), self._preparations.close())
+        await asyncio.gather(self._preparer.close(), self.chunks.close())
 
-    async def _store_task(
-        self, buyer_id: str, task_id: str, request: TaskRequest, encoded_request: bytes
+    async def _find_or_store_task(
+        self, buyer_id: str, split: SplitRequest, spelling: TaskSpelling
     ) -> Task:
-        existing = await self._task_store.find_task(buyer_id, task_id)
-        if existing is not None and not is_expired(existing, self._clock()):
-            return existing
+        """Train while the task is identified, checked and stored. A refusal ends the training."""
+        async with self._acquire_slot(buyer_id, split):
+            upload = await self._loader.load_upload(buyer_id, split)
+            prepare_task = self._preparer.prepare_task
+            async with start_subtask(prepare_task(buyer_id, split, upload)) as preparation:
+                task_id = await self._workers.run_upload_job(
+                    buyer_id, hash_upload, upload, is_large=split.is_large
+                )
+                existing = await self._task_store.find_task(buyer_id, task_id)
+                if existing is not None and not is_expired(existing, self._clock()):
+                    return existing
+                task = await self._validate_task(buyer_id, task_id, split, upload)
+                if preparation.done():
+                    preparation.result()
+                task = await self._store_request(replace(task, **spelling._asdict()), split, upload)
+                file = await preparation
+        await self._quota.charge_quota(buyer_id, task_id)
+        task = await self._task_store.commit_task(task, split.request.list_chunk_hashes())
+        return self._cache_task(CachedTask(task, file)).task
+
+    async def _store_request(self, task: Task, split: SplitRequest, upload: TaskUpload) -> Task:
+        await self._storage_quota.charge_bytes(task.buyer_id, len(split.encoded_request))
+        await self.chunks.store_files(task.buyer_id, upload.chunk_files)
+        chunk_hashes = split.request.list_chunk_hashes()
+        return await self._task_store.save_request(task, split.encoded_request, chunk_hashes)
+
+    async def _validate_task(
+        self, buyer_id: str, task_id: str, split: SplitRequest, upload: TaskUpload
+    ) -> Task:
+        """Return the new task. A stored one skips these checks, because it may await a delivery."""
+        request = split.request
         self._check_validation_size(len(request.validation.labels))
         await self._quota.check_quota(buyer_id, task_id)
-        label_groups = await self._resolve_label_groups(request)
-        file, group_names = await self._preparer.prepare_task(
-            buyer_id, request, encoded_request, is_new=True
+        group_names = await self._workers.run_upload_job(
+            buyer_id, validate_upload, upload, request.model, is_large=split.is_large
         )
-        await self._quota.charge_quota(buyer_id, task_id)
         created_at = self._clock()
-        task = Task(
+        return Task(
             task_id=task_id,
             buyer_id=buyer_id,
             name=request.name,
@@ -157,13 +212,21 @@ class TaskService:
             validation_row_count=len(request.validation.labels),
             group_names=group_names,
             created_at=created_at,
-            expires_at=created_at + self._lifetime_seconds,
-            label_groups=label_groups,
+            expires_at=created_at + self._config.task_lifetime_seconds,
+            label_groups=await self._resolve_label_groups(request),
             positive_label=None if request.positive_label is None else str(request.positive_label),
             specificity=request.specificity,
         )
-        task = await self._task_store.save_task(task, encoded_request)
-        return self._cache_task(CachedTask(task, file)).task
+
+    def _acquire_slot(
+        self, buyer_id: str, split: SplitRequest
+    ) -> AbstractAsyncContextManager[None]:
+        return self._large_task_slots.acquire_slot(buyer_id) if split.is_large else nullcontext()
+
+    async def _load_request(self, task: Task) -> SplitRequest:
+        await self._schemas.require_schema()
+        request = decode_task_request(await self._task_store.get_request(task))
+        return await asyncio.to_thread(SplitRequest.from_request, request)
 
     async def _resolve_label_groups(self, request: TaskRequest) -> dict[str, list[str]] | None:
         if request.label_groups is None:
@@ -184,15 +247,24 @@ class TaskService:
 
     async def _restore_task(self, buyer_id: str, task_id: str) -> CachedTask:
         task = await self.get_task(buyer_id, task_id)
-        await self._schemas.require_schema()
-        encoded_request = await self._task_store.get_request(task)
-        request = decode_task_request(encoded_request)
-        file, _ = await self._preparer.prepare_task(buyer_id, request, encoded_request)
+        split = await self._load_request(task)
+        async with self._acquire_slot(buyer_id, split):
+            upload = await self._loader.load_upload(buyer_id, split)
+            file = await self._preparer.prepare_task(buyer_id, split, upload)
         return self._cache_task(CachedTask(task, file))
 
     def _cache_task(self, cached: CachedTask) -> CachedTask:
         self._cached_tasks[build_task_key(cached.task.buyer_id, cached.task.task_id)] = cached
         return cached
+
+    def _check_feature_bytes(self, request: TaskRequest) -> None:
+        validation_bytes = 4 * request.validation.count_values()
+        task_bytes = 4 * request.train.count_values() + validation_bytes
+        for name, byte_count, max_bytes in (
+            ("validation", validation_bytes, self._config.max_upload_bytes),
+            ("train and validation", task_bytes, self._config.max_task_bytes),
+        ):
+            require_at_most(f"the byte count of {name} as float32", byte_count, max_bytes)
 
     def _check_validation_size(self, row_count: int) -> None:
         """Refuse a set so small that its gain would reveal a model's individual predictions."""

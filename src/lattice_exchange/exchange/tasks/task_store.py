@@ -1,6 +1,7 @@
 """Durable storage of tasks. A task expires and is purged, unless one of its quotes is sold."""
 
 import asyncio
+from collections.abc import Sequence
 from functools import partial
 
 import msgspec
@@ -8,14 +9,21 @@ import msgspec
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
+from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Put
+from lattice_exchange.store.base import Document, Put, Store
 from lattice_exchange.store.blobs import MANIFEST_PREFIX, get_blob, put_blob
 
 # It is followed by the key of a sold document that no backup had. A restore has reported that loss.
 LOST_PREFIX = "lost/"
+
+
+class StoredTask(Task, frozen=True):
+    """The document of a task, which also lists the chunks that its request names."""
+
+    chunk_hashes: tuple[str, ...] = ()
 
 
 class TaskStore:
@@ -27,6 +35,7 @@ class TaskStore:
 
     def __init__(self, get_store: StoreLookup, purge_delay_seconds: float) -> None:
         self._get_store = get_store
+        self._chunks = ChunkStore(get_store)
         self._purge_delay_seconds = purge_delay_seconds
         self._request_reads: KeyedTasks[bytes | None] = KeyedTasks("task request read")
 
@@ -55,16 +64,37 @@ class TaskStore:
             raise build_not_found_error(task.buyer_id, task.task_id)
         return encoded_request
 
-    async def save_task(self, task: Task, encoded_request: bytes) -> Task:
-        """Store `task` if it is new, is retained, or replaces an expired one. Return the winner."""
+    async def save_task(
+        self, task: Task, encoded_request: bytes, chunk_hashes: Sequence[str] = ()
+    ) -> Task:
+        """Call `save_request`, and then `commit_task`."""
+        task = await self.save_request(task, encoded_request, chunk_hashes)
+        return await self.commit_task(task, chunk_hashes)
+
+    async def save_request(
+        self, task: Task, encoded_request: bytes, chunk_hashes: Sequence[str]
+    ) -> Task:
+        """Keep the request and its stored chunks as long as the returned version of `task`."""
         store = await self._get_store(task.buyer_id)
         key = build_task_key(task.buyer_id, task.task_id)
         if task.expires_at is not None and await store.get_document(LOST_PREFIX + key):
             task = msgspec.structs.replace(task, expires_at=None)
-        purge_at = task.expires_at and task.expires_at + self._purge_delay_seconds
+        purge_at = self._compute_purge_time(task)
+        await self._chunks.extend_chunks(task.buyer_id, chunk_hashes, purge_at)
         await put_blob(store, build_request_key(task), encoded_request, expires_at=purge_at)
-        history_key = _build_history_key(task)
-        while True:
+        return task
+
+    async def commit_task(self, task: Task, chunk_hashes: Sequence[str]) -> Task:
+        """Store `task` if it is new, is retained, or replaces an expired one. Return the winner."""
+        store = await self._get_store(task.buyer_id)
+        key, purge_at = build_task_key(task.buyer_id, task.task_id), self._compute_purge_time(task)
+        document: Document | None = None
+        stored: Task | None = None
+        while not await store.write_documents(
+            _build_puts(task, chunk_hashes, purge_at),
+            list({_build_history_key(stored or task)} - {_build_history_key(task)}),
+            expected_revisions={key: document.revision if document else None},
+        ):
             document = await store.get_document(key)
             stored = None if document is None else document.decode(Task)
             if stored and (
@@ -73,46 +103,62 @@ class TaskStore:
                 return stored
             if stored:  # Only `update_spelling` changes it.
                 task = msgspec.structs.replace(task, **stored.get_spelling()._asdict())
-            value = msgspec.msgpack.encode(task)
-            if await store.write_documents(
-                [Put(key, value, purge_at), Put(history_key, value, purge_at)],
-                list({_build_history_key(stored or task)} - {history_key}),
-                expected_revisions={key: None if document is None else document.revision},
-            ):
-                return task
+        return task
 
     async def update_spelling(self, buyer_id: str, task_id: str, spelling: TaskSpelling) -> Task:
         """Set the `spelling` of a stored task, and return the task."""
         store, key = await self._get_store(buyer_id), build_task_key(buyer_id, task_id)
         while (document := await store.get_document(key)) is not None:
             task = msgspec.structs.replace(document.decode(Task), **spelling._asdict())
-            value = msgspec.msgpack.encode(task)
-            puts = [Put(x, value, document.expires_at) for x in (key, _build_history_key(task))]
+            puts = _build_puts(task, document.decode(StoredTask).chunk_hashes, document.expires_at)
             if await store.write_documents(puts, [], expected_revisions={key: document.revision}):
                 break
         return await self.get_task(buyer_id, task_id)
 
     async def retain_task(self, buyer_id: str, task_id: str) -> None:
         """Keep the task permanently, because the delivery of a purchase needs it."""
-        task = await self.get_task(buyer_id, task_id)
-        if task.expires_at is not None:
+        store = await self._get_store(buyer_id)
+        if (document := await store.get_document(build_task_key(buyer_id, task_id))) is None:
+            raise build_not_found_error(buyer_id, task_id)
+        if (task := document.decode(Task)).expires_at is not None:
             retained = msgspec.structs.replace(task, expires_at=None)
-            await self.save_task(retained, await self.get_request(task))
+            chunk_hashes = document.decode(StoredTask).chunk_hashes
+            await self.save_task(retained, await self.get_request(task), chunk_hashes)
 
     async def repair_incomplete_tasks(self, buyer_id: str) -> None:
-        """Give a task that lost its request another version's copy, or delete it for an upload."""
+        """Complete each task from what the store has, or else delete it for another upload."""
         store = await self._get_store(buyer_id)
         async for document in store.iterate_documents(build_task_key(buyer_id, "")):
-            key = build_request_key(task := document.decode(Task))
-            if await get_blob(store, key) is not None:
-                continue
-            copies = await store.scan_documents(f"{MANIFEST_PREFIX}{document.key}/", limit=1)
-            if copies and (
-                request := await get_blob(store, copies[0].key.removeprefix(MANIFEST_PREFIX))
-            ):
-                await put_blob(store, key, request, expires_at=document.expires_at)
-            else:
+            task = document.decode(StoredTask)
+            try:
+                await _repair_request(store, task, document.expires_at)
+                await self._chunks.extend_chunks(buyer_id, task.chunk_hashes, document.expires_at)
+            except LatticeError as error:
+                if error.code is not ErrorCode.NOT_FOUND:
+                    raise
                 await store.write_documents(deletes=[document.key, _build_history_key(task)])
+
+    def _compute_purge_time(self, task: Task) -> float | None:
+        return task.expires_at and task.expires_at + self._purge_delay_seconds
+
+
+async def _repair_request(store: Store, task: Task, purge_at: float | None) -> None:
+    """Give a task that lost its request another version's copy, or raise `not_found`."""
+    if await get_blob(store, key := build_request_key(task)) is not None:
+        return
+    prefix = f"{MANIFEST_PREFIX}{build_task_key(task.buyer_id, task.task_id)}/"
+    for copy in await store.scan_documents(prefix, limit=1):
+        if request := await get_blob(store, copy.key.removeprefix(MANIFEST_PREFIX)):
+            return await put_blob(store, key, request, expires_at=purge_at)
+    raise build_not_found_error(task.buyer_id, task.task_id)
+
+
+def _build_puts(task: Task, chunk_hashes: Sequence[str], purge_at: float | None) -> list[Put]:
+    stored = StoredTask(**msgspec.structs.asdict(task), chunk_hashes=tuple(chunk_hashes))
+    return [
+        Put(build_task_key(task.buyer_id, task.task_id), msgspec.msgpack.encode(stored), purge_at),
+        Put(_build_history_key(task), msgspec.msgpack.encode(task), purge_at),
+    ]
 
 
 def is_expired(task: Task, market_time: float) -> bool:

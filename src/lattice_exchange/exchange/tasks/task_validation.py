@@ -14,6 +14,7 @@ from lattice_exchange.exchange.tasks.row_overlap import require_distinct_rows
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.chunks import ChunkReader
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec, OperatingPoint
 from lattice_exchange.valuation.types import TaskData
@@ -48,7 +49,10 @@ class _TaskLabels:
 
 
 def decode_task(
-    request: TaskRequest, input_width: int, class_names: Sequence[str]
+    request: TaskRequest,
+    input_width: int,
+    class_names: Sequence[str],
+    read_chunk: ChunkReader | None = None,
 ) -> tuple[TaskData, list[str]]:
     """Return the data of the untrusted `request`, and its subgroup names by group index.
 
@@ -57,7 +61,9 @@ def decode_task(
     labels = _TaskLabels.from_request(request, class_names)
 
     def decode_rows(dataset: Dataset, parameter: str) -> tuple[FloatArray, IntArray]:
-        features, indices = decode_dataset(dataset, parameter, input_width, labels.accepted_names)
+        features, indices = decode_dataset(
+            dataset, parameter, input_width, labels.accepted_names, read_chunk
+        )
         return features, labels.task_classes[indices]
 
     train = decode_rows(request.train, "train")

@@ -149,6 +149,11 @@ def read_verified_content(path: FilePath) -> bytes:
     return content
 
 
+def read_object(path: FilePath) -> Any:
+    """Like `load_object`, but from a copy in memory, which no later damage can change."""
+    return decode_content(memoryview(read_verified_content(path))[: -_CHECKSUM.size])
+
+
 def load_object(path: FilePath) -> Any:
     """Load the value in `path`. Its contiguous arrays are read-only views of the mapped file.
 

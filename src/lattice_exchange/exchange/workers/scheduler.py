@@ -1,13 +1,13 @@
 """Fair queueing: decides which job an idle worker runs next.
 
-A flow is a buyer's valuations, bulk valuations or uploads, or one function of the node's own work.
+A flow is a buyer's valuations or bulk valuations, or one function of the node's own work.
 Urgent flows go first. Flows within their burst allowance follow in order of arrival,
 which spreads the delay of a burst evenly, and then the flow that has had the least worker time.
 Equal shares would still let one buyer's flood keep every worker busy, which slows all jobs. So a
 buyer that asks for more than all workers is throttled: it has no allowance, and leaves workers idle
 for the others' bursts.
 
-A job cannot be preempted, so long ones never get every worker. They are uploads, background work,
+A job cannot be preempted, so long ones never get every worker. They are background work,
 and the valuations of a task whose last ones were slow. The scheduler does no I/O and is given the
 time.
 """
@@ -21,7 +21,7 @@ from typing import Generic, Literal, TypeVar
 from cachetools import LRUCache
 
 PayloadT = TypeVar("PayloadT")
-JobKind = Literal["urgent", "valuation", "bulk", "upload", "background"]
+JobKind = Literal["urgent", "valuation", "bulk", "background"]
 CostClass = Literal["short", "slow", "unmeasured"]
 
 # Valuators that a worker keeps. Each holds a few MB, and takes about 1 ms to build.
@@ -37,10 +37,8 @@ BURST_ALLOWANCE_SECONDS = 2.0
 # Above the first search of an ordinary task on a node with cold caches.
 SLOW_VALUATION_SECONDS = 4.0
 _MAX_COST_KEY_COUNT = 16_384
-_LONG_JOB_KINDS: tuple[JobKind, ...] = ("upload", "background")
-# Jobs are ordered as if they had arrived this much later. Quotes wait for the uploads of their
-# tasks, and a burst of quotes may overtake the less urgent work.
-ARRIVAL_OFFSET_SECONDS: dict[JobKind, float] = {"upload": -2.0, "bulk": 2.0, "background": 2.0}
+# Jobs are ordered as if they had arrived this much later, so that a burst of quotes overtakes them.
+ARRIVAL_OFFSET_SECONDS: dict[JobKind, float] = {"bulk": 2.0, "background": 2.0}
 _SMOOTHING_FACTOR = 0.02
 _FLOW_SMOOTHING_FACTOR = 0.1
 
@@ -237,7 +235,7 @@ class Scheduler(Generic[PayloadT]):
 
     def _find_startable_job(self, flow: _Flow[PayloadT], now: float) -> Job[PayloadT] | None:
         """Return the first job of `flow` that the limits on long jobs let start."""
-        if flow.kind in _LONG_JOB_KINDS:
+        if flow.kind == "background":
             is_first = self._running_job_counts[flow.kind] == 0
             is_reserved = now - self._last_valuation_at < RESERVATION_SECONDS
             return flow.jobs[0] if is_first or self._count_long_job_slots(is_reserved) > 0 else None
@@ -264,7 +262,7 @@ class Scheduler(Generic[PayloadT]):
 
     def _count_long_job_slots(self, is_reserved: bool) -> int:
         max_count = self._worker_count // 2 if is_reserved else self._worker_count - 1
-        running_count = sum(self._running_job_counts[kind] for kind in _LONG_JOB_KINDS)
+        running_count = self._running_job_counts["background"]
         return max_count - running_count - self._running_cost_counts["slow"]
 
     def _classify_job(self, job: Job[PayloadT]) -> CostClass:

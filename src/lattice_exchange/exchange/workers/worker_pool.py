@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import (
     AbstractAsyncContextManager,
+    ExitStack,
     aclosing,
     asynccontextmanager,
     closing,
@@ -25,8 +26,8 @@ from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.fair_slots import FairSlots
 from lattice_exchange.exchange.workers.fork_server import ForkServer
-from lattice_exchange.exchange.workers.low_priority_workers import LowPriorityWorkers
 from lattice_exchange.exchange.workers.scheduler import Job, JobKind, Scheduler
+from lattice_exchange.exchange.workers.temporary_workers import TemporaryWorkers
 from lattice_exchange.exchange.workers.worker_process import (
     CALL_TIMEOUT_SECONDS,
     WorkerExitedError,
@@ -44,6 +45,7 @@ ResultT = TypeVar("ResultT")
 
 # With more workers than cores, the node's event loop must not wait for a core.
 _NICE_INCREMENT = 5
+_LOW_PRIORITY_NICE_INCREMENT = 19
 # One exit may be an accident. A second one, of a new worker, is the job's fault.
 _MAX_EXIT_COUNT = 2
 _RESTART_DELAY_SECONDS = 1.0
@@ -54,9 +56,12 @@ _SHEDDING_FACTOR = 4
 _RETRY_AFTER_SECONDS = 1.0
 # From this size on, one job can hold a worker for seconds.
 LARGE_VALIDATION_ROW_COUNT = 25_000
+MAX_LARGE_UPLOAD_JOB_COUNT = 4
 _WORKERS_PER_LOW_PRIORITY_WORKER = 4
 # A separate worker's result cache is sized by validation rows, and must also hold models.
 _MIN_CACHED_ROW_COUNT = 8_192
+# The jobs on an upload cache no results, so their workers get the smallest cache.
+_UPLOAD_CACHED_ROW_COUNT = 16
 
 _logger = structlog.get_logger()
 
@@ -81,9 +86,15 @@ class WorkerPool:
         self._idle_workers: dict[int, asyncio.Future[Job[_Call]]] = {}
         self._pending_request_counts: Counter[tuple[str, bool]] = Counter()
         self._started_worker_indices: set[int] = set()
-        self._low_priority_workers: LowPriorityWorkers | None = None
-        self._idle_priority_workers: LowPriorityWorkers | None = None
+        self._low_priority_workers: TemporaryWorkers | None = None
+        self._idle_priority_workers: TemporaryWorkers | None = None
         self.idle_priority_slots = FairSlots(worker_count)
+        # Both are indexed by `is_large`.
+        self._upload_slots = (
+            FairSlots(worker_count),
+            FairSlots(min(worker_count, MAX_LARGE_UPLOAD_JOB_COUNT)),
+        )
+        self._upload_workers: list[TemporaryWorkers] = []
         metrics.queued_jobs.set_function(self.count_queued_jobs)
 
     @asynccontextmanager
@@ -93,10 +104,22 @@ class WorkerPool:
         low_priority_count = max(1, self.worker_count // _WORKERS_PER_LOW_PRIORITY_WORKER)
         async with aclosing(ForkServer(setup.function)) as server:
             start_worker = partial(server.start_worker, setup.descriptors, _NICE_INCREMENT)
-            self._low_priority_workers = LowPriorityWorkers(server, low_priority_count)
-            max_count = self.idle_priority_slots.max_running_count
-            self._idle_priority_workers = LowPriorityWorkers(server, max_count)
-            with closing(self._low_priority_workers), closing(self._idle_priority_workers):
+            with ExitStack() as stack:
+
+                def create_workers(
+                    count: int, nice_increment: int = _LOW_PRIORITY_NICE_INCREMENT
+                ) -> TemporaryWorkers:
+                    workers = TemporaryWorkers(server, count, nice_increment)
+                    return stack.enter_context(closing(workers))
+
+                self._low_priority_workers = create_workers(low_priority_count)
+                self._idle_priority_workers = create_workers(
+                    self.idle_priority_slots.max_running_count
+                )
+                self._upload_workers = [
+                    create_workers(self._upload_slots[False].max_running_count, _NICE_INCREMENT),
+                    create_workers(self._upload_slots[True].max_running_count),
+                ]
                 async with self.supervise_workers(start_worker):
                     yield
 
@@ -174,13 +197,13 @@ class WorkerPool:
     async def run_for_buyer(
         self,
         buyer_id: str,
-        affinity_key: str | None,
+        affinity_key: str,
         function: Callable[[*ArgumentsT], ResultT],
         *arguments: *ArgumentsT,
         validation_row_count: int = 0,
         is_bulk: bool = False,
     ) -> ResultT:
-        """Run a valuation of the task `affinity_key`, or the work on an upload if it is None.
+        """Run a valuation of the task `affinity_key`.
 
         A valuation that `is_bulk` is one of a request's many. It yields to the buyer's others.
         """
@@ -192,11 +215,39 @@ class WorkerPool:
                 affinity_key,
                 validation_row_count,
             )
-            result = await self._run_separately("large", acquire_worker, function, arguments)
+            result = await self._run_separately("large_", acquire_worker, function, arguments)
         else:
-            kind: JobKind = "upload" if affinity_key is None else "bulk" if is_bulk else "valuation"
+            kind: JobKind = "bulk" if is_bulk else "valuation"
             flow_id = buyer_id if kind == "valuation" else f"{kind}/{buyer_id}"
             result = await self._submit_job(function, arguments, flow_id, kind, affinity_key)
+        return result
+
+    async def run_upload_job(
+        self,
+        buyer_id: str,
+        function: Callable[[*ArgumentsT], ResultT],
+        *arguments: *ArgumentsT,
+        is_large: bool = False,
+    ) -> ResultT:
+        """Run a step of a task's preparation in a separate worker, so that no valuation waits.
+
+        The kernel shares the cores between both. A job that `is_large` has the lowest priority,
+        and its worker then exits to free its memory. Cancelling the call kills the worker.
+        """
+        if not self._upload_workers:
+            raise LatticeError(ErrorCode.UNAVAILABLE, "the node has not started its workers")
+        workers, key = self._upload_workers[is_large], None if is_large else "upload"
+
+        @asynccontextmanager
+        async def acquire_worker() -> AsyncIterator[WorkerProcess]:
+            async with (
+                self._upload_slots[is_large].acquire_slot(buyer_id),
+                workers.acquire_worker(buyer_id, key, _UPLOAD_CACHED_ROW_COUNT) as worker,
+            ):
+                yield worker
+
+        prefix = "large_" if is_large else ""
+        result: ResultT = await self._run_separately(prefix, acquire_worker, function, arguments)
         return result
 
     async def run_at_idle_priority(
@@ -221,7 +272,7 @@ class WorkerPool:
                 await worker.call_function(_set_idle_priority, ())
                 yield worker
 
-        result: ResultT = await self._run_separately("idle", acquire_worker, function, arguments)
+        result: ResultT = await self._run_separately("idle_", acquire_worker, function, arguments)
         return result
 
     async def _run_separately(
@@ -240,13 +291,15 @@ class WorkerPool:
                     outcome = await worker.call_function(function, arguments)
                 break
             except WorkerExitedError as error:
-                if started_at is None or isinstance(error, WorkerUnusableError):
-                    raise LatticeError(ErrorCode.UNAVAILABLE, "a worker was unusable") from None
                 exit_count += 1
+                if started_at is None or (
+                    isinstance(error, WorkerUnusableError) and exit_count >= _MAX_EXIT_COUNT
+                ):
+                    raise LatticeError(ErrorCode.UNAVAILABLE, "a worker was unusable") from None
                 if crash := _build_crash_error(error, function, exit_count):
                     raise crash from None
         self._metrics.record_job(
-            f"{metric_prefix}_{function.__name__}",
+            f"{metric_prefix}{function.__name__}",
             started_at - queued_at,
             time.monotonic() - started_at,
         )

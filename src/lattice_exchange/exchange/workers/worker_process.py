@@ -79,7 +79,7 @@ class WorkerProcess:
     async def call_function(self, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         """Return `function(*arguments)`, or the `LatticeError` that it raised."""
         request = pickle.dumps((function, arguments), protocol=pickle.HIGHEST_PROTOCOL)
-        if self._reader.at_eof():
+        if self.has_exited():
             raise WorkerUnusableError
         oom_kill_count = _read_recent_oom_kill_count()
         try:
@@ -99,6 +99,10 @@ class WorkerProcess:
         if isinstance(outcome := pickle.loads(response), MemoryError):
             raise WorkerMemoryError
         return outcome
+
+    def has_exited(self) -> bool:
+        """Return whether the process has closed its connection."""
+        return self._reader.at_eof()
 
     def stop(self) -> None:
         """Kill the process. Its parent reaps it."""

@@ -1,5 +1,6 @@
 """The ranges within which a task's arithmetic is sound in float32."""
 
+import math
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -22,6 +23,8 @@ L2_PENALTY_RANGES: dict[ModelKind, tuple[float, float]] = {
 _MAX_INPUT_MAGNITUDE = 1e4
 # Larger features overflow a float32 sum of squares.
 _MAX_FEATURE_MAGNITUDE = 1e15
+# The centered copy of a block fits in a core's cache.
+_BLOCK_VALUE_COUNT = 2**19
 
 
 class ValidatedTask(NamedTuple):
@@ -80,7 +83,8 @@ def _project_set(
             ErrorCode.NUMERICAL_FAILURE,
             f"{name} has a magnitude over {_MAX_FEATURE_MAGNITUDE:g} in feature {index + 1}",
         )
-    inputs = context.project_features(features)
+    blocks = np.array_split(features, math.ceil(features.size / _BLOCK_VALUE_COUNT))
+    inputs = np.concatenate(list(map(context.project_features, blocks)))
     if not np.abs(inputs).max() <= _MAX_INPUT_MAGNITUDE:
         raise LatticeError(
             ErrorCode.NUMERICAL_FAILURE,

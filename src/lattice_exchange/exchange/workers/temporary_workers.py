@@ -1,8 +1,8 @@
-"""Temporary workers for the tasks whose jobs are too long to share the pool's.
+"""Temporary workers for the jobs that are too long to share the pool's.
 
-A job of 200,000 validation rows runs for many seconds, and one search writes more results than a
-small node's cache holds. So each of these workers has the lowest priority and a result cache of its
-own, and is killed when its caller leaves.
+The pool cannot preempt a job, but the kernel preempts a process. Each of these workers is killed
+when its caller leaves. It has a result cache of its own, because one search of 200,000 validation
+rows writes more results than a small node's cache holds.
 """
 
 import asyncio
@@ -16,16 +16,16 @@ from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
 from lattice_exchange.exchange.workers.worker_process import WorkerProcess
 
 IDLE_TIMEOUT_SECONDS = 60.0
-_NICE_INCREMENT = 19
 # Holds the results for the shortlist of one search.
 _CACHE_BYTES_PER_ROW = 4_096
 
 
-class LowPriorityWorkers:
-    """At most `worker_count` processes, each for one task. Waiting buyers take turns."""
+class TemporaryWorkers:
+    """At most `worker_count` processes, each for one `task_key`. Waiting buyers take turns."""
 
-    def __init__(self, fork_server: ForkServer, worker_count: int) -> None:
+    def __init__(self, fork_server: ForkServer, worker_count: int, nice_increment: int) -> None:
         self._fork_server = fork_server
+        self._nice_increment = nice_increment
         self._unused_count = worker_count
         self._slots = asyncio.Semaphore(worker_count)
         self._buyer_slots = defaultdict[str, asyncio.Semaphore](
@@ -37,7 +37,7 @@ class LowPriorityWorkers:
     async def acquire_worker(
         self, buyer_id: str, task_key: str | None, validation_row_count: int
     ) -> AsyncIterator[WorkerProcess]:
-        """Yield a worker for `task_key`, or for one job on an upload if that is None."""
+        """Yield a worker for `task_key`, or for one job if that is None."""
         async with self._buyer_slots[buyer_id], self._slots:
             self._unused_count -= 1
             try:
@@ -61,8 +61,9 @@ class LowPriorityWorkers:
             self._stop_idle_worker(worker)
 
     def _take_idle_worker(self, task_key: str | None) -> WorkerProcess | None:
-        for worker, (key, timer) in self._idle_workers.items():
-            if key == task_key:
+        """Prefer the most recently used worker, so that the others time out."""
+        for worker, (key, timer) in reversed(self._idle_workers.items()):
+            if key == task_key and not worker.has_exited():
                 timer.cancel()
                 del self._idle_workers[worker]
                 return worker
@@ -72,7 +73,7 @@ class LowPriorityWorkers:
         if len(self._idle_workers) > self._unused_count:
             self._stop_idle_worker(next(iter(self._idle_workers)))
         with create_cache_memory(cache_bytes) as memory:
-            return await self._fork_server.start_worker([memory.fileno()], _NICE_INCREMENT)
+            return await self._fork_server.start_worker([memory.fileno()], self._nice_increment)
 
     def _stop_idle_worker(self, worker: WorkerProcess) -> None:
         self._idle_workers.pop(worker)[1].cancel()

@@ -1,0 +1,94 @@
+"""Uploads in chunks, each with its own retries. A repeated upload sends only the missing ones."""
+
+import time
+from collections.abc import Iterable, Iterator
+from concurrent import futures
+from contextlib import contextmanager
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from lattice_exchange.client.messages import Query, encode_request, predict_task_id
+from lattice_exchange.client.transport import Transport
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import Chunk, ChunkList, Dataset, StoredChunk, decode_features
+from lattice_exchange.protocol.api_quotes import Task, TaskRequest
+from lattice_exchange.protocol.chunks import split_request
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+# Concurrent chunks hide each one's round trips. On a slow link, many would each fall below the
+# exchange's minimum rate.
+_MIN_WINDOW_SIZE, _MAX_WINDOW_SIZE = 2, 8
+_SLOW_CHUNK_SECONDS = 5.0
+
+
+def upload_chunks(
+    transport: Transport,
+    route: api_routes.Route[StoredChunk],
+    chunks: Iterable[memoryview],
+    query: Query | None = None,
+    task_id: str | None = None,
+) -> None:
+    """Send `chunks` to `route`, a few at a time, preferably at the node of `task_id`."""
+    start_times: dict[futures.Future[bytes], float] = {}
+    window_size, remaining = _MIN_WINDOW_SIZE, iter(chunks)
+    try:
+        while True:
+            while len(start_times) < window_size and (content := next(remaining, None)):
+                request = encode_request(route, Chunk(bytes(content)), query or {}, {}, task_id)
+                start_times[transport.submit_request(request)] = time.monotonic()
+            if not start_times:
+                return
+            for future in futures.wait(start_times, return_when=futures.FIRST_COMPLETED).done:
+                future.result()
+                is_slow = time.monotonic() - start_times.pop(future) > _SLOW_CHUNK_SECONDS
+                window_size = _MIN_WINDOW_SIZE if is_slow else _MAX_WINDOW_SIZE
+    finally:
+        for future in start_times:
+            future.cancel()
+
+
+def upload_task(transport: Transport, request: TaskRequest, query: Query) -> Task:
+    """Send the chunks of `request` that the exchange lacks, and create the task."""
+    chunked_request, chunks = split_request(request)
+    task_id = predict_task_id(chunked_request, chunks.__getitem__)
+
+    def send_chunks(chunk_query: Query) -> bool:
+        """Return False if the exchange lacks the routes, because it has not been upgraded yet."""
+        route, hashes = api_routes.FIND_MISSING_CHUNKS, ChunkList(list(chunks))
+        with _suppress_error(ErrorCode.NOT_FOUND):
+            missing = transport.call_route(route, hashes, affinity_key=task_id)
+            contents = (chunks[chunk_hash] for chunk_hash in missing.chunk_hashes)
+            upload_chunks(transport, api_routes.UPLOAD_TASK_CHUNK, contents, chunk_query, task_id)
+            return True
+        return False
+
+    def create_task(body: TaskRequest) -> Task:
+        route, task_query = api_routes.CREATE_TASK, {**query, "allow_pending": "true"}
+        while True:
+            with _suppress_error(ErrorCode.TASK_PENDING):
+                return transport.call_route(route, body, query=task_query, affinity_key=task_id)
+
+    if not (chunks and send_chunks({"write_behind": "true"})):
+        train, validation = map(_convert_to_float32, (request.train, request.validation))
+        return create_task(replace(request, train=train, validation=validation))
+    with _suppress_error(ErrorCode.NOT_FOUND):
+        return create_task(chunked_request)
+    # The node has changed or restarted before it stored a chunk.
+    send_chunks({})
+    return create_task(chunked_request)
+
+
+def _convert_to_float32(dataset: Dataset) -> Dataset:
+    if not dataset.dtype:
+        return dataset
+    return replace(dataset, features=decode_features(dataset, "dataset").tobytes(), dtype=UNSET)
+
+
+@contextmanager
+def _suppress_error(code: ErrorCode) -> Iterator[None]:
+    try:
+        yield
+    except LatticeError as error:
+        if error.code is not code:
+            raise

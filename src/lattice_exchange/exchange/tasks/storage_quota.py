@@ -1,0 +1,70 @@
+"""The limit on the bytes that a buyer uploads within one lifetime of a task."""
+
+import asyncio
+import math
+from collections import Counter, defaultdict
+from functools import partial
+
+import msgspec
+
+from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import MarketClock
+
+BYTES_PER_DAILY_TASK = 2**30
+MIN_LIMIT_BYTES = 2**32
+# A node charges this much ahead, so that most chunks need no write of the usage.
+_PREPAID_BYTES = 2**25
+_PERIOD_COUNT = 30
+
+
+class _StorageUsage(msgspec.Struct, frozen=True):
+    """The charged bytes, by the time at which they stop counting."""
+
+    bytes_by_expiry: dict[float, int] = {}
+    format_version: int = 1
+
+
+class StorageQuota:
+    """Counts each buyer's uploaded bytes in the store, for `retention_seconds`."""
+
+    def __init__(
+        self,
+        get_store: StoreLookup,
+        directory: Directory,
+        retention_seconds: float,
+        clock: MarketClock,
+    ) -> None:
+        self._get_store = get_store
+        self._directory = directory
+        self._retention_seconds = retention_seconds
+        self._clock = clock
+        self._prepaid_bytes: Counter[str] = Counter()
+        self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+
+    async def charge_bytes(self, buyer_id: str, byte_count: int) -> None:
+        """Count `byte_count` before they are stored, or raise `limit_exceeded`."""
+        async with self._locks[buyer_id]:
+            if self._prepaid_bytes[buyer_id] < byte_count:
+                store, charged_bytes = await self._get_store(buyer_id), byte_count + _PREPAID_BYTES
+                add_bytes = partial(self._add_bytes, buyer_id, charged_bytes)
+                await store.update_object(f"task-storage/{buyer_id}", _StorageUsage, add_bytes)
+                self._prepaid_bytes[buyer_id] += charged_bytes
+            self._prepaid_bytes[buyer_id] -= byte_count
+
+    def _add_bytes(
+        self, buyer_id: str, byte_count: int, usage: _StorageUsage | None
+    ) -> _StorageUsage:
+        now, period_seconds = self._clock(), self._retention_seconds / _PERIOD_COUNT
+        stored = (usage or _StorageUsage()).bytes_by_expiry
+        counts = Counter({expiry: count for expiry, count in stored.items() if expiry > now})
+        counts[(math.ceil(now / period_seconds) + _PERIOD_COUNT) * period_seconds] += byte_count
+        tasks_per_day = self._directory.get_quota(buyer_id).tasks_per_day
+        if counts.total() > (limit := max(MIN_LIMIT_BYTES, BYTES_PER_DAILY_TASK * tasks_per_day)):
+            raise LatticeError(
+                ErrorCode.LIMIT_EXCEEDED,
+                f"buyer {buyer_id} has reached the limit of {limit:,} uploaded bytes that "
+                f"{tasks_per_day=} allows; an upload counts until it expires",
+            )
+        return _StorageUsage(dict(counts))

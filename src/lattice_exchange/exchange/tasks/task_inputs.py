@@ -1,0 +1,80 @@
+"""Turns a request into the files that workers read, whether its features are inline or chunks."""
+
+import asyncio
+import hashlib
+from dataclasses import dataclass
+from pickle import PickleBuffer
+from typing import Self
+
+import msgspec
+
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
+from lattice_exchange.exchange.tasks.task_jobs import TaskUpload
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
+from lattice_exchange.exchange.workers.worker_pool import LARGE_VALIDATION_ROW_COUNT
+from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
+from lattice_exchange.protocol.chunks import split_request
+
+LARGE_TASK_VALUE_COUNT = 2**25
+LARGE_TRAINING_ROW_COUNT = 50_000
+
+
+@dataclass(frozen=True)
+class SplitRequest:
+    """A request in its stored form, in which large features are the hashes of chunks.
+
+    Attributes:
+        inline_chunks: The chunks of the features that arrived inside the request, by hash.
+        training_hash: Equal for the requests that train the same networks.
+    """
+
+    request: TaskRequest
+    inline_chunks: dict[str, memoryview]
+    encoded_request: bytes
+    request_hash: str
+    training_hash: str
+
+    @classmethod
+    def from_request(cls, request: TaskRequest) -> Self:
+        """Split and hash `request`, which takes too long for an event loop."""
+        request, inline_chunks = split_request(request)
+        model = request.model.get_nearest_fast_model()
+        training = msgspec.msgpack.encode([request.train, request.label_groups, model])
+        encoded_request = encode_task_request(request)
+        hashes = (hashlib.sha256(content).hexdigest() for content in (encoded_request, training))
+        return cls(request, inline_chunks, encoded_request, *hashes)
+
+    @property
+    def is_large(self) -> bool:
+        """Whether the task is prepared at the lowest priority, and with few others."""
+        train, validation = self.request.train, self.request.validation
+        return (
+            train.count_values() + validation.count_values() >= LARGE_TASK_VALUE_COUNT
+            or len(train.labels) >= LARGE_TRAINING_ROW_COUNT
+            or len(validation.labels) >= LARGE_VALIDATION_ROW_COUNT
+        )
+
+
+@dataclass(frozen=True)
+class UploadLoader:
+    """Writes a request's files, and fetches the chunks that this node lacks."""
+
+    schemas: SchemaRegistry
+    market_cache: MarketCache
+    chunks: ChunkCache
+    cache_directory: CacheDirectory
+
+    async def load_upload(self, buyer_id: str, split: SplitRequest) -> TaskUpload:
+        """Return the files of `split`, or raise `not_found` if the buyer lacks a chunk."""
+        context_file = await self.market_cache.get_context_file()
+        files: dict[str, CacheFile] = {}
+        for chunk_hash, content in split.inline_chunks.items():
+            _, files[chunk_hash] = await self.chunks.cache_chunk(buyer_id, content, chunk_hash)
+        other_hashes = [x for x in split.request.list_chunk_hashes() if x not in files]
+        files |= await self.chunks.load_files(buyer_id, other_hashes)
+        request_file = self.cache_directory.allocate_file("request")
+        await asyncio.to_thread(save_object, PickleBuffer(split.encoded_request), request_file)
+        schema = self.schemas.get_schema()
+        return TaskUpload(request_file, files, context_file, schema.input_width, schema.class_names)
