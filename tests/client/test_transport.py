@@ -20,6 +20,7 @@ from lattice_exchange.client import (
     UnavailableError,
     buyer,
     connections,
+    polling,
     transport,
 )
 from lattice_exchange.client.messages import Failure, Response, decode_failure
@@ -75,6 +76,7 @@ def network(monkeypatch):
     monkeypatch.setattr(transport, "get_background_loop", lambda: network.loop)
     monkeypatch.setattr(transport, "time", network)
     monkeypatch.setattr(buyer, "time", network)
+    monkeypatch.setattr(polling, "time", network)
     monkeypatch.setattr(connections.ConnectionPool, "send_request", network.send_request)
     thread = threading.Thread(target=network.loop.run_forever)
     thread.start()
