@@ -39,6 +39,7 @@ from testing.waiting import wait_until
 def cluster(tmp_path_factory):
     settings = {"market": {"audit_timeout_seconds": 500.0}}
     directory = tmp_path_factory.mktemp("contracts")
+    settings["max_task_bytes"] = 2**28
     with create_test_cluster(directory, seller_count=4, exchange_settings=settings) as cluster:
         yield cluster
 
