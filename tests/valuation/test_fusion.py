@@ -266,3 +266,20 @@ def test_label_counts_show_how_often_a_sellers_labels_match_its_pilot(profiles):
     accuracy = np.mean(logits.argmax(axis=0) == labels)
     assert useful[:, 0].sum() / useful.sum() == pytest.approx(accuracy, abs=0.02)
     assert useless[:, 0].sum() / useless.sum() < 0.55
+
+
+@pytest.mark.parametrize("metric", ["accuracy", "balanced_accuracy"])
+def test_class_shares_of_few_validation_patients_are_shrunk_only_for_accuracy(metric):
+    patients = draw_rows(40, 8, shares=(0.1, 0.3, 0.3, 0.3))
+    views = (np.repeat(column, 10, axis=0) for column in patients)
+    task = prepare_task(CONTEXT, TaskData(*draw_rows(600, 2), *views, LOGISTIC, metric))
+
+    def measure_accuracy(design_effect):
+        changed_task = dataclasses.replace(task, design_effect=design_effect)
+        task_fusion = TaskFusion(changed_task, LocalResultCache())
+        layers = build_fused_layers(CONTEXT.transform, task_fusion, task_fusion.fuse_sellers([]))
+        return 100 * np.mean(compute_logits(layers, TEST[0]).argmax(axis=1) == TEST[1])
+
+    gain = measure_accuracy(task.design_effect) - measure_accuracy(1.0)
+
+    assert gain > 1 if metric == "accuracy" else gain == 0

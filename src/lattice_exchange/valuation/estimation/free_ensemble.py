@@ -9,6 +9,10 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.fusion import FreeFit, fit_free_models
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
+# The validation rows' class counts get this many pseudocounts for each class and each unit of design
+# effect above 1, up to this share of the rows (journal/pilot-budget.md).
+_CLASS_PSEUDOCOUNT, _MAX_PSEUDOCOUNT_SHARE = 5, 0.5
+
 
 @dataclass(frozen=True)
 class FreeEnsemble:
@@ -40,6 +44,8 @@ def fit_free_ensemble(task: PreparedTask) -> FreeEnsemble:
     logits, offsets = fit.combine_models(model_logits), fit.log_priors
     if scorer.metric == "balanced_accuracy":
         offsets = np.minimum(offsets, 0)  # Only a class that the buyer lacks has a negative entry.
+    elif scorer.metric == "accuracy":
+        offsets = _shrink_log_priors(offsets, counts.max(axis=0), task.design_effect)
     decisions, weights = logits + offsets, scorer.row_weights
     values = scorer.score_rows(compute_probabilities(decisions)[0])
     standard_error = 100 * np.linalg.norm((values - values @ weights) * weights)
@@ -47,6 +53,22 @@ def fit_free_ensemble(task: PreparedTask) -> FreeEnsemble:
     return FreeEnsemble(
         fit, logits, offsets, decisions, compute_gain(task, decisions), row_deviation
     )
+
+
+def _shrink_log_priors(
+    log_counts: FloatArray, free_counts: FloatArray, design_effect: float
+) -> FloatArray:
+    """Move the validation rows' class shares towards those of the free models' training rows.
+
+    If patients have many rows each, a few of them decide the share of a class.
+    """
+    counts = np.exp(log_counts)
+    pseudocount = min(
+        _CLASS_PSEUDOCOUNT * len(counts) * (design_effect - 1),
+        _MAX_PSEUDOCOUNT_SHARE * float(counts.sum()),
+    )
+    pseudocounts = pseudocount * free_counts[:, None] / free_counts.sum()
+    return np.asarray(log_counts + np.log1p(pseudocounts / counts), np.float32)
 
 
 def compute_gain(task: PreparedTask, logits: FloatArray) -> float:

@@ -214,8 +214,10 @@ def _plan_training(
         )
     )
     # The ratio of a gradient's signal to its noise over the whole of training: n * sqrt(rho / D),
-    # less what subsampling fails to amplify.
-    signal = math.hypot(*(x.row_count * x.sampling_rate / x.noise_multiplier for x in participants))
+    # less what subsampling fails to amplify. Averaging lowers a linear model's noise, but the
+    # participants' networks would diverge within a round of longer steps.
+    signals = [x.row_count * x.sampling_rate / x.noise_multiplier for x in participants]
+    signal = max(signals) if architecture.hidden_units else math.hypot(*signals)
     signal *= math.sqrt(step_count / (2 * architecture.parameter_count))
     step_length, clip_factor, total_decay = _tune_optimizer(architecture, signal, steps_per_round)
     digest = hashlib.sha256(f"{name}/{architecture.hidden_units}".encode()).hexdigest()
