@@ -22,7 +22,6 @@ from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.simulation.evidence import (
     PILOT_RHO,
     SellerEvidence,
-    select_enrolled_rows,
     simulate_pilot,
     simulate_sketch,
 )
@@ -157,14 +156,18 @@ class MarketSimulation:
         """Run one generation of solo pilots on `table`, from `sketch` and with the budget `rho`."""
         if not sketch.counts.any():
             return []
-        table = select_enrolled_rows(table, sketch)
         architecture = build_architecture(self.context.transform, self.context.class_count)
         if len(table) == 2:
             architecture = msgspec.structs.replace(architecture, residual_width=0)
         row_count = min(sketch.credited_row_count, len(table[1]))
         candidate = PilotCandidate(seller_id, seller_id, row_count, rho)
         return [
-            simulate_pilot(initialize_plan(self.context, plan, sketch), {seller_id: table}, random)
+            simulate_pilot(
+                initialize_plan(self.context, plan, sketch),
+                {seller_id: table},
+                random,
+                sketch=sketch,
+            )
             for plan in plan_solo_pilots(candidate, architecture)
         ]
 

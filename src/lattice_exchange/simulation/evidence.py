@@ -163,8 +163,10 @@ def simulate_pilot(
     tables: Mapping[str, Table],
     rng: np.random.Generator,
     handler: RoundHandler | None = None,
+    *,
+    sketch: ReleasedSketch | None = None,
 ) -> PilotResult:
-    """Run `plan` on `tables`, keyed by seller ID."""
+    """Run `plan` on `tables`, keyed by seller ID. Label counts omit classes that `sketch` lacks."""
     trainers = {
         participant: _build_trainer(plan, participant, tables[participant.seller_id], rng)
         for participant in plan.participants
@@ -173,6 +175,9 @@ def simulate_pilot(
     state = start_pilot(plan)
     while state.round_index < plan.total_round_count:
         request = build_round(plan, state)
+        if sketch is not None and not request.learning_rates:
+            tables = {key: select_enrolled_rows(table, sketch) for key, table in tables.items()}
+            handler = handler or answer_round
         updates = {
             p.seller_id: handler(plan, p, request, tables[p.seller_id], rng)
             if handler

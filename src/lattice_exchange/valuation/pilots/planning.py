@@ -259,8 +259,8 @@ def _tune_optimizer(architecture: Architecture, signal: float, steps_per_round: 
         step_length = total_length / (_ROUND_COUNT * steps_per_round * architecture.dimension)
         return _Optimizer(min(step_length, 4), min(max(math.sqrt(signal / 1150), 0.3), 1), 0)
     # The accumulated noise grows with the signal, and the weight decay removes it again.
-    # Longer steps than `max_length` silence most hidden units.
-    max_length = 24 * min(64 / architecture.dimension, 1) ** 0.75
+    # Longer steps than `max_length` silence most hidden units. A longer round has more momentum.
+    max_length = 0.75 * steps_per_round * min(64 / architecture.dimension, 1) ** 0.75
     step_length = min(max((signal / 120) ** 1.3, 0.5), max_length)
     clip_factor = min(max(math.sqrt(signal / 1200), 0.5), 0.75)
     return _Optimizer(step_length, clip_factor, min(max(math.sqrt(signal / 2400), 0.4), 0.8))
