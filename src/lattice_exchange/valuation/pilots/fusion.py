@@ -6,7 +6,7 @@ fusion is itself a network with at most one hidden layer. journal/fusion.md has 
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -16,8 +16,10 @@ from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 
 # Bounds on the free models' share of a seller's fused logits, when it is read as a share of rows.
 _MIN_FREE_SHARE, _MAX_FREE_SHARE = 0.1, 0.95
-# About the least number of records for which a sketch lists a class.
-_MIN_SKETCHED_COUNT = 75
+# About half of the least number of records for which a sketch lists a class.
+_UNSKETCHED_COUNT = 37.5
+# A seller probably has no record of an unsketched class whose usual share would give this many.
+_MAX_EXPECTED_COUNT = 1_000
 # In nats. A useless source gets a positive weight and this reduction in under 1% of fits.
 _MIN_LOSS_REDUCTION = 3.0
 
@@ -71,7 +73,11 @@ class SellerFit:
             max(1 + float(self.stack.weights[:2].sum()), _MIN_FREE_SHARE), _MAX_FREE_SHARE
         )
         row_count = free.class_counts.sum() * (1 / free_share - 1)
-        precisions = (row_count / self.class_counts.sum() * self.class_counts)[:, None]
+        counts = self.class_counts
+        if not counts.all():
+            expected_counts = np.minimum(_compute_expected_counts(free, counts), _UNSKETCHED_COUNT)
+            counts = counts + expected_counts * _find_unsketched_rare_classes(free, counts)
+        precisions = (row_count / counts.sum() * counts)[:, None]
         correction = self.stack.combine_sources(sources)
         correction *= precisions + free.class_counts
         return np.concatenate([correction, precisions], axis=1)
@@ -103,14 +109,26 @@ def fit_seller_models(
     """Stack models that were trained on `class_counts` rows. Return the fit and its terms."""
     class_counts = class_counts.astype(np.float32)
     sources = _build_seller_sources(free, free_logits, logits, class_counts)
-    fit = SellerFit(class_counts, fit_stack(free_logits + free.log_priors, sources, labels))
+    # An unsketched class has an unknown prior, which the penalized intercepts could not remove.
+    rare_indices = slice(2 + len(logits), None)
+    means = sources[rare_indices].mean(axis=2)
+    sources[rare_indices] -= means[..., None]
+    stack = fit_stack(free_logits + free.log_priors, sources, labels)
+    sources[rare_indices] += means[..., None]
+    intercepts = stack.intercepts - stack.weights[rare_indices] @ means
+    fit = SellerFit(class_counts, replace(stack, intercepts=intercepts))
     return fit, fit.convert_sources(free, sources)
 
 
+def _compute_expected_counts(free: FreeFit, class_counts: FloatArray) -> FloatArray:
+    """Divide a seller's rows by the class shares of the free models' rows."""
+    return np.asarray(free.class_counts[:, 0] * (class_counts.sum() / free.class_counts.sum()))
+
+
 def _find_unsketched_rare_classes(free: FreeFit, class_counts: FloatArray) -> BoolArray:
-    """Return the classes that a sketch lacks, and would also lack at their usual share."""
-    expected_counts = free.class_counts[:, 0] * (class_counts.sum() / free.class_counts.sum())
-    return np.asarray((class_counts == 0) & (expected_counts < _MIN_SKETCHED_COUNT))
+    """Return the classes that a sketch lacks, but of which the seller may have a few records."""
+    expected_counts = _compute_expected_counts(free, class_counts)
+    return np.asarray((class_counts == 0) & (expected_counts < _MAX_EXPECTED_COUNT))
 
 
 def has_mostly_unsketched_gain(
@@ -208,10 +226,11 @@ def _build_seller_sources(
     _center_logits(sources[1:], class_counts)
     sources[1:] *= class_counts[:, None] / (class_counts[:, None] + free.class_counts)
     if len(logits) > 1 and (is_rare := _find_unsketched_rare_classes(free, class_counts)).any():
-        # No proof shows whether the seller has these classes, so they get a weight of their own.
-        pilot_logits = logits[1] - _compute_log_priors(class_counts)
-        _center_logits(pilot_logits, class_counts)
-        return np.concatenate([sources, [pilot_logits * is_rare[:, None]]])
+        # No proof shows whether the seller has these classes, so they get weights of their own.
+        rare_sources = np.array([free_logits, logits[1] - _compute_log_priors(class_counts)])
+        _center_logits(rare_sources, class_counts)
+        shares = is_rare[:, None] / (free.class_counts + _UNSKETCHED_COUNT)
+        return np.concatenate([sources, rare_sources * (shares / shares.max())])
     return sources
 
 

@@ -59,7 +59,7 @@ _MIN_MLP_ROW_RATIO = 5
 
 _ROUND_COUNT = 16
 # A payment waits for an outcome pilot, whose test allows for its smaller effective size.
-_MAX_OUTCOME_SAMPLE_COUNT = 3 * 2**20
+_MAX_OUTCOME_SAMPLE_COUNT = 4_000_000
 # Subsampling amplifies privacy fully only at noise multipliers above about 1.5, which takes large
 # batches. At 12 epochs of 1,024 steps, the same rho needs twice the noise.
 _MLP_DURATION = _Duration(30, min_steps_per_round=16, max_steps_per_round=32, max_batch_size=32_768)
@@ -196,14 +196,13 @@ def _plan_training(
         return None
     row_count = max(candidate.row_count for candidate in candidates)
     duration = _select_duration(architecture, row_count)
-    max_round_size = min(
-        max_sample_count / _ROUND_COUNT, MAX_ROUND_WORK / architecture.parameter_count
-    )
+    max_round_size = MAX_ROUND_WORK / architecture.parameter_count
     round_size = duration.epoch_count * row_count / _ROUND_COUNT
     steps_per_round = round(min(round_size, max_round_size) / _TARGET_BATCH_SIZE)
     steps_per_round = min(
         max(steps_per_round, duration.min_steps_per_round), duration.max_steps_per_round
     )
+    max_round_size = min(max_round_size, max_sample_count / _ROUND_COUNT)
     max_batch_size = min(duration.max_batch_size, max_round_size / steps_per_round)
     label_step_count = 3 * steps_per_round // 4 if has_label_round else 0
     step_count = _ROUND_COUNT * steps_per_round + label_step_count

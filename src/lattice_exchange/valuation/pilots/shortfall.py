@@ -20,6 +20,8 @@ from lattice_exchange.valuation.statistics.context import MarketContext
 # covers only the rows, not the pilots' own noise, which is why so many are allowed.
 _MAX_POINTS_PER_HALVING = 1.5
 _STANDARD_ERROR_COUNT = 5.0
+# From this effective size, an MLP pilot's steps are so long that it loses more for each halving.
+_MIN_LARGE_MLP_SIZE, _MAX_LARGE_MLP_POINTS_PER_HALVING = 500_000, 2.5
 # That noise does not shrink with more rows, so neither does the standard error beyond this count.
 _MAX_ROW_COUNT = 3_000
 # With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
@@ -60,8 +62,10 @@ def has_shortfall(
     shortfall = float(losses @ scorer.row_weights)
     standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
     standard_error *= math.sqrt(max(len(losses) / _MAX_ROW_COUNT, 1.0))
-    size_ratio = solo.checkpoints[-1].effective_size / audit_size
-    allowance = _MAX_POINTS_PER_HALVING * max(math.log2(size_ratio), 1.0)
+    solo_size = solo.checkpoints[-1].effective_size
+    is_large_mlp = solo.architecture.hidden_units and solo.priced_size >= _MIN_LARGE_MLP_SIZE
+    points = _MAX_LARGE_MLP_POINTS_PER_HALVING if is_large_mlp else _MAX_POINTS_PER_HALVING
+    allowance = points * max(math.log2(solo_size / audit_size), 1.0)
     return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error
 
 
