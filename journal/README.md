@@ -26,6 +26,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The free alternative](free-alternative.md)
 - [Pilots at the encoder's full width](full-width-pilots.md)
 - [The delivered model](fusion.md)
+- [Pilots from less budget, and what else adds to a delivery](pilot-budget.md)
 - [A quote that describes the delivered model](readable-quote.md)
 - [The interval of the delivered score](score-interval.md)
 - [Sellers that stay reachable through a node's faults](gateway-faults.md)

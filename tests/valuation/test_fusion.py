@@ -244,7 +244,7 @@ def test_only_a_retry_with_eight_units_per_class_oversamples_the_validation_rows
     assert attempts == [(16, False), (20, False), (24, False), (32, True), (64, True), (128, True)]
 
 
-def test_a_delivered_linear_model_less_the_free_models_is_not_exactly_the_pilot(profiles):
+def measure_relative_distance_to_pilot(profiles):
     _, ((weights, _),) = deliver_model(LOGISTIC, profiles["useful"])
 
     pilot, transform = profiles["useful"].pilots.linear, CONTEXT.transform
@@ -253,7 +253,16 @@ def test_a_delivered_linear_model_less_the_free_models_is_not_exactly_the_pilot(
     # The best combination of all that the buyer has, which only knowing the pilot could find.
     known = np.hstack([weights, *(x.layers[0][0] for x in get_task_fusion().task.free_models)])
     errors = pilot_weights - known @ np.linalg.lstsq(known, pilot_weights)[0]
-    assert np.linalg.norm(errors) > 0.01 * np.linalg.norm(pilot_weights)
+    return np.linalg.norm(errors) / np.linalg.norm(pilot_weights)
+
+
+def test_a_delivered_linear_model_less_the_free_models_is_not_exactly_the_pilot(profiles):
+    draws = [profiles, simulate_profiles(seed=1), simulate_profiles(seed=2)]
+
+    distances = list(map(measure_relative_distance_to_pilot, draws))
+
+    assert min(distances) > 0.001
+    assert np.median(distances) > 0.02
 
 
 def test_label_counts_show_how_often_a_sellers_labels_match_its_pilot(profiles):

@@ -63,7 +63,9 @@ def test_prediction_is_for_all_stored_records(market):
 @pytest.mark.parametrize("weighting", ["pooled", "optimized"])
 @pytest.mark.parametrize("counts", [(MAX_STORED_COUNT,) * 4, (MAX_STORED_COUNT, 0, 0, 0), (9_999,)])
 def test_reported_counts_change_no_price_or_rank(market, weighting, counts):
-    task = replace(TASK, metric="balanced_accuracy", weighting=weighting)
+    features, labels = CLASSES.draw_records(3_000, 3)
+    task = replace(TASK, validation_features=features, validation_labels=labels)
+    task = replace(task, metric="balanced_accuracy", weighting=weighting)
     expected_quote, expected_ranking = quote_with_counts(market, task, None)
 
     quote, ranking = quote_with_counts(market, task, StoredCounts(counts, (0,) * len(counts)))
