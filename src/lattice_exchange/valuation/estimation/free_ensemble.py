@@ -9,8 +9,8 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.fusion import FreeFit, fit_free_models
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-# The validation rows' class counts get this many pseudocounts for each class and each unit of design
-# effect above 1, up to this share of the rows (journal/pilot-budget.md).
+# The validation rows' class counts get this many pseudocounts for each class and each unit of
+# design effect above 1, up to this share of the rows (journal/pilot-budget.md).
 _CLASS_PSEUDOCOUNT, _MAX_PSEUDOCOUNT_SHARE = 5, 0.5
 
 

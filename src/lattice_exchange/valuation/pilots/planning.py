@@ -55,7 +55,7 @@ _MIN_LINEAR_SHARE, _MAX_LINEAR_SHARE = 0.1, 0.7
 # Beyond this many rows, the linear pilot has little noise, and its part falls with their root.
 _MAX_FULL_LINEAR_ROW_COUNT = 50_000
 # With fewer units for the root of its parameter count, an MLP pilot learns only noise.
-_MIN_MLP_ROW_RATIO = 5
+_MIN_MLP_ROW_RATIO = 4
 
 _ROUND_COUNT = 16
 # A payment waits for an outcome pilot, whose test allows for its smaller effective size.
