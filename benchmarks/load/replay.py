@@ -106,7 +106,7 @@ class Replay:
 def build_task_data(slot: workload.TaskSlot) -> TaskData:
     """Return the initial task of `slot`."""
     version = slot.get_initial_task()
-    rows = (*_convert_rows(version.train), *_convert_rows(version.validation))
+    rows = (*convert_rows(version.train), *convert_rows(version.validation))
     return TaskData(*rows, slot.model, version.metric, version.weighting)
 
 
@@ -153,7 +153,7 @@ def main() -> None:
 
 def load_context(directory: MarketDirectory) -> MarketContext:
     """Return the context of the market's reference set."""
-    reference = _convert_rows(workload.read_rows(directory.reference_path))
+    reference = convert_rows(workload.read_rows(directory.reference_path))
     class_count = directory.read_manifest().class_count
     # The evidence belongs to one transform, and another processor would fit a different one.
     path = directory.root / "transform.pickle"
@@ -183,7 +183,8 @@ def _simulate_seller(
     return simulate_evidence(context, seller_id, table, random)
 
 
-def _convert_rows(rows: workload.Rows) -> workload.Rows:
+def convert_rows(rows: workload.Rows) -> workload.Rows:
+    """Return `rows` with the types of a decoded upload."""
     return rows[0].astype(np.float32), rows[1].astype(int)
 
 

@@ -78,13 +78,33 @@ def test_wide_logistic_fit_matches_scikit_learn_on_correlated_features(l2_penalt
 
 def test_wide_logistic_fit_converges_on_correlated_features(monkeypatch):
     # At this penalty, a fit would otherwise stop at scikit-learn's default tolerance.
-    monkeypatch.setattr(logistic, "_MIN_PENALTY_PER_ROW", 1e-12)
+    monkeypatch.setattr(logistic, "_MIN_PENALTY_PER_ROW", 0)
     features, labels = draw_wide_correlated_rows()
 
     weights = train_logistic(features, labels, 4, l2_penalty=0.1)
 
     expected = LogisticRegression(C=10, tol=1e-8, max_iter=2000).fit(features, labels)
     np.testing.assert_allclose(weights[:, :-1], expected.coef_, atol=0.05)
+
+
+@pytest.mark.parametrize("first_scale", [1, 1e4])
+def test_logistic_fit_of_correlated_features_and_unequal_classes_needs_few_passes(
+    first_scale, monkeypatch
+):
+    rng, width = np.random.default_rng(1), 100
+    labels = rng.choice(4, 4_000, p=[0.8, 0.15, 0.04, 0.01])
+    factors = rng.normal(size=(4_000, width)) + np.eye(width)[labels]
+    features = 3 + (factors / np.arange(1, width + 1)) @ rng.normal(size=(width, width))
+    features[:, 0] *= first_scale
+    trainer = logistic.LogisticTrainer(features, labels, 4)
+    monkeypatch.setattr(logistic, "_sum_losses", Mock(wraps=logistic._sum_losses))
+
+    weights = trainer.approach_minimum(30, loss_tolerance=1e-5)
+
+    assert logistic._sum_losses.call_count <= 20
+    expected = LogisticRegression(C=1 / 30, solver="newton-cholesky").fit(features, labels)
+    probabilities = compute_softmax(weights @ append_bias_column(features).T)
+    assert np.abs(probabilities.T - expected.predict_proba(features)).mean() < 1e-3
 
 
 @pytest.mark.parametrize("l2_penalty", [1.0, 30.0])

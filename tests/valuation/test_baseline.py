@@ -11,8 +11,14 @@ from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.statistics.context import build_context
-from lattice_exchange.valuation.tasks.free_alternative import list_task_fits, run_task_fit
-from lattice_exchange.valuation.tasks.task import prepare_task
+from lattice_exchange.valuation.tasks.free_alternative import (
+    group_task_fits,
+    list_task_fits,
+    run_task_fit,
+)
+from lattice_exchange.valuation.tasks.scaler import Scaler
+from lattice_exchange.valuation.tasks.standardized_task import standardize_task
+from lattice_exchange.valuation.tasks.task import prepare_task, train_networks
 from lattice_exchange.valuation.types import TaskData
 
 MLP = ModelSpec("mlp", hidden_units=16)
@@ -54,3 +60,26 @@ def test_every_fit_refuses_an_invalid_task():
     for fit in list_task_fits(MLP, 6):
         with pytest.raises(LatticeError, match="train must have at least 2 classes"):
             run_task_fit(CONTEXT, data, fit)
+
+
+@pytest.mark.parametrize("model", [ModelSpec(), MLP], ids=lambda model: model.kind)
+def test_parallel_jobs_train_each_network_of_a_serial_preparation_once(model):
+    data = TaskData(*draw_rows(300, 2), *VALIDATION, model)
+    prepare_task(CONTEXT, data, networks=(expected := {}))
+
+    task = standardize_task(CONTEXT, data)
+    parts = [train_networks(task, fits) for fits in group_task_fits(model, 6)]
+
+    assert sum(map(len, parts)) == len(expected)
+    np.testing.assert_equal({key: x for part in parts for key, x in part.items()}, expected)
+
+
+@pytest.mark.parametrize("dtype", [np.float16, np.float32])
+def test_scaler_matches_scikit_learn_on_offset_and_constant_features(dtype):
+    rows = np.random.default_rng(0).normal([0, 1_000, 0.1], [1e-3, 2, 0], (700, 3)).astype(dtype)
+    rows[0, 0] = 1_000
+
+    scores = Scaler.from_features(rows[:600]).standardize_features(rows[:600], rows[600:])
+
+    expected = StandardScaler().fit(rows[:600].astype(float)).transform(rows.astype(float))
+    np.testing.assert_allclose(scores, expected, rtol=1e-6, atol=1e-6)

@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import get_scorer
+from sklearn.neural_network import MLPClassifier
+from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import StandardScaler
 
 from lattice_exchange.client import load_estimator
@@ -64,3 +66,38 @@ def test_the_layers_of_each_free_model_reproduce_its_score_on_the_original_featu
     for model in task.free_models:
         estimator = load_estimator(encode_model(ExportedModel(("0", "1", "2"), model.layers)))
         assert 100 * estimator.score(*VALIDATION) == pytest.approx(model.score, abs=0.05)
+
+
+def test_networks_of_other_validation_rows_and_metrics_change_no_model():
+    model, networks = ModelSpec("mlp", hidden_units=16), {}
+    for seed, metric in enumerate(["auroc", "balanced_accuracy", "accuracy"], 4):
+        data = TaskData(*TRAIN, *draw_rows(100, seed), model, metric)
+        prepare_task(CONTEXT, data, networks=networks)
+    data = TaskData(*TRAIN, *VALIDATION, model)
+
+    tasks = prepare_task(CONTEXT, data, networks=networks), prepare_task(CONTEXT, data)
+
+    np.testing.assert_equal(*([(x.spec, x.layers) for x in task.free_models] for task in tasks))
+
+
+@pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")
+def test_tuned_mlp_matches_scikit_learn_on_a_wide_nonlinear_task():
+    rng = np.random.default_rng(0)
+    factors = rng.normal(size=(6_000, 12))
+    features = factors @ rng.normal(size=(12, 200)) + 4 * rng.normal(size=(6_000, 200))
+    features, labels = features.astype(np.float32), (factors[:, 0] * factors[:, 1] > 0).astype(int)
+    reference, train, validation = zip(
+        np.split(features, [500, 2_000]), np.split(labels, [500, 2_000]), strict=True
+    )
+    context = build_context(fit_transform(*reference), *reference, 2)
+
+    task = prepare_task(context, TaskData(*train, *validation, ModelSpec("mlp", hidden_units=32)))
+
+    expected_score = 100 * max(
+        make_pipeline(StandardScaler(), MLPClassifier(32, alpha=alpha, max_iter=80, random_state=0))
+        .fit(features[:2_000], labels[:2_000])
+        .score(*validation)
+        for alpha in (0.3, 1, 3)
+    )
+    assert expected_score > 75
+    assert task.free_model.score > expected_score - 1

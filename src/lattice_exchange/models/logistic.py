@@ -160,20 +160,17 @@ class LogisticTrainer:
         Raises:
             LatticeError: `numerical_failure` if the fit `must_converge`, and does not.
         """
-        row_count = len(self._labels)
         penalty = get_effective_penalty(l2_penalty, self._class_count)
         if penalty > 1:
             penalty = min(penalty, self._compute_max_penalty(row_weights))
-        fit = self._fit_whitened(penalty, row_weights, None, _LOSS_TOLERANCE)
-        ratios = (
-            penalty / row_count / _MIN_PENALTY_PER_ROW,
-            fit.loss / fit.weights.size / _MIN_LOSS_PER_PARAMETER,
-        )
-        is_determined = max(ratios) >= 1 or ratios[0] * ratios[1] >= _MIN_RATIO_PRODUCT
-        if fit.has_converged and is_determined:
+        min_loss = self._compute_min_loss(penalty)
+        fit = self._fit_whitened(penalty, row_weights, None, _LOSS_TOLERANCE, min_loss)
+        if fit.has_converged and fit.loss >= min_loss:
             return fit.weights
         if (unwhitened := self._fit_unwhitened(penalty, row_weights)).has_converged:
             return unwhitened.weights
+        if fit.loss < min_loss:
+            fit = self._fit_whitened(penalty, row_weights, fit.weights, _LOSS_TOLERANCE)
         if must_converge and not fit.has_converged:
             raise LatticeError(
                 ErrorCode.NUMERICAL_FAILURE,
@@ -192,6 +189,14 @@ class LogisticTrainer:
         """Return weights whose objective is within about `loss_tolerance` a row of its minimum."""
         penalty = get_effective_penalty(l2_penalty, self._class_count)
         return self._fit_whitened(penalty, row_weights, initial_weights, loss_tolerance).weights
+
+    def _compute_min_loss(self, penalty: float) -> float:
+        """Return the objective below which scikit-learn may stop far from the minimum."""
+        min_penalty = _MIN_PENALTY_PER_ROW * len(self._labels)
+        if penalty >= min_penalty:
+            return 0.0
+        min_loss = _MIN_LOSS_PER_PARAMETER * self._class_count * (self._features.shape[1] + 1)
+        return float(min_loss / max(penalty / min_penalty / _MIN_RATIO_PRODUCT, 1))
 
     def _compute_max_penalty(self, row_weights: FloatArray | None) -> float:
         """Under a strong penalty, the weights are the gradient at zero divided by the penalty."""
@@ -246,8 +251,9 @@ class LogisticTrainer:
         row_weights: FloatArray | None,
         initial_weights: FloatArray | None,
         loss_tolerance: float,
+        min_loss: float = 0.0,
     ) -> _Fit:
-        """Run L-BFGS from a Kronecker-factored Hessian, until a step promises too little."""
+        """Run L-BFGS from a Kronecker-factored Hessian, to the tolerance or below `min_loss`."""
         weights = self._fit_biases(row_weights) if initial_weights is None else initial_weights
         loss, gradient, probabilities = self._compute_objective(weights, penalty, row_weights)
         gradient, has_converged = self.axes.convert_gradient(gradient), False
@@ -278,6 +284,8 @@ class LogisticTrainer:
             if np.vdot(step, new_gradient - gradient) > 0:
                 history.append((size * step, new_gradient - gradient))
             weights, loss, gradient = weights + size * change, new_loss, new_gradient
+            if loss < min_loss:
+                break
         return _Fit(weights, has_converged, loss)
 
     def _fit_biases(self, row_weights: FloatArray | None) -> FloatArray:

@@ -12,7 +12,6 @@ from lattice_exchange.models.tiles import (
     Tile,
     add_scaled_tile,
     load_tile,
-    multiply_tiles,
 )
 from lattice_exchange.protocol.arrays import FloatArray
 
@@ -29,17 +28,15 @@ def add_panel_product(
     for i in range(0, len(sums) // PANEL_WIDTH, TILE_SIZE):
         for j in range(0, len(panel) // PANEL_WIDTH, TILE_SIZE):
             start = i * row_stride + j * column_stride
-            a = load_tile(matrix, start, column_stride)
-            b = load_tile(matrix, start + row_stride, column_stride)
-            c = load_tile(matrix, start + 2 * row_stride, column_stride)
-            d = load_tile(matrix, start + 3 * row_stride, column_stride)
             for column in range(PANEL_WIDTH):
-                x = load_tile(panel, j * PANEL_WIDTH + column, PANEL_WIDTH)
                 index = i * PANEL_WIDTH + column
-                sums[uint64(index)] += multiply_tiles(a, x)
-                sums[uint64(index + PANEL_WIDTH)] += multiply_tiles(b, x)
-                sums[uint64(index + 2 * PANEL_WIDTH)] += multiply_tiles(c, x)
-                sums[uint64(index + 3 * PANEL_WIDTH)] += multiply_tiles(d, x)
+                totals = load_tile(sums, index, PANEL_WIDTH)
+                for k in range(TILE_SIZE):
+                    factors = load_tile(matrix, start + k * column_stride, row_stride)
+                    value = panel[uint64((j + k) * PANEL_WIDTH + column)]
+                    totals = add_scaled_tile(totals, value, factors)
+                for k in range(TILE_SIZE):
+                    sums[uint64(index + k * PANEL_WIDTH)] = totals[k]
 
 
 @compile_helper

@@ -36,14 +36,15 @@ class PrincipalAxes:
     def from_rows(cls, features: FloatArray) -> Self:
         """Decompose a sample of `features`. A wide table gets only its leading axes."""
         row_count, width = features.shape
-        if row_count > _MAX_ROW_COUNT:
-            features = features[np.random.default_rng(0).permutation(row_count)[:_MAX_ROW_COUNT]]
-        center = np.full(len(features), 1 / len(features), np.float32) @ features
+        indices = np.sort(np.random.default_rng(0).permutation(row_count)[:_MAX_ROW_COUNT])
+        rows = features.take(indices, axis=0)
+        center = np.full(len(rows), 1 / len(rows), np.float32) @ rows
+        rows -= center
         # On a tall table, all axes save more passes than they cost.
-        if width <= _MAX_EXACT_WIDTH or width**2 <= _LEADING_AXIS_COUNT * len(features):
-            variances, axes = _find_all_axes(features - center)
+        if width <= _MAX_EXACT_WIDTH or width**2 <= _LEADING_AXIS_COUNT * len(rows):
+            variances, axes = _find_all_axes(rows)
         else:
-            variances, axes = _find_leading_axes(features - center)
+            variances, axes = _find_leading_axes(rows)
             variances = np.append(variances, np.full(width, variances[0]))
         return cls(center, copy_aligned(axes), pack_floats(np.append(variances, 1)))
 

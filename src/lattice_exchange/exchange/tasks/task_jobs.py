@@ -13,11 +13,10 @@ from lattice_exchange.exchange.workers.cache_files import FilePath, load_object,
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.chunks import derive_task_id
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation.tasks.baseline import TrainedNetworks, build_free_rows
-from lattice_exchange.valuation.tasks.free_alternative import TaskFit, fit_free_models
-from lattice_exchange.valuation.tasks.standardized_task import StandardizedTask, standardize_task
-from lattice_exchange.valuation.tasks.task import prepare_task
-from lattice_exchange.valuation.tasks.validation_checks import compare_with_training_rows
+from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
+from lattice_exchange.valuation.tasks.free_alternative import TaskFit
+from lattice_exchange.valuation.tasks.standardized_task import standardize_task
+from lattice_exchange.valuation.tasks.task import prepare_task, train_networks
 from lattice_exchange.valuation.types import TaskData
 
 
@@ -73,14 +72,7 @@ def write_standardized_task(upload: TaskUpload, rows_file: FilePath) -> None:
 
 def fit_model(rows_file: FilePath, fits: Sequence[TaskFit], networks_file: FilePath) -> None:
     """Run one group of the task's fits, and write their `TrainedNetworks`."""
-    task: StandardizedTask = load_object(rows_file)
-    networks: TrainedNetworks = {}
-    rows = build_free_rows(task, networks)
-    fit_free_models(rows, task.data.model, fits)
-    if TaskFit(True, "logistic_regression") in fits:
-        # The fits of this check reuse the factorization of the same rows.
-        compare_with_training_rows(rows[True], len(task.train_inputs))
-    save_object(networks, networks_file)
+    save_object(train_networks(load_object(rows_file), fits), networks_file)
 
 
 def write_task(

@@ -1,6 +1,6 @@
 """The part of a valuation that depends on the buyer's task but on no seller."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -150,6 +150,17 @@ class PreparedTask:
     def free_gain(self) -> float:
         """The gain of `free_model`. The baseline is a candidate, so it is never negative."""
         return self.free_model.score - self.baseline_score
+
+
+def train_networks(task: StandardizedTask, fits: Sequence[TaskFit]) -> TrainedNetworks:
+    """Run one job of `group_task_fits`. With the results of all, `prepare_task` trains nothing."""
+    networks: TrainedNetworks = {}
+    rows = build_free_rows(task, networks)
+    fit_free_models(rows, task.data.model, fits)
+    if TaskFit(True, "logistic_regression") in fits:
+        # The fits of this check reuse the factorization of the same rows.
+        compare_with_training_rows(rows[True], len(task.train_inputs))
+    return networks
 
 
 def prepare_task(
