@@ -82,6 +82,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Spellings of a transfer's key](transfer-keys.md)
 - [Stating doubt, and consent in the ledger](unconfirmed-sellers.md)
 - [Making the default market hard](synthetic-markets.md)
+- [Targets, minimum gains and price curves](targets.md)
 - [Quote throughput](throughput.md)
 - [The cost of a valuation](valuation-cost.md)
 - [Stored synthetic rows and compiled estimates](compiled-estimates.md)

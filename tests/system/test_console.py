@@ -183,6 +183,29 @@ def test_buyer_simulates_a_quote_and_cancels_a_simulation(cluster, page):
     expect(page.get_by_role("heading", level=1)).to_contain_text("cancelled")
 
 
+def test_buyer_quotes_a_point_of_the_price_curve_and_an_unreachable_target(cluster, page):
+    buyer_id = admit_new_buyer(cluster)
+    with cluster.create_client(buyer_id) as client:
+        task = create_buyer_task(cluster, client)
+        points = client.request_price_curve(task, ["s0000", "s0001"]).points
+    sign_in(page, cluster.state.buyer_api_keys[buyer_id])
+    page.goto(f"/console/tasks/{task.task_id}?seller_ids=s0000&seller_ids=s0001")
+
+    page.get_by_role("button", name="Plot the price curve").click()
+
+    expect(page.get_by_role("img", name="Price curve").locator("circle")).to_have_count(len(points))
+    score, price = points[-1].delivered_score, format_cents(points[-1].price_cents)
+    page.get_by_role("button", name=f"Quote {score}%").click()
+    expect(page.get_by_role("main")).to_contain_text(f"a score of at least {score:g}%")
+    assert page.locator(".tile strong").all_inner_texts()[2:] == [f"{score}%", price]
+    page.get_by_role("link", name="Request another quote").click()
+    page.get_by_label("Target score").fill("100")
+    page.get_by_label("Min class gain").fill("0")
+    page.get_by_label("Allow unchecked").check()
+    page.get_by_role("button", name="Search for the best mix").click()
+    expect(page.locator(".tile.primary")).to_contain_text("reaches 100% with the minimum gains")
+
+
 def test_invalid_upload_shows_its_cause_and_keeps_the_form(cluster, page, tmp_path):
     write_buyer_files(cluster.market, tmp_path)
     (tmp_path / "narrow.csv").write_text("a,b,label\n1,2,0\n3,4,1\n")

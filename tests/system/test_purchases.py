@@ -1,5 +1,6 @@
 """What a buyer is offered, pays and receives over several purchases, on a running cluster."""
 
+import asyncio
 import hashlib
 import json
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from lattice_exchange.client import PaymentError, RateLimitError
+from lattice_exchange.client import InputError, PaymentError, RateLimitError
 from lattice_exchange.protocol.api_operator import Quota
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.simulation.market_directory import write_table
@@ -216,3 +217,62 @@ def test_clinic_declines_quotes_below_its_minimum_price(cluster, buyer_id, task)
 
     assert (quote.no_sale_reason, quote.status) == ("below_min_price", "complete")
     assert (quote.predicted_gain, ranking.sellers[0].price_cents) == (expected.predicted_gain, 0)
+
+
+def test_target_quote_sells_a_point_of_the_curve_and_its_delivery_meets_it(cluster, client):
+    features, labels = read_rows(cluster.market.get_buyer_path("b0000", "validation"))
+    groups = np.resize(["north", "south"], len(labels))
+    task = create_buyer_task(cluster, client, validation=(features, labels, groups))
+    curve = client.request_price_curve(task)
+    point = curve.find_point(curve.points[-1].price_cents - 1)
+    requirements = {"target_score": point.delivered_score, "min_class_gain": 0, "min_group_gain": 1}
+
+    quote = client.request_quote(task, budget_cents=point.price_cents, **requirements)
+
+    assert (quote.price_cents, quote.delivered_score) == (point.price_cents, point.delivered_score)
+    assert json.loads(quote.signed.payload).items() >= requirements.items()
+    assert quote.build_simulation_request().min_group_gain == 1
+    for other in (
+        asyncio.run(client.request_quote_async(task, **requirements)),
+        client.wait_for_job(client.submit_quote_job(task, **requirements)),
+    ):
+        assert (other.lines, other.min_class_gain, other.min_group_gain) == (quote.lines, 0, 1)
+    assert asyncio.run(client.request_price_curve_async(task)) == curve
+    assert client.wait_for_job(client.submit_price_curve_job(task)) == curve
+    delivery = client.wait_for_delivery(client.settle_quote(quote))
+    assert delivery.realized_score >= point.delivered_score
+    assert min(figure.gain for figure in delivery.realized_group_gains.values()) >= 1
+    assert client.request_price_curve(task).find_point(0).delivered_score >= point.delivered_score
+    assert client.request_quote(task, **requirements).price_cents == 0
+
+
+def test_command_line_says_why_requirements_are_not_met(cluster, buyer_id, task):
+    def run_command(name, *options):
+        return run_buyer_command(cluster, buyer_id, name, task.task_id, *options).stdout
+
+    best = json.loads(run_command("price-curve", "--json"))["points"][-1]
+    score, price = best["delivered_score"], format_cents(best["price_cents"])
+
+    assert str(score) in run_command("price-curve")
+    assert f"the best score is {score}%" in run_command("quote", "--target-score", 100)
+    assert f"without them is {score}%" in run_command("quote", "--min-class-gain", 99)
+    assert "needs no purchase" in run_command("quote", "--target-score", 30)
+    assert f"costs {price}" in run_command("quote", "--target-score", score, "--budget-cents", 1)
+
+
+def test_requirement_that_cannot_be_checked_is_never_ignored(cluster, client, task):
+    features, labels = read_rows(cluster.market.get_buyer_path("b0000", "validation"))
+    groups = np.where(np.arange(len(labels)) < 30, "small", "large")
+    grouped_task = create_buyer_task(cluster, client, validation=(features, labels, groups))
+
+    refused, sold = (
+        client.request_quote(grouped_task, min_group_gain=0, allow_unchecked=allow_unchecked)
+        for allow_unchecked in (False, True)
+    )
+
+    assert (refused.no_sale_reason, sold.no_sale_reason) == ("gain_withheld", None)
+    assert all("withheld: subgroup small." in str(quote) for quote in (refused, sold))
+    with pytest.raises(InputError, match="min_group_gain needs a validation set with subgroups"):
+        client.request_quote(task, min_group_gain=0)
+    with pytest.raises(InputError, match="target_score"):
+        client.request_quote(task, target_score=0.9)

@@ -47,7 +47,7 @@ from lattice_exchange.client.model_formats import ModelFormat
 from lattice_exchange.client.quote_text import format_realized_gains
 from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.protocol.api_payments import Credit
-from lattice_exchange.protocol.api_quotes import Ranking
+from lattice_exchange.protocol.api_quotes import PriceCurve, Ranking
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_ranked_model
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -63,6 +63,12 @@ from lattice_exchange.protocol.specs import (
 
 app = typer.Typer(callback=store_connection_options)
 
+MaxSellersOption = Annotated[
+    int | None, typer.Option("--max-sellers", help="Search for a mix of at most this size.")
+]
+ExcludedSellersOption = Annotated[
+    list[str] | None, typer.Option("--exclude", help="Repeat for each seller to leave out.")
+]
 SellersOption = Annotated[
     list[str] | None, typer.Option("--seller", help="Repeat for each seller. Default: all.")
 ]
@@ -203,15 +209,23 @@ def request_quote(
     context: typer.Context,
     task_id: str,
     seller_ids: SellersOption = None,
-    max_seller_count: Annotated[
-        int | None, typer.Option("--max-sellers", help="Search for a mix of at most this size.")
-    ] = None,
+    max_seller_count: MaxSellersOption = None,
     budget_cents: Annotated[
         int | None, typer.Option(help="Search for a mix of at most this price.")
     ] = None,
-    excluded_seller_ids: Annotated[
-        list[str] | None, typer.Option("--exclude", help="Repeat for each seller to leave out.")
+    target_score: Annotated[
+        float | None, typer.Option(help="Search for the cheapest mix with this score, in percent.")
     ] = None,
+    min_class_gain: Annotated[
+        float | None, typer.Option(help="Require this recall gain, in points, of each class.")
+    ] = None,
+    min_group_gain: Annotated[
+        float | None, typer.Option(help="Require this gain, in points, of each subgroup.")
+    ] = None,
+    allow_unchecked: Annotated[
+        bool, typer.Option("--allow-unchecked", help="Exempt withheld gains from those minimums.")
+    ] = False,
+    excluded_seller_ids: ExcludedSellersOption = None,
     require_all: Annotated[
         bool, typer.Option("--require-all", help="Fail instead of returning a partial quote.")
     ] = False,
@@ -231,6 +245,10 @@ def request_quote(
             seller_ids,
             max_seller_count=max_seller_count,
             budget_cents=budget_cents,
+            target_score=target_score,
+            min_class_gain=min_class_gain,
+            min_group_gain=min_group_gain,
+            allow_unchecked=allow_unchecked,
             require_all=require_all,
             excluded_seller_ids=excluded_seller_ids or (),
             estimate=estimate,
@@ -243,6 +261,31 @@ def request_quote(
             print(
                 f"\nTo simulate training before you pay: lattice buyer simulate {result.quote_id}"
             )
+    else:
+        print_result(result, as_json=as_json, text_fields=("job_id", "status"))
+
+
+@app.command("price-curve")
+def request_price_curve(
+    context: typer.Context,
+    task_id: str,
+    seller_ids: SellersOption = None,
+    max_seller_count: MaxSellersOption = None,
+    excluded_seller_ids: ExcludedSellersOption = None,
+    submit: SubmitOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """List the best delivered score at each budget. `quote --target-score` offers a row."""
+    client = connect_client(context, Client)
+    with show_progress("Pricing mixes"):
+        result = (client.submit_price_curve_job if submit else client.request_price_curve)(
+            task_id,
+            seller_ids,
+            max_seller_count=max_seller_count,
+            excluded_seller_ids=excluded_seller_ids or (),
+        )
+    if isinstance(result, PriceCurve):
+        _print_valuation(result, as_json=as_json)
     else:
         print_result(result, as_json=as_json, text_fields=("job_id", "status"))
 
@@ -271,7 +314,7 @@ def show_quote(context: typer.Context, quote_id: str, as_json: JsonOption = Fals
 
 @app.command("wait")
 def wait_for_job(context: typer.Context, job_id: str, as_json: JsonOption = False) -> None:
-    """Wait for a submitted quote or ranking, and print it."""
+    """Wait for a submitted quote, ranking or price curve, and print it."""
     with show_share_progress("Valuing") as on_progress:
         result = connect_client(context, Client).wait_for_job(job_id, on_progress=on_progress)
     _print_valuation(result, as_json=as_json)
@@ -279,7 +322,7 @@ def wait_for_job(context: typer.Context, job_id: str, as_json: JsonOption = Fals
 
 @app.command("cancel")
 def cancel_job(context: typer.Context, job_id: str, as_json: JsonOption = False) -> None:
-    """Cancel a submitted quote or ranking, unless it has finished."""
+    """Cancel a submitted quote, ranking or price curve, unless it has finished."""
     job = connect_client(context, Client).cancel_job(job_id)
     print_result(job, as_json=as_json, text_fields=("job_id", "status"))
 
@@ -481,11 +524,17 @@ def _print_provenance(provenance: Provenance, *, as_json: bool) -> None:
         print_result(provenance.sellers, as_json=False)
 
 
-def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:
+def _print_valuation(valuation: Quote | Ranking | PriceCurve, *, as_json: bool) -> None:
     if as_json:
         print_result(valuation, as_json=True)
     elif isinstance(valuation, Quote):
         print(valuation)
+    elif isinstance(valuation, PriceCurve):
+        if valuation.delivered_model:
+            print(describe_ranked_model(valuation.delivered_model))
+        print_result(valuation, as_json=False, text_fields=("current_score", "free_score"))
+        print_result(valuation.points, as_json=False)
+        _print_omissions(valuation)
     else:
         if valuation.ranked_model:
             print(describe_ranked_model(valuation.ranked_model))
@@ -497,5 +546,9 @@ def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:
             print("Approximate, without prices. --exact-count values more sellers exactly.")
             fields = ("seller_id", "predicted_gain", "gain_interval")
             print_result(approximate, as_json=False, text_fields=fields)
-        for seller in valuation.omitted:
-            print(f"omitted {seller.seller_id}: {seller.reason}")
+        _print_omissions(valuation)
+
+
+def _print_omissions(valuation: Ranking | PriceCurve) -> None:
+    for seller in valuation.omitted:
+        print(f"omitted {seller.seller_id}: {seller.reason}")

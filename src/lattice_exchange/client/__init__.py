@@ -36,7 +36,7 @@ from lattice_exchange.protocol.api_payments import (
     Receipt,
     StatementEntry,
 )
-from lattice_exchange.protocol.api_quotes import Ranking, Task, ValuationJob
+from lattice_exchange.protocol.api_quotes import PriceCurve, PricePoint, Ranking, Task, ValuationJob
 from lattice_exchange.protocol.formatting import write_statement_csv
 from lattice_exchange.protocol.signatures import SignedDocument
 
@@ -59,6 +59,8 @@ __all__ = [
     "Party",
     "Payment",
     "PaymentError",
+    "PriceCurve",
+    "PricePoint",
     "Provenance",
     "Quota",
     "Quote",

@@ -41,6 +41,8 @@ from lattice_exchange.protocol.api import CatalogueEntry
 from lattice_exchange.protocol.api_payments import Delivery, Payment, PaymentRequest
 from lattice_exchange.protocol.api_quotes import (
     DEFAULT_EXACT_COUNT,
+    PriceCurve,
+    PriceCurveRequest,
     QuoteRequest,
     Ranking,
     RankingRequest,
@@ -155,18 +157,26 @@ class Client(AccountHolderClient):
         *,
         max_seller_count: int | None = None,
         budget_cents: int | None = None,
+        target_score: float | None = None,
+        min_class_gain: float | None = None,
+        min_group_gain: float | None = None,
+        allow_unchecked: bool = False,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
         estimate: EstimateKind = "fast",
         on_progress: ProgressCallback | None = None,
     ) -> Quote:
-        """Value the mix `seller_ids`, or search for the best mix if a limit is set.
+        """Value the mix `seller_ids`, or search for a mix if a limit or a requirement is set.
 
         Args:
             task: The task to improve.
             seller_ids: The mix, or the candidates of a search. Defaults to all listed sellers.
             max_seller_count: The most sellers that the search may choose.
             budget_cents: The highest price, after credit, that the search may reach.
+            target_score: Find the cheapest mix with at least this `delivered_score`, in percent.
+            min_class_gain: The least recall gain, in points, that each class must have.
+            min_group_gain: The least gain, in points, that each subgroup must have.
+            allow_unchecked: Sell even if a gain that those minimums cover is withheld.
             require_all: Raise `seller_unavailable` instead of returning a partial quote.
             excluded_seller_ids: Sellers to leave out.
             estimate: `simulated` trains the task's model on tables drawn from the sellers'
@@ -181,6 +191,10 @@ class Client(AccountHolderClient):
             require_all,
             excluded_seller_ids,
             estimate,
+            target_score=target_score,
+            min_class_gain=min_class_gain,
+            min_group_gain=min_group_gain,
+            allow_unchecked=allow_unchecked,
         )
         if estimate == "simulated":
             return self._verify_quote(run_quote_job(self._transport, request, on_progress))
@@ -202,6 +216,10 @@ class Client(AccountHolderClient):
         *,
         max_seller_count: int | None = None,
         budget_cents: int | None = None,
+        target_score: float | None = None,
+        min_class_gain: float | None = None,
+        min_group_gain: float | None = None,
+        allow_unchecked: bool = False,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
         estimate: EstimateKind = "fast",
@@ -216,6 +234,10 @@ class Client(AccountHolderClient):
             require_all,
             excluded_seller_ids,
             estimate,
+            target_score=target_score,
+            min_class_gain=min_class_gain,
+            min_group_gain=min_group_gain,
+            allow_unchecked=allow_unchecked,
         )
         if estimate == "simulated":
             signed = await run_quote_job_async(self._transport, request, on_progress)
@@ -257,6 +279,10 @@ class Client(AccountHolderClient):
         *,
         max_seller_count: int | None = None,
         budget_cents: int | None = None,
+        target_score: float | None = None,
+        min_class_gain: float | None = None,
+        min_group_gain: float | None = None,
+        allow_unchecked: bool = False,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
         estimate: EstimateKind = "fast",
@@ -271,6 +297,10 @@ class Client(AccountHolderClient):
             require_all,
             excluded_seller_ids,
             estimate,
+            target_score=target_score,
+            min_class_gain=min_class_gain,
+            min_group_gain=min_group_gain,
+            allow_unchecked=allow_unchecked,
         )
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), quote=request)
         return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
@@ -288,6 +318,44 @@ class Client(AccountHolderClient):
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), ranking=request)
         return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
 
+    def request_price_curve(
+        self,
+        task: Task | str,
+        seller_ids: Iterable[str] | None = None,
+        *,
+        max_seller_count: int | None = None,
+        excluded_seller_ids: Iterable[str] = (),
+    ) -> PriceCurve:
+        """Return the best delivered score at each budget. See `request_quote` for the arguments."""
+        request = _build_curve_request(task, seller_ids, max_seller_count, excluded_seller_ids)
+        return self._transport.call_route(api_routes.CREATE_PRICE_CURVE, request)
+
+    async def request_price_curve_async(
+        self,
+        task: Task | str,
+        seller_ids: Iterable[str] | None = None,
+        *,
+        max_seller_count: int | None = None,
+        excluded_seller_ids: Iterable[str] = (),
+    ) -> PriceCurve:
+        """Like `request_price_curve`, for asyncio."""
+        request = _build_curve_request(task, seller_ids, max_seller_count, excluded_seller_ids)
+        return await self._transport.call_route_async(api_routes.CREATE_PRICE_CURVE, request)
+
+    def submit_price_curve_job(
+        self,
+        task: Task | str,
+        seller_ids: Iterable[str] | None = None,
+        *,
+        max_seller_count: int | None = None,
+        excluded_seller_ids: Iterable[str] = (),
+        idempotency_key: str | None = None,
+    ) -> ValuationJob:
+        """Start `request_price_curve` as a job that survives the loss of the client or a node."""
+        request = _build_curve_request(task, seller_ids, max_seller_count, excluded_seller_ids)
+        job_request = ValuationJobRequest(_ensure_key(idempotency_key), price_curve=request)
+        return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
+
     def get_job(self, job: ValuationJob | str) -> ValuationJob:
         """Return the current state of a submitted job."""
         return self._transport.call_route(api_routes.GET_VALUATION, job_id=_get_id(job, "job_id"))
@@ -303,10 +371,11 @@ class Client(AccountHolderClient):
         *,
         timeout_seconds: float = DEFAULT_WAIT_SECONDS,
         on_progress: ProgressCallback | None = None,
-    ) -> Quote | Ranking:
+    ) -> Quote | Ranking | PriceCurve:
         """Return the result of a submitted job, or raise its error."""
         finished = poll_job(self._transport, _get_id(job, "job_id"), timeout_seconds, on_progress)
-        return finished.ranking or self._verify_quote(get_signed_quote(finished))
+        result = finished.ranking or finished.price_curve
+        return result or self._verify_quote(get_signed_quote(finished))
 
     def settle_quote(
         self,
@@ -450,6 +519,7 @@ def _build_quote_request(
     require_all: bool,
     excluded_seller_ids: Iterable[str],
     estimate: EstimateKind = "fast",
+    **requirements: Any,
 ) -> QuoteRequest:
     return _SparseQuoteRequest(
         _get_id(task, "task_id"),
@@ -459,6 +529,21 @@ def _build_quote_request(
         require_all,
         frozenset(_list_seller_ids(excluded_seller_ids) or ()),
         estimate,
+        **requirements,
+    )
+
+
+def _build_curve_request(
+    task: Task | str,
+    seller_ids: Iterable[str] | None,
+    max_seller_count: int | None,
+    excluded_seller_ids: Iterable[str],
+) -> PriceCurveRequest:
+    return PriceCurveRequest(
+        _get_id(task, "task_id"),
+        _list_seller_ids(seller_ids),
+        max_seller_count,
+        frozenset(_list_seller_ids(excluded_seller_ids) or ()),
     )
 
 

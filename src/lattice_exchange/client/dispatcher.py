@@ -33,7 +33,7 @@ from lattice_exchange.client.retry_policy import (
     RetryBudget,
 )
 from lattice_exchange.client.routing import Node, NodeHealth, select_node
-from lattice_exchange.protocol.api_routes import CREATE_QUOTE, RANK_SELLERS
+from lattice_exchange.protocol.api_routes import CREATE_PRICE_CURVE, CREATE_QUOTE, RANK_SELLERS
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -117,9 +117,9 @@ class Dispatcher:
     def _get_latency_estimator(self, request: Request) -> LatencyEstimator:
         key = request.route.method, request.route.path
         if key not in self._latencies:
-            is_ranking = request.route is RANK_SELLERS
+            is_bulk = request.route in (RANK_SELLERS, CREATE_PRICE_CURVE)
             self._latencies[key] = LatencyEstimator(
-                INITIAL_RANKING_HEDGE_DELAY_SECONDS if is_ranking else INITIAL_HEDGE_DELAY_SECONDS
+                INITIAL_RANKING_HEDGE_DELAY_SECONDS if is_bulk else INITIAL_HEDGE_DELAY_SECONDS
             )
         return self._latencies[key]
 

@@ -9,6 +9,7 @@ from lattice_exchange.protocol import quote_summary
 from lattice_exchange.protocol.api_payments import Delivery
 from lattice_exchange.protocol.api_quotes import DeliveredGain, Quote
 from lattice_exchange.protocol.formatting import format_cents, format_time
+from lattice_exchange.protocol.requirement_text import describe_requirements
 
 _Row = tuple[str, ...]
 
@@ -38,10 +39,12 @@ def render_quote_html(quote: Quote) -> str:
 
 
 def _list_sections(quote: Quote) -> list[_Section]:
+    requirements = describe_requirements(quote)
     sections = [
         _Section(
             f"Quote {quote.quote_id} ({quote.status})", quote_summary.list_main_figures(quote)
         ),
+        _Section("Required on your validation rows", [(requirements,)] if requirements else ()),
         _Section("Warning", [(text,) for text in quote_summary.list_warnings(quote)]),
         *_list_gain_sections(quote.delivered_class_gains, quote.delivered_group_gains),
         _Section(

@@ -37,12 +37,23 @@ MIN_CLASS_ROW_COUNT = 20
 MIN_GROUP_ROW_COUNT = 100
 MAX_REPORTED_GROUP_COUNT = 8
 
-NoSaleReason = Literal["no_gain", "over_budget", "below_min_price"]
+NoSaleReason = Literal[
+    "no_gain",
+    "over_budget",
+    "below_min_price",
+    "target_unreachable",
+    "min_gain_unreachable",
+    "gain_withheld",
+    "free_model_suffices",
+]
 Improvement = Literal["clear", "uncertain", "none"]
 WithheldReason = Literal[
     "few_rows", "few_positive_rows", "repeated_rows", "too_many_groups", "single_class"
 ]
 SellerIds = Annotated[list[Identifier], msgspec.Meta(min_length=1, max_length=MAX_CANDIDATE_COUNT)]
+ExcludedSellerIds = Annotated[frozenset[Identifier], msgspec.Meta(max_length=MAX_CANDIDATE_COUNT)]
+SellerCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_MIX_SIZE)]
+MinGain = Annotated[float, msgspec.Meta(ge=-100, le=100)]
 _CLASS_LIMIT = msgspec.Meta(max_length=MAX_CLASS_COUNT)
 LabelGroups = Annotated[dict[Name, Annotated[list[Name | int], _CLASS_LIMIT]], _CLASS_LIMIT]
 
@@ -153,29 +164,42 @@ class Task(msgspec.Struct, frozen=True):
 
 
 class QuoteRequest(RequestBody, frozen=True):
-    """A named mix, or a search if `max_seller_count` or `budget_cents` is set.
+    """A named mix, or a search if `max_seller_count`, `budget_cents` or a requirement is set.
 
     Attributes:
         seller_ids: The mix, or the candidates of a search. Null searches all listed sellers.
         require_all: Refuse with `seller_unavailable` instead of returning a partial quote.
         excluded_seller_ids: Sellers to leave out.
         estimate: `simulated` trains the task's model on tables drawn from the sellers' evidence.
+        target_score: Requires this `delivered_score`, in percent, and selects the cheapest such
+            mix. A search with only the other requirements selects the highest score.
+        min_class_gain: Requires this many points of each of `delivered_class_gains`.
+        min_group_gain: The same for `delivered_group_gains`.
+        allow_unchecked: Sell even if a gain that those minimums cover is withheld.
     """
 
     task_id: Identifier
     seller_ids: SellerIds | None = None
-    max_seller_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_MIX_SIZE)] | None = None
+    max_seller_count: SellerCount | None = None
     budget_cents: Annotated[int, msgspec.Meta(ge=0, le=MAX_AMOUNT_CENTS)] | None = None
     require_all: bool = False
-    excluded_seller_ids: Annotated[
-        frozenset[Identifier], msgspec.Meta(max_length=MAX_CANDIDATE_COUNT)
-    ] = frozenset()
+    excluded_seller_ids: ExcludedSellerIds = frozenset()
     estimate: EstimateKind = "fast"
+    target_score: Annotated[float, msgspec.Meta(gt=1, le=100)] | None = None
+    min_class_gain: MinGain | None = None
+    min_group_gain: MinGain | None = None
+    allow_unchecked: bool = False
+
+    @property
+    def has_requirements(self) -> bool:
+        """Whether the delivered model must have a score or a gain."""
+        return (self.target_score, self.min_class_gain, self.min_group_gain) != (None, None, None)
 
     @property
     def is_search(self) -> bool:
         """Whether the exchange chooses the mix."""
-        return self.max_seller_count is not None or self.budget_cents is not None
+        has_limit = self.max_seller_count is not None or self.budget_cents is not None
+        return has_limit or self.has_requirements
 
 
 class QuoteLine(msgspec.Struct, frozen=True):
@@ -306,6 +330,12 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         no_sale_reason: Why there are no `lines`. None also if each available seller is a copy.
             A new quote has a `NoSaleReason`, and one of another release may have any value.
         cheapest_price_cents: For `over_budget`, the price of the cheapest offer.
+        best_score: If no offer meets the requirements, the highest `delivered_score` within the
+            limits. It has the minimum gains, except for `min_gain_unreachable`.
+        target_score: The request's, as are `min_class_gain`, `min_group_gain` and
+            `allow_unchecked`. A delivery meets them on the validation rows, or refunds the price.
+        unchecked_classes: Those that `min_class_gain` cannot cover, because their gain is withheld.
+        unchecked_groups: The same for `min_group_gain`.
         omitted_counts: The number of covered sellers that are not sold, by reason.
         list_price_cents: The price for a buyer without credit. `price_cents` is after credit.
         subset_prices: The list prices of the parts of the mix that limit the credit's discount.
@@ -372,6 +402,13 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     fast_offered_gain: float | None = None
     delivered_model: ModelSpec | None = None
     delivered_baseline_score: float | None = None
+    target_score: float | None = None
+    min_class_gain: float | None = None
+    min_group_gain: float | None = None
+    allow_unchecked: bool = False
+    unchecked_classes: tuple[str, ...] = ()
+    unchecked_groups: tuple[str, ...] = ()
+    best_score: float | None = None
 
     def __post_init__(self) -> None:
         if not self.list_price_cents:
@@ -414,13 +451,20 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
 
     def build_simulation_request(self) -> QuoteRequest:
         """Return a request for the sellers that this quote's request named, or its search chose."""
-        is_search = self.max_seller_count is not None or self.budget_cents is not None
-        unsold_ids = [] if is_search else [seller.seller_id for seller in self.omitted]
+        request = self._rebuild_request()
+        unsold_ids = [] if request.is_search else [seller.seller_id for seller in self.omitted]
         if not (seller_ids := [line.seller_id for line in self.lines] + unsold_ids):
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST, f"quote {self.quote_id} has no sellers to simulate"
             )
+        if request.has_requirements:  # They must also bind the delivery of the new quote.
+            return msgspec.structs.replace(request, seller_ids=seller_ids, estimate="simulated")
         return QuoteRequest(self.task_id, seller_ids, estimate="simulated")
+
+    @property
+    def has_requirements(self) -> bool:
+        """Whether the delivered model must have a score or a gain."""
+        return self._rebuild_request().has_requirements
 
     @property
     def has_delivered_breakdown(self) -> bool:
@@ -438,6 +482,17 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     def paid_gain(self) -> float:
         """The gain over the baseline that the price stands for, including the unpriced part."""
         return min(self.deliverable_gain, self.priced_gain + self.free_gain)
+
+    def _rebuild_request(self) -> QuoteRequest:
+        return QuoteRequest(
+            self.task_id,
+            max_seller_count=self.max_seller_count,
+            budget_cents=self.budget_cents,
+            target_score=self.target_score,
+            min_class_gain=self.min_class_gain,
+            min_group_gain=self.min_group_gain,
+            allow_unchecked=self.allow_unchecked,
+        )
 
     def _derive_scores(self) -> None:
         current_score = (
@@ -505,17 +560,58 @@ class Ranking(msgspec.Struct, frozen=True):
     ranked_model: ModelSpec | None = None
 
 
+class PriceCurveRequest(RequestBody, frozen=True):
+    """Find the best delivered score at each budget. The fields are those of `QuoteRequest`."""
+
+    task_id: Identifier
+    seller_ids: SellerIds | None = None
+    max_seller_count: SellerCount | None = None
+    excluded_seller_ids: ExcludedSellerIds = frozenset()
+
+
+class PricePoint(msgspec.Struct, frozen=True):
+    """What a quote sells if its `target_score` is `delivered_score`. The price is after credit."""
+
+    price_cents: int
+    delivered_score: float
+    seller_ids: list[str]
+    list_price_cents: int
+
+
+class PriceCurve(msgspec.Struct, frozen=True):
+    """The best delivered score at each budget. It is not an offer. See `Quote` for the fields.
+
+    Attributes:
+        current_score: Null if `delivered_model` is set and the task has no `current_scores`.
+        points: In ascending order of both price and score.
+        omitted: The unavailable sellers.
+    """
+
+    task_id: str
+    current_score: float | None
+    free_score: float
+    points: list[PricePoint]
+    omitted: list[OmittedSeller]
+    delivered_model: ModelSpec | None = None
+
+    def find_point(self, budget_cents: int) -> PricePoint | None:
+        """Return the best of `points` that costs at most `budget_cents`."""
+        return next((x for x in reversed(self.points) if x.price_cents <= budget_cents), None)
+
+
 class ValuationJobRequest(RequestBody, frozen=True):
-    """Exactly one of `quote` and `ranking`. A retry with the same key returns the same job."""
+    """Exactly one of `quote`, `ranking` and `price_curve`. The same key returns the same job."""
 
     idempotency_key: IdempotencyKey
     quote: QuoteRequest | None = None
     ranking: RankingRequest | None = None
+    # It is omitted unless set, because an older exchange refuses fields that it does not know.
+    price_curve: PriceCurveRequest | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def task_id(self) -> str | None:
         """The task to value, by which a client chooses a node."""
-        request = self.quote or self.ranking
+        request = self.quote or self.ranking or self.price_curve
         return request.task_id if request else None
 
     @property
@@ -538,3 +634,4 @@ class ValuationJob(msgspec.Struct, frozen=True):
     ranking: Ranking | None = None
     error: ErrorResponse | None = None
     progress: float | None = None
+    price_curve: PriceCurve | None = None

@@ -78,6 +78,9 @@ CREATE_QUOTE = Route("POST", "/v1/quotes", BUYER, SignedDocument, api_quotes.Quo
 LIST_QUOTES = Route("GET", "/v1/quotes", BUYER, Page[SignedDocument])
 GET_QUOTE = Route("GET", "/v1/quotes/{quote_id}", BUYER, SignedDocument)
 RANK_SELLERS = Route("POST", "/v1/rankings", BUYER, api_quotes.Ranking, api_quotes.RankingRequest)
+CREATE_PRICE_CURVE = Route(
+    "POST", "/v1/price-curves", BUYER, api_quotes.PriceCurve, api_quotes.PriceCurveRequest
+)
 SUBMIT_VALUATION = Route(
     "POST", "/v1/valuations", BUYER, api_quotes.ValuationJob, api_quotes.ValuationJobRequest
 )

@@ -2,6 +2,7 @@
 
 from lattice_exchange.protocol.api_quotes import FreeAlternative, Quote
 from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.requirement_text import describe_unmet_requirements
 from lattice_exchange.protocol.specs import ModelSpec
 
 COPY_REASONS = {"duplicate": "an earlier table", "public_data": "the public reference set"}
@@ -52,6 +53,8 @@ def describe_void(reason: str, seller_id: str | None) -> str:
 
 def describe_no_sale(quote: Quote) -> str:
     """Say why `quote` has no lines."""
+    if text := describe_unmet_requirements(quote):
+        return text
     if quote.cheapest_price_cents is not None:
         price = format_cents(quote.cheapest_price_cents)
         return f"The budget is below the cheapest offer, which costs {price}."

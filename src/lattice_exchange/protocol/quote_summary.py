@@ -16,6 +16,7 @@ from lattice_exchange.protocol.explanations import (
     describe_no_sale,
 )
 from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.requirement_text import describe_unchecked
 
 _WITHHELD_CAUSES: dict[WithheldReason, str] = {
     "few_rows": "{count} validation rows, {min_count} are required",
@@ -71,6 +72,8 @@ def list_warnings(quote: Quote) -> list[str]:
     gains = [*quote.delivered_class_gains.items(), *quote.delivered_group_gains.items()]
     if names := [name for name, gain in gains if gain.interval and gain.interval[1] < 0]:
         warnings.append(f"The model you would receive is worse than yours on: {', '.join(names)}.")
+    if quote.lines and (text := describe_unchecked(quote)):
+        warnings.append(text)
     return warnings
 
 

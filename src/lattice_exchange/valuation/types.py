@@ -183,3 +183,6 @@ class Valuation:
     selection_bias: float = 0.0
     fast_offered_gain: float | None = None
     delivered_baseline_score: float | None = None
+    best_score: float | None = None
+    unchecked_classes: tuple[int, ...] = ()
+    unchecked_groups: tuple[int, ...] = ()

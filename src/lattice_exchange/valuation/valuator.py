@@ -99,9 +99,15 @@ class Valuator:
         return _add_omissions(valuation, request, reasons, default_reason="no_gain")
 
     def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
-        market = builder.market
         reasons = builder.find_ineligible_sellers(request.seller_ids)
         result = self._search_pages(builder, sorted({*request.seller_ids} - {*reasons}), request)
+        return self.describe_search(builder, request, result)
+
+    def describe_search(
+        self, builder: OfferBuilder, request: ValuationRequest, result: SearchResult
+    ) -> Valuation:
+        """Value the mix of `result`, and account for the other sellers of `request`."""
+        market, reasons = builder.market, builder.find_ineligible_sellers(request.seller_ids)
         bias = result.selection_bias
         offer = builder.build_offer(result.shares, is_final=True)
         valuation = self._describe_offer(builder, offer, bias)

@@ -138,6 +138,7 @@ def valid_bodies(cluster, api, task):
         "CREATE_TASK": build_task_request(cluster, "described"),
         "CREATE_QUOTE": quote,
         "RANK_SELLERS": quote,
+        "CREATE_PRICE_CURVE": quote,
         "SUBMIT_VALUATION": {"idempotency_key": "described", "quote": quote},
         "CREATE_PAYMENT": {
             "idempotency_key": "first",

@@ -39,6 +39,7 @@ from lattice_exchange.protocol.api_payments import Payment, PaymentRequest, Rece
 from lattice_exchange.protocol.api_quotes import (
     DEFAULT_EXACT_COUNT,
     MAX_CANDIDATE_COUNT,
+    PriceCurveRequest,
     Quote,
     QuoteRequest,
     RankingRequest,
@@ -111,12 +112,14 @@ async def show_task(
 
 @post("/tasks/{task_id:str}/quotes")
 async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
-    """Request a quote for the selected sellers, a search within the limits, or a ranking."""
+    """Request a quote for the selected sellers, a search, a ranking or a price curve."""
     page.require_access(api_routes.CREATE_QUOTE)
     selected_ids = page.form.getall("seller_ids", [])
     try:
         if page.form.get("mode") == "rank":
             return await _render_task(page, task_id, selected_ids, should_rank=True)
+        if page.form.get("mode") == "curve":
+            return await _render_price_curve(page, task_id, selected_ids)
         request = _read_quote_request(page, task_id)
         if request.estimate == "simulated":
             return await start_simulation(page, request)
@@ -238,6 +241,19 @@ async def _render_task(
     )
 
 
+async def _render_price_curve(
+    page: PageContext, task_id: str, selected_ids: Sequence[str]
+) -> Response[str]:
+    fields = ("budget", "target_score", "min_class_gain", "min_group_gain")
+    if any(map(page.form.get, fields)):
+        message = "a price curve takes no budget, target score or minimum gain; clear them"
+        raise LatticeError(ErrorCode.INVALID_REQUEST, message)
+    request = page.convert_form(PriceCurveRequest, task_id=task_id, seller_ids=selected_ids or None)
+    task = await page.call_api(api_routes.GET_TASK, task_id=task_id)
+    curve = await page.call_api(api_routes.CREATE_PRICE_CURVE, data=request)
+    return page.render_page("price_curve.html", task=task, curve=curve, curve_request=request)
+
+
 async def _render_quote(
     page: PageContext, quote_id: str, error: LatticeError | None = None
 ) -> Response[str]:
@@ -276,7 +292,8 @@ def _read_quote_request(page: PageContext, task_id: str) -> QuoteRequest:
         budget_cents=parse_amount_cents("Budget", str(page.form.get("budget", ""))),
     )
     if page.form.get("mode") == "search":
-        problem = None if request.is_search else "a search needs Most sellers, a Budget or both"
+        message = "a search needs Most sellers, a Budget, a Target score or a minimum gain"
+        problem = None if request.is_search else message
     elif request.is_search:
         problem = "the limits apply only to a search; clear them to quote the selected sellers"
     else:

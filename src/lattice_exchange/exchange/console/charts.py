@@ -1,7 +1,7 @@
 """Axes for the SVG charts that the templates draw."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 TARGET_INTERVAL_COUNT = 5
@@ -28,8 +28,12 @@ class Axis:
 
 
 def build_gain_axis(gains: Iterable[float], start: float, end: float) -> Axis:
-    """Return a linear axis that covers `gains` and zero, in steps of 1, 2 or 5 times 10^k."""
-    values = [0.0, *gains]
+    """Return a linear axis that covers `gains` and zero."""
+    return build_linear_axis([0.0, *gains], start, end)
+
+
+def build_linear_axis(values: Sequence[float], start: float, end: float) -> Axis:
+    """Return an axis that covers `values`, in steps of 1, 2 or 5 times 10^k."""
     min_step = (max(values) - min(values) or 1.0) / TARGET_INTERVAL_COUNT
     magnitude = 10.0 ** math.floor(math.log10(min_step))
     step = next(factor * magnitude for factor in (1, 2, 5, 10) if factor * magnitude >= min_step)

@@ -11,7 +11,7 @@ from markupsafe import Markup, escape
 from lattice_exchange.exchange.console import charts
 from lattice_exchange.exchange.console.forms import format_error_amounts, label_error_message
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
-from lattice_exchange.protocol import explanations, quote_summary
+from lattice_exchange.protocol import explanations, quote_summary, requirement_text
 from lattice_exchange.protocol.formatting import format_cents, format_time
 
 RESPONSE_HEADERS = {
@@ -79,10 +79,12 @@ _ENVIRONMENT.filters |= {
 }
 _ENVIRONMENT.globals.update(
     build_gain_axis=charts.build_gain_axis,
+    build_linear_axis=charts.build_linear_axis,
     build_row_count_axis=charts.build_row_count_axis,
     describe_free_alternative=explanations.describe_free_alternative,
     describe_no_sale=explanations.describe_no_sale,
     describe_ranked_model=explanations.describe_ranked_model,
+    describe_requirements=requirement_text.describe_requirements,
     describe_void=explanations.describe_void,
     describe_withholding=quote_summary.describe_withholding,
     list_main_figures=quote_summary.list_main_figures,

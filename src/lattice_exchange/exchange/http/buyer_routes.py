@@ -14,6 +14,8 @@ from lattice_exchange.exchange.http.endpoints import (
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Chunk, ChunkList, Page, StoredChunk
 from lattice_exchange.protocol.api_quotes import (
+    PriceCurve,
+    PriceCurveRequest,
     QuoteRequest,
     Ranking,
     RankingRequest,
@@ -110,6 +112,13 @@ async def rank_sellers(call: ApiCall, data: RankingRequest) -> Ranking:
         return await call.services.quote_service.rank_sellers(buyer_id, data)
 
 
+@implement_route(api_routes.CREATE_PRICE_CURVE)
+async def create_price_curve(call: ApiCall, data: PriceCurveRequest) -> PriceCurve:
+    """Return the best delivered score at each budget."""
+    async with admit_buyer_request(call) as buyer_id:
+        return await call.services.quote_service.create_price_curve(buyer_id, data)
+
+
 @implement_route(api_routes.SUBMIT_VALUATION)
 async def submit_valuation(call: ApiCall, data: ValuationJobRequest) -> ValuationJob:
     """Accept a quote or ranking request durably, and return a job to poll."""
@@ -158,6 +167,7 @@ ENDPOINTS = [
     list_quotes,
     get_quote,
     rank_sellers,
+    create_price_curve,
     submit_valuation,
     get_valuation,
     cancel_valuation,

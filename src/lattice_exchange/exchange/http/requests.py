@@ -10,14 +10,16 @@ from litestar.types import Scope
 
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.protocol.api import Identity, Role
-from lattice_exchange.protocol.api_routes import CREATE_QUOTE, RANK_SELLERS
+from lattice_exchange.protocol.api_routes import CREATE_PRICE_CURVE, CREATE_QUOTE, RANK_SELLERS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.validation_errors import convert_validation_error
 
 BodyT = TypeVar("BodyT")
 
 MAX_JSON_BODY_BYTES = 2**20
-_VALUATION_ROUTES = {(route.method, route.path) for route in (CREATE_QUOTE, RANK_SELLERS)}
+_VALUATION_ROUTES = {
+    (route.method, route.path) for route in (CREATE_PRICE_CURVE, CREATE_QUOTE, RANK_SELLERS)
+}
 
 
 class TypedRequest(Request[Any, Any, Any]):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.exchange.quotes import quote_jobs
+from lattice_exchange.exchange.quotes import quote_jobs, target_jobs
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
 from lattice_exchange.exchange.quotes.rankings import RankingBuilder
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection, SellerSelector
@@ -22,6 +22,9 @@ from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api_quotes import (
     MAX_MIX_SIZE,
+    PriceCurve,
+    PriceCurveRequest,
+    PricePoint,
     Quote,
     QuoteLine,
     QuoteRequest,
@@ -34,6 +37,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import MarketClock
+from lattice_exchange.valuation.pricing.requirements import Requirements
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
 
@@ -102,6 +106,25 @@ class QuoteService:
             )
         return QuoteDraft(cached, request, valuation, selection, tariff)
 
+    async def create_price_curve(self, buyer_id: str, request: PriceCurveRequest) -> PriceCurve:
+        """Find the best delivered score at each budget."""
+        cached = await self.tasks.load_task(buyer_id, request.task_id)
+        selection, credit = await asyncio.gather(
+            self.selector.select_sellers(buyer_id, request.seller_ids, request.excluded_seller_ids),
+            self.ledger.get_credit(buyer_id),
+        )
+        valuation, points = await self._search_targets(
+            cached, request, selection, credit.cents_by_seller, self._get_tariff()
+        )
+        return PriceCurve(
+            request.task_id,
+            _find_current_score(cached.task, valuation),
+            add_gain(valuation.baseline_score, valuation.free_alternative.gain),
+            points,
+            selection.omitted,
+            _find_substitute_model(cached.task),
+        )
+
     async def issue_quote(self, draft: QuoteDraft) -> SignedDocument:
         """Sign and store a quote, whose lifetime starts now."""
         quote = self._build_quote(
@@ -126,15 +149,13 @@ class QuoteService:
             credit.cents_by_seller,
             self.selector.get_min_prices(),
         )
-        baseline_score, current_score = first.baseline_score, first.current_score
-        if current_score is None and cached.task.model.has_fast_estimate:
-            current_score = add_gain(baseline_score, 0)
+        baseline_score = first.baseline_score
         return Ranking(
             request.task_id,
             baseline_score,
             sellers,
             selection.omitted,
-            current_score=current_score,
+            current_score=_find_current_score(cached.task, first),
             free_score=add_gain(baseline_score, first.free_alternative.gain),
             ranked_model=_find_substitute_model(cached.task),
         )
@@ -150,6 +171,12 @@ class QuoteService:
         if not selection.available_ids or (request.require_all and selection.omitted):
             raise selection.build_refusal(require_all=request.require_all)
         with self.metrics.time_quote_stage("valuation"):
+            if request.has_requirements:
+                valuation, _ = await self._search_targets(
+                    cached, request, selection, credits, tariff
+                )
+                _validate_min_gains(request, cached.task, valuation)
+                return valuation
             return await self.workers.run_for_buyer(
                 cached.task.buyer_id,
                 os.fspath(cached.file),
@@ -171,6 +198,36 @@ class QuoteService:
     def _get_tariff(self) -> Tariff:
         settings = self.directory.settings
         return Tariff(settings.cents_per_point, settings.reserve_share)
+
+    async def _search_targets(
+        self,
+        cached: CachedTask,
+        request: QuoteRequest | PriceCurveRequest,
+        selection: SellerSelection,
+        credits: Mapping[str, int],
+        tariff: Tariff,
+    ) -> tuple[Valuation, list[PricePoint]]:
+        """Run a bulk job, because it prices as many mixes as a ranking does."""
+        quote_request = request if isinstance(request, QuoteRequest) else None
+        return await self.workers.run_for_buyer(
+            cached.task.buyer_id,
+            os.fspath(cached.file),
+            target_jobs.search_targets,
+            selection.snapshot.files,
+            cached.file,
+            ValuationRequest(
+                selection.available_ids,
+                request.max_seller_count,
+                quote_request.budget_cents if quote_request else None,
+                is_whole_market=request.seller_ids is None,
+            ),
+            tariff,
+            credits,
+            self.selector.get_min_prices(),
+            Requirements.from_message(quote_request) if quote_request else None,
+            validation_row_count=cached.task.validation_row_count,
+            is_bulk=True,
+        )
 
     def _build_quote(
         self,
@@ -240,6 +297,34 @@ class QuoteService:
             fast_offered_gain=valuation.fast_offered_gain,
             delivered_model=_find_substitute_model(task),
             delivered_baseline_score=valuation.delivered_baseline_score,
+            target_score=request.target_score,
+            min_class_gain=request.min_class_gain,
+            min_group_gain=request.min_group_gain,
+            allow_unchecked=request.allow_unchecked,
+            unchecked_classes=tuple(class_names[x] for x in valuation.unchecked_classes),
+            unchecked_groups=tuple(task.group_names[x] for x in valuation.unchecked_groups),
+            best_score=valuation.best_score,
+        )
+
+
+def _find_current_score(task: Task, valuation: Valuation) -> float | None:
+    if valuation.current_score is None and task.model.has_fast_estimate:
+        return add_gain(valuation.baseline_score, 0)
+    return valuation.current_score
+
+
+def _validate_min_gains(request: QuoteRequest, task: Task, valuation: Valuation) -> None:
+    """Refuse a minimum for gains that no quote of `task` has."""
+    if request.min_group_gain is not None and not task.group_names:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST, "min_group_gain needs a validation set with subgroups"
+        )
+    has_min_gain = request.min_class_gain is not None or request.min_group_gain is not None
+    if has_min_gain and _find_current_score(task, valuation) is None:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            "min_class_gain and min_group_gain need a task with current_scores if its model is "
+            "boosted trees or an MLP with several hidden layers",
         )
 
 
@@ -276,7 +361,8 @@ def validate_quote_request(request: QuoteRequest) -> None:
     if request.seller_ids is None:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
-            "set seller_ids to value a mix, or max_seller_count or budget_cents to search",
+            "set seller_ids to value a mix, or max_seller_count, budget_cents or target_score to "
+            "search",
         )
     if len(set(request.seller_ids)) > MAX_MIX_SIZE:
         raise LatticeError(

@@ -134,8 +134,11 @@ class ValuationJobService:
         await self._simulations.close()
 
     async def _validate_request(self, buyer_id: str, request: ValuationJobRequest) -> None:
-        if request.task_id is None or (request.quote and request.ranking):
-            raise LatticeError(ErrorCode.INVALID_REQUEST, "set exactly one of quote and ranking")
+        parts = request.quote, request.ranking, request.price_curve
+        if request.task_id is None or sum(map(bool, parts)) > 1:
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, "set exactly one of quote, ranking and price_curve"
+            )
         if request.quote:
             validate_quote_request(request.quote)
         task = await self._quotes.tasks.get_task(buyer_id, request.task_id)
@@ -213,6 +216,9 @@ class ValuationJobService:
             if request.ranking:
                 ranking = await self._quotes.rank_sellers(record.buyer_id, request.ranking)
                 job = replace(job, ranking=ranking)
+            if request.price_curve:
+                curve = await self._quotes.create_price_curve(record.buyer_id, request.price_curve)
+                job = replace(job, price_curve=curve)
         except LatticeError as error:
             if error.code in _TRANSIENT_CODES or isinstance(error, UnconfirmedSellerError):
                 raise

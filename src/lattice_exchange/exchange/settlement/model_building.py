@@ -29,6 +29,7 @@ from lattice_exchange.models.export import ExportedModel, encode_model
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.pricing.prices import round_figure
+from lattice_exchange.valuation.pricing.requirements import Requirements
 
 _MAX_SCORED_JOB_COUNT = 8
 
@@ -56,6 +57,7 @@ class ModelBuilder:
             await self.tasks.get_task_file(task.buyer_id, task.task_id),
             await self.tasks.load_upload(task),
             await self._load_profiles(sellers),
+            Requirements.from_message(quote),
             await self.evidence.get_pilot_results(await self._list_job_ids(quote, sellers)),
         )
         label_names = task.get_label_names(schema.class_names)

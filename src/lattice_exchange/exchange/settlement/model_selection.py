@@ -11,7 +11,7 @@ from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.models.export import Layer
 from lattice_exchange.models.network import apply_layers, compute_log_softmax
 from lattice_exchange.protocol.api_payments import ModelSource
-from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.estimation import task_fusion
 from lattice_exchange.valuation.estimation.breakdown import DeliveredGains
 from lattice_exchange.valuation.estimation.delivery import (
@@ -22,6 +22,11 @@ from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import PilotModel
 from lattice_exchange.valuation.pricing.prices import GAIN_TOLERANCE_POINTS
+from lattice_exchange.valuation.pricing.requirements import (
+    NO_REQUIREMENTS,
+    Requirements,
+    compute_released_figures,
+)
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.types import TaskData
 from lattice_exchange.valuation.valuator import Valuator
@@ -42,13 +47,14 @@ def select_model(
     task_file: FilePath,
     upload: TaskUpload,
     profiles: Mapping[str, SellerProfile],
+    requirements: Requirements,
     job_results: list[PilotResult],
 ) -> tuple[ModelSource, float, tuple[Layer, ...], DeliveredGains]:
     """Return the result of `select_task_model`, with its gains by class and by subgroup."""
     valuator = worker_state.load_valuator(task_file)
     context = worker_state.load_shared_object(upload.context_file)
     data = upload.decode_request()[0]
-    model = select_task_model(context, data, valuator, profiles, job_results)
+    model = select_task_model(context, data, valuator, profiles, job_results, requirements)
     breakdown, logits = valuator.breakdown, apply_layers(model.layers, sort_validation_rows(data))
     return *model, breakdown.describe_gains(breakdown.measure_gains(logits))
 
@@ -59,23 +65,44 @@ def select_task_model(
     valuator: Valuator,
     profiles: Mapping[str, SellerProfile],
     job_results: Sequence[PilotResult],
+    requirements: Requirements = NO_REQUIREMENTS,
 ) -> SelectedModel:
     """Return the best fusion of `profiles` and a job, unless a free model is as good.
 
-    A job is not used if it would cost a class or a subgroup its quoted gain.
+    A job is not used if it would cost a class or a subgroup its quoted gain. If no model meets
+    `requirements`, the result is the free one: a refund beside the sellers' model would reward
+    requirements that are set to fail.
     """
     fusion, task = valuator.session.fusion, valuator.session.task
     (_, quoted), *improved = _iterate_fusions(fusion, dict(profiles), job_results)
     keeps_gains = valuator.breakdown.build_gain_check(quoted)
-    job_id, best = max(
-        [(None, quoted), *(x for x in improved if keeps_gains(x[1].logits))],
-        key=lambda x: x[1].gain - x[1].optimism,
+
+    def meets_requirements(gain: float, logits: FloatArray) -> bool:
+        figures = compute_released_figures(task, valuator.breakdown, gain, logits)
+        return requirements.are_met_by(figures)
+
+    best = max(
+        [quoted, *(fused for _, fused in improved if keeps_gains(fused.logits))],
+        key=lambda fused: fused.gain - fused.optimism,
     )
-    source: ModelSource = "training_job" if job_id else "surrogate"
-    model = build_delivered_model(context, data, fusion, best, quoted.gain, keeps_gains=keeps_gains)
+    for fused in [quoted] if best is quoted else [best, quoted]:
+        model = build_delivered_model(
+            context,
+            data,
+            fusion,
+            fused,
+            quoted.gain,
+            keeps_gains=keeps_gains,
+            meets_requirements=meets_requirements,
+        )
+        logits = apply_layers(model.layers, sort_validation_rows(data))
+        if is_acceptable := meets_requirements(model.gain, logits):
+            break
+    source: ModelSource = "surrogate" if fused is quoted else "training_job"
     ensemble = fusion.fuse_sources([])
+    margin = round(model.gain - max(ensemble.gain, task.free_gain), 3)
     # No quote sells a margin this small, and even a harmful seller can add it by chance.
-    if round(model.gain - max(ensemble.gain, task.free_gain), 3) <= GAIN_TOLERANCE_POINTS:
+    if margin <= GAIN_TOLERANCE_POINTS or not is_acceptable:
         source = "free_alternative"
         model = build_delivered_model(context, data, fusion, ensemble)
     if model.gain <= task.free_gain:

@@ -40,6 +40,7 @@ def build_delivered_model(
     quoted_gain: float | None = None,
     *,
     keeps_gains: Callable[[FloatArray], bool] = lambda logits: True,
+    meets_requirements: Callable[[float, FloatArray], bool] = lambda gain, logits: True,
 ) -> DeliveredModel:
     """Return a model that contains no seller's pilot. The result is deterministic.
 
@@ -51,6 +52,8 @@ def build_delivered_model(
         data: The rows from which `task_fusion.task` was prepared.
         quoted_gain: By default `fusion.gain`.
         keeps_gains: See `Breakdown.build_gain_check`.
+        meets_requirements: Tests a student's gain and validation logits. One that fails is
+            returned only if all do.
     """
     layers = build_fused_layers(context.transform, task_fusion, fusion)
     if data.model.kind != "mlp" or not fusion.sources:
@@ -71,10 +74,12 @@ def build_delivered_model(
             private_units=pilot_units,
         )
         logits = apply_layers(student, validation).astype(np.float32)
-        models.append(DeliveredModel(compute_gain(task_fusion.task, logits), student))
-        if models[-1].gain >= min_gain and keeps_gains(logits):
-            return models[-1]
-    return max(models, key=lambda model: model.gain)
+        model = DeliveredModel(compute_gain(task_fusion.task, logits), student)
+        is_acceptable = meets_requirements(model.gain, logits)
+        if is_acceptable and model.gain >= min_gain and keeps_gains(logits):
+            return model
+        models.append((is_acceptable, model))
+    return max(models, key=lambda item: (item[0], item[1].gain))[1]
 
 
 def sort_validation_rows(data: TaskData) -> FloatArray:
