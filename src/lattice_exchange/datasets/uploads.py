@@ -82,7 +82,7 @@ def read_task_datasets(
             has_text_labels &= block.has_text_labels
             labels += new_labels
             groups += new_groups
-            text_bytes = sum(len(text.encode(errors="replace")) for text in new_labels + new_groups)
+            text_bytes = len("".join(new_labels + new_groups).encode(errors="replace"))
             value_count += block.features.size + text_bytes // 4
             require_at_most("the row count", len(labels), MAX_ROW_COUNT)
             require_at_most("the task's feature value count so far", value_count, max_value_count)

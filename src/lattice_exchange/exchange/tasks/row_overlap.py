@@ -25,14 +25,17 @@ _PROJECTION_WIDTH = 8
 _MIN_CONTINUOUS_FEATURE_COUNT = 8
 _MIN_CONTINUOUS_VALUE_COUNT = 32
 _SAMPLE_ROW_COUNT = 1_000
-_BLOCK_ROW_COUNT = 2_048
+# The centered copy of a block fits in a core's cache.
+_BLOCK_VALUE_COUNT = 2**16
 
 
 def require_distinct_rows(train: FloatArray, validation: FloatArray) -> None:
     """Raise `invalid_request` if `validation` repeats more rows of `train` than chance explains."""
     train_count = len(train)
     hashes = [
-        xxhash.xxh3_64_intdigest(row.tobytes()) for rows in (train, validation) for row in rows
+        xxhash.xxh3_64_intdigest(np.ascontiguousarray(row).data)
+        for rows in (train, validation)
+        for row in rows
     ]
     _, first_indices, exact_ids = np.unique(
         np.array(hashes, np.uint64), return_index=True, return_inverse=True
@@ -68,11 +71,12 @@ def _project_rows(train: FloatArray, validation: FloatArray, sample: FloatArray)
     deviations = [np.median(x[x > 0]) if x.any() else 1.0 for x in np.abs(sample - center).T]
     directions = np.random.default_rng(0).standard_normal((len(center), _PROJECTION_WIDTH))
     directions /= np.array(deviations)[:, None] * math.sqrt(directions.size)
+    block_row_count = max(1, _BLOCK_VALUE_COUNT // len(center))
     return np.concatenate(
         [
-            (rows[start : start + _BLOCK_ROW_COUNT] - center) @ directions
+            (rows[start : start + block_row_count] - center) @ directions
             for rows in (train, validation)
-            for start in range(0, len(rows), _BLOCK_ROW_COUNT)
+            for start in range(0, len(rows), block_row_count)
         ]
     )
 

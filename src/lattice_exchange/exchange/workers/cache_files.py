@@ -8,6 +8,7 @@ A file is verified when it is mapped, and again whenever its mapping may have ch
 file is deleted, and its owner rebuilds any file that is missing.
 """
 
+import _thread
 import hashlib
 import mmap
 import os
@@ -28,6 +29,7 @@ import lattice_exchange
 from lattice_exchange.exchange.workers.aligned_pickles import decode_content, encode_chunks
 
 _CHECKSUM = struct.Struct("<I")
+_MIN_BACKGROUND_RELEASE_BYTES = 2**22
 
 _Signature = tuple[int, int] | None
 # This process's mappings, each with its path and the signature at its latest verification.
@@ -46,13 +48,13 @@ class CacheFile:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._finalizer = weakref.finalize(self, path.unlink, missing_ok=True)
+        self._finalizer = weakref.finalize(self, _release_file, path)
 
     def set_retained(self, is_retained: bool) -> None:
         """Choose whether the file outlives its last reference, and so the process."""
         self._finalizer.detach()
         if not is_retained:
-            self._finalizer = weakref.finalize(self, self._path.unlink, missing_ok=True)
+            self._finalizer = weakref.finalize(self, _release_file, self._path)
 
     def exists(self) -> bool:
         """Return whether the file was written, and has not been deleted since."""
@@ -79,7 +81,8 @@ class CacheDirectory:
 
     def allocate_file(self, kind: str) -> CacheFile:
         """Return a new path, never used before, whose name starts with `kind`."""
-        self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not self._path.is_dir():  # Even a failing `mkdir` waits for the file system's locks.
+            self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
         return CacheFile(self._path / f"{kind}-{uuid.uuid4().hex}")
 
 
@@ -203,6 +206,20 @@ def _require_intact_content(content: bytes | memoryview, path: FilePath) -> None
     if not is_content_intact(content):
         _delete_file(path)
         raise OSError(f"the cache file {os.fspath(path)} is damaged")
+
+
+def _release_file(path: Path) -> None:
+    """Delete `path`. A large file's pages are freed by its last `close`, in another thread."""
+    with suppress(OSError, RuntimeError):
+        descriptor = None
+        try:
+            if path.stat().st_size >= _MIN_BACKGROUND_RELEASE_BYTES:
+                descriptor = os.open(path, os.O_RDONLY)
+        finally:
+            _delete_file(path)
+        if descriptor is not None:
+            # A finalizer can interrupt code that holds the locks of `threading` or an executor.
+            _thread.start_new_thread(os.close, (descriptor,))
 
 
 def _delete_file(path: FilePath) -> None:

@@ -8,6 +8,7 @@ state at that end.
 import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Protocol, TypeVar
 
@@ -18,6 +19,7 @@ from lattice_exchange.store.archive.runs import (
     RunCompactor,
     RunWriter,
     create_row,
+    has_large_value,
     load_document,
     write_run,
 )
@@ -30,6 +32,8 @@ MAX_BUFFER_BYTES = 16 * 1024 * 1024
 # A scan reads the change log this often, so that the log need not hold the whole scan's changes.
 _CHANGE_READ_INTERVAL_SECONDS = 2.0
 _MERGE_STEP_SECONDS = 0.5
+# Each large value waits for two `fsync` calls or a bucket's round trips, and payments wait for all.
+_CONCURRENT_WRITE_COUNT = 8
 
 
 class _Keyed(Protocol):
@@ -92,7 +96,11 @@ class StoreCapture:
             self.position, is_complete = batch.position, batch.is_complete
 
     def _add_changes(self, documents: dict[str, Document | None]) -> None:
-        self.rows.update((key, self._create_row(key, item)) for key, item in documents.items())
+        large = {key: item for key, item in documents.items() if item and has_large_value(item)}
+        with ThreadPoolExecutor(_CONCURRENT_WRITE_COUNT) as executor:
+            large_rows = executor.map(self._create_row, large, large.values())
+            rows = [self._create_row(*item) for item in documents.items() if item[0] not in large]
+            self.rows.update((row.key, row) for row in (*rows, *large_rows))
         if sum(row.byte_count for row in self.rows.values()) >= MAX_BUFFER_BYTES:
             self.runs += write_run(self._objects, self.rows.values())
             self.rows = {}

@@ -50,12 +50,17 @@ class Run(msgspec.Struct, frozen=True, array_like=True):
     byte_count: int
 
 
+def has_large_value(document: Document) -> bool:
+    """Return whether the value of `document` is stored as an object of its own."""
+    return len(document.value) > _MAX_INLINE_VALUE_BYTES
+
+
 def create_row(objects: ObjectStore, key: str, document: Document | None) -> Row:
     """Return the row of `document`, after storing its value if that is large."""
     if document is None:
         return Row(key)
     value, digest = document.value, ""
-    if len(value) > _MAX_INLINE_VALUE_BYTES:
+    if has_large_value(document):
         value, digest = b"", objects.put_content(value)
     return Row(key, value, document.checksum, document.revision, document.expires_at, digest)
 
