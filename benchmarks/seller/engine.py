@@ -17,7 +17,7 @@ from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
-from lattice_exchange.seller.state.documents import Segment, TrainingSession
+from lattice_exchange.seller.state.documents import MixtureRelease, Segment, TrainingSession
 
 EPOCH_COUNT = 3
 ROUND_COUNT = 32
@@ -68,6 +68,13 @@ def run_pilot(engine: Engine, hidden_units: int) -> None:
         parameters = engine.train_round(session, round_request)
 
 
+def compute_mixture(engine: Engine) -> None:
+    batch_ids = engine.state.get_segment(1).scope.source_batch_ids
+    release = MixtureRelease("p", "c", 0, 0.16, batch_ids, (1.0,), engine.store.count_rows())
+    if not engine.compute_mixture(release):
+        raise RuntimeError("the mixture is empty")
+
+
 def measure_job(data_directory: Path, job: Callable[..., None], *arguments: int) -> str:
     start_time = time.perf_counter()
     job(Engine(data_directory), *arguments)
@@ -80,9 +87,18 @@ def main() -> None:
     parser.add_argument("--row-counts", type=int, nargs="+", default=[20_000, 200_000, 2_000_000])
     parser.add_argument("--width", type=int, default=64)
     arguments = parser.parse_args()
-    jobs = ((enroll_file,), (erase_record,), (prove_possession,), (run_pilot, 0), (run_pilot, 128))
-    print("| Rows | Ingest, commit and prove | Erase | Possession | Logistic pilot | MLP pilot |")
-    print("| --- " * 6 + "|")
+    jobs = (
+        (enroll_file,),
+        (erase_record,),
+        (prove_possession,),
+        (run_pilot, 0),
+        (run_pilot, 128),
+        (compute_mixture,),
+    )
+    print(
+        "| Rows | Ingest and enroll | Erase | Possession | Logistic pilot | MLP pilot | Mixture |"
+    )
+    print("| --- " * 7 + "|")
     with multiprocessing.get_context("spawn").Pool(1, maxtasksperchild=1) as pool:
         for row_count in arguments.row_counts:
             with tempfile.TemporaryDirectory() as name:

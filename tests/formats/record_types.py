@@ -9,7 +9,7 @@ from lattice_exchange.exchange.audits import challenges, outcome, reports
 from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.gateway import consent, liveness, presence, rosters
-from lattice_exchange.exchange.market import evidence, market_cache
+from lattice_exchange.exchange.market import evidence, market_cache, mixture_store
 from lattice_exchange.exchange.parties import directory, transfer_log
 from lattice_exchange.exchange.quotes import valuation_jobs
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
@@ -19,6 +19,7 @@ from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.policy_rules import SellerPolicy
 from lattice_exchange.migrations.store.runner import MigrationProgress
+from lattice_exchange.mixtures.payload import MixturePayload
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.api_quotes import Task
@@ -45,6 +46,7 @@ DOCUMENT_TYPES = {
     "directory/transfer-cursor": transfer_log._TransferCursor,
     "enrollment/*": Enrollment,
     "evidence/log/*": list[evidence._Entry],
+    "evidence/mixture/*": mixture_store.MixtureRecord,
     "evidence/pilot/*": PilotResult,
     "ledger/account/*": ledger_types.Account,
     "ledger/activity/*": ledger_types.BuyerActivity,
@@ -85,6 +87,7 @@ DOCUMENT_TYPES = {
 # None marks a manifest or a model file, which other tests read.
 BLOB_TYPES = {
     "blob/evidence/manifest/*": None,
+    "blob/evidence/mixture/*": MixturePayload,
     "blob/evidence/sketch/*": Sketch,
     "blob/evidence/version/*": SegmentVersion,
     "blob/purchased-model/*": None,

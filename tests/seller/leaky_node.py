@@ -12,6 +12,7 @@ import numpy as np
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.node.node import SellerNode, run_node
 from lattice_exchange.seller.records.engine import Engine
+from lattice_exchange.seller.records.mixture import MixtureTable
 
 
 class FailingEngine(Engine):
@@ -20,6 +21,12 @@ class FailingEngine(Engine):
     def train_round(self, session, request):
         if request.round_index != 2:
             return super().train_round(session, request)
+        return self._raise_record()
+
+    def compute_mixture(self, release):
+        return self._raise_record()
+
+    def _raise_record(self):
         row = self.store.map_rows()[7]
         print(row.tolist(), flush=True)
         warnings.warn(str(row), stacklevel=1)
@@ -36,6 +43,17 @@ class FingerprintInProofEngine(Engine):
     def prove_possession(self, segment, request):
         proof = super().prove_possession(segment, request)
         return proof and proof + self.store.map_index().identities["fingerprint"][7].tobytes()
+
+
+class RowInMixtureEngine(Engine):
+    def compute_mixture(self, release):
+        rows = next(MixtureTable(release, self.store, self.random_bytes).read_blocks())
+        return super().compute_mixture(release) + rows.inputs.projected[7].tobytes()
+
+
+class StalledMixtureEngine(Engine):
+    def compute_mixture(self, release):
+        threading.Event().wait()
 
 
 class NoiselessEngine(Engine):

@@ -11,10 +11,15 @@ import numpy as np
 import pytest
 from numpy.lib.stride_tricks import sliding_window_view
 
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import decode_frame
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.protocol.training_messages import TrainingUpdate
+from lattice_exchange.protocol.training_messages import (
+    MixtureAnswer,
+    MixtureRequest,
+    TrainingUpdate,
+)
 from lattice_exchange.seller.records.record_store import RecordStore
 from testing.waiting import wait_until
 from tests.seller.harness import (
@@ -50,6 +55,9 @@ def find_binary_leaks(data, fingerprints):
     leaks = {name for name, pattern in patterns.items() if np.isin(pattern, words).any()}
     if LABELS[:128].astype(np.int8).tobytes() in data:
         leaks.add("labels")
+    inputs = InputMap.decode(b"", WIDTH).map_rows(ROWS, FEATURES[:, :0]).projected
+    if any(row.tobytes() in data for row in inputs[np.isin(inputs.view("<u8")[:, 0], words)]):
+        leaks.add("model inputs")
     return leaks
 
 
@@ -92,6 +100,7 @@ def exercise_node(node, gateway):
         gateway.send_request(
             build_round_request(index, parameters=parameters, learning_rates=(1e6,))
         )
+    gateway.send_request(MixtureRequest("solo-1", commitment_id, 0.02))
     gateway.send_request(build_open_request(commitment_id, "costly", noise_multiplier=0.3))
     with node.open_clinic() as clinic:
         clinic.fetch_statement(300)
@@ -126,6 +135,9 @@ def test_node_leaks_nothing_and_logs_all_that_it_sends(node, gateway):
     with node.open_clinic() as clinic:
         logged = Counter(entry.sha256 for entry in clinic.state.list_sent_messages())
     bodies = Counter(bytes(decode_frame(frame).body) for frame in gateway.frames)
+    assert any(
+        isinstance(x, MixtureAnswer) and x.content for x in map(messages.decode_message, bodies)
+    )
     for body, sent_count in bodies.items():
         digest = hashlib.sha256(body).hexdigest()
         is_heartbeat = isinstance(messages.decode_message(body), messages.Heartbeat)
@@ -148,6 +160,7 @@ def test_record_in_an_exception_or_on_a_standard_stream_stays_in_the_worker(node
     [
         ("RowInProofEngine", "row"),
         ("FingerprintInProofEngine", "fingerprint"),
+        ("RowInMixtureEngine", "model inputs"),
         ("NoiselessEngine", "gradient"),
         ("LoggingNode", "row text"),
     ],

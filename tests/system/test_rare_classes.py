@@ -57,6 +57,10 @@ def test_later_rare_class_is_piloted_predicted_and_delivered(tmp_path):
             commitment_id = clinic.wait_for_listing(300).commitment_id
             wait_until(lambda: is_quotable(cluster, commitment_id), "the new counts are listed")
             quote = wait_until(find_quote_with_new_pilots, "the pilots have continued")
+            wait_until(
+                lambda: not get_seller_status(cluster, "s0000").pending_pilot_count,
+                "the mixture is stored",
+            )
             spent_epsilon = clinic.list_budgets()[0].spent_epsilon
         estimator = client.fetch_estimator(client.settle_quote(quote))
 

@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 from contextlib import suppress
+from pathlib import Path
 
 import httpx
 import msgspec
@@ -16,12 +17,21 @@ from sklearn.ensemble import HistGradientBoostingClassifier
 
 from lattice_exchange import Client, LatticeError, ModelSpec
 from lattice_exchange.client import AccessError, InputError, RateLimitError, verify_quote
+from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.market.mixture_store import KEY_PREFIX, MixtureRecord
 from lattice_exchange.exchange.quotes.valuation_jobs import MAX_PENDING_SIMULATION_COUNT
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.ground_truth import measure_scores
+from lattice_exchange.store.config import open_store
 from testing.cli import call_lattice
-from testing.clusters import admit_new_buyer, create_buyer_task, create_test_cluster
+from testing.clusters import (
+    admit_new_buyer,
+    create_buyer_task,
+    create_test_cluster,
+    get_seller_status,
+    reissue_commitment,
+)
 from testing.waiting import wait_until
 
 SELLER_IDS = ["s0000", "s0001"]
@@ -219,6 +229,43 @@ def test_command_line_offers_and_runs_a_simulation(cluster, buyer_id, monkeypatc
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="SCHED_IDLE is specific to Linux")
+async def delete_mixtures(cluster):
+    """Delete the mixtures' records, as a restore of an earlier backup would, and return them."""
+    store = await open_store(
+        load_config(Path(cluster.state.get_process("exchange-0").config_file)).store
+    )
+    try:
+        documents = await store.scan_documents(KEY_PREFIX)
+        await store.write_documents(deletes=[item.key for item in documents])
+        return [item.decode(MixtureRecord) for item in documents]
+    finally:
+        await store.close()
+
+
+def test_mixtures_change_only_simulations_and_return_at_no_cost(cluster, client):
+    task = create_buyer_task(cluster, client)
+
+    def request_results():
+        quotes = [client.request_quote(task, SELLER_IDS, estimate=x) for x in ("fast", "simulated")]
+        budgets = [get_seller_status(cluster, key).remaining_budget for key in SELLER_IDS]
+        return *quotes, client.rank_sellers(task).sellers, budgets
+
+    fast, simulated, ranking, budgets = request_results()
+    records = asyncio.run(delete_mixtures(cluster))
+    fast_without, simulated_without, ranking_without, _ = request_results()
+
+    assert [bool(record.content_hash) for record in records] == [True, True]
+    assert (find_different_fields(fast, fast_without), ranking) == (set(), ranking_without)
+    assert set() < find_different_fields(simulated, simulated_without) <= SIMULATED_FIELDS
+
+    for seller_id in SELLER_IDS:
+        reissue_commitment(cluster, seller_id)
+    cluster.start()
+
+    _, restored, _, restored_budgets = request_results()
+    assert (restored.learning_curve, restored_budgets) == (simulated.learning_curve, budgets)
+
+
 def test_simulation_survives_the_loss_of_its_node(cluster, client, buyer_id):
     first_id, second_id = (record.id for record in cluster.state.list_processes("exchange"))
     task = create_buyer_task(cluster, client, model=ModelSpec("mlp", hidden_layer_sizes=(16, 16)))

@@ -31,6 +31,7 @@ from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.market_snapshots import SnapshotBuilder
+from lattice_exchange.exchange.market.mixture_store import MixtureStore
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY, SchemaRegistry
@@ -58,6 +59,7 @@ from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.training import reservations, solo_pilots
+from lattice_exchange.exchange.training.mixtures import MixtureCollector
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
 from lattice_exchange.exchange.worker_setup import initialize_worker
@@ -110,6 +112,7 @@ class ExchangeNode:
         self.directory = Directory(store, config.operator_key_hash, sorted(buyer_stores))
         get_buyer_store = BuyerStores(store, buyer_stores, self.directory).get_store
         self.evidence = EvidenceStore(store)
+        self.mixtures = MixtureStore(store, self.evidence)
         self._build_presence()
         self.workers = WorkerPool(config.worker_count, config.max_queue_seconds, self.metrics)
         self.schemas = SchemaRegistry(store, self.workers)
@@ -156,7 +159,9 @@ class ExchangeNode:
             ledger=self.ledger,
             metrics=self.metrics,
         )
-        simulations = SimulatedQuoteService(self.quote_service, self.evidence, cache_directory)
+        simulations = SimulatedQuoteService(
+            self.quote_service, self.evidence, self.mixtures, cache_directory
+        )
         self.valuation_jobs = ValuationJobService(
             store, self.leases, self.quote_service, simulations
         )
@@ -205,6 +210,7 @@ class ExchangeNode:
             schemas=self.schemas,
             router=self.router,
             runner=self.runner,
+            mixtures=MixtureCollector(self.mixtures, self.leases, self.schemas),
             signer=self.signer,
         )
 

@@ -10,6 +10,7 @@ from collections.abc import Callable
 import numpy as np
 
 from lattice_exchange.mixtures.geometry import clip_rows, sum_groups
+from lattice_exchange.privacy.sampling import snap_to_grid
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 NoiseSampler = Callable[[int], FloatArray]
@@ -33,13 +34,13 @@ class Mechanism:
     def add_noise(
         self, share: float, values: FloatArray, sensitivity: float
     ) -> tuple[FloatArray, float]:
-        """Return the noisy `values`, and the deviation of their noise."""
+        """Return the noisy `values` on a public grid, and the deviation of their noise."""
         if share > self.remaining_share + 1e-9:
             raise ValueError(f"{share=} exceeds remaining_share={self.remaining_share}")
         self.remaining_share -= share
         deviation = _SENSITIVITY_MARGIN * sensitivity / math.sqrt(2 * share * self._rho)
         noise = self._sample_noise(values.size).astype(float).reshape(values.shape)
-        return values + deviation * noise, deviation
+        return snap_to_grid(values + deviation * noise, deviation).astype(float), deviation
 
     def release_moment(
         self, share: float, moment: FloatArray, radius: float

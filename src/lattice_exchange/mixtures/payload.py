@@ -21,7 +21,6 @@ _DTYPE = np.dtype("<f4")
 class MixturePayload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A `Mixture`. Arrays are little-endian float32, and `covariance` is a lower triangle."""
 
-    format_version: int
     classes: tuple[int, ...]
     component_classes: tuple[int, ...]
     label_counts: bytes
@@ -33,6 +32,7 @@ class MixturePayload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     variances: bytes
     covariance: bytes
     covariance_deviation: float
+    format_version: int = MIXTURE_FORMAT_VERSION
 
 
 @dataclass(frozen=True)
@@ -81,7 +81,6 @@ def encode_mixture(mixture: Mixture) -> MixturePayload:
 
     covariance = np.zeros((0, 0)) if mixture.covariance is None else mixture.covariance
     return MixturePayload(
-        format_version=MIXTURE_FORMAT_VERSION,
         classes=tuple(mixture.classes.tolist()),
         component_classes=tuple(mixture.component_classes.tolist()),
         label_counts=encode_array(mixture.label_counts, MIN_MAGNITUDE),

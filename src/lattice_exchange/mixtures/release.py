@@ -33,7 +33,7 @@ from lattice_exchange.models.clipping import TrainingRows
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 # The expected sizes of the Poisson samples for EM, which is in memory, and for the other passes.
-_CLUSTERED_ROW_COUNT, _SUMMED_ROW_COUNT = 60_000, 500_000
+CLUSTERED_ROW_COUNT, _SUMMED_ROW_COUNT = 60_000, 500_000
 # Shares of rho. EM takes 0.32, and the centers take what the others leave.
 _LABEL_COUNT_SHARE, _COUNT_SHARE, _CONFUSION_SHARE, _PAIR_SHARE = 0.015, 0.015, 0.03, 0.01
 _RADIUS_SHARE, _VARIANCE_SHARE, _SHIFT_SHARE, _COVARIANCE_SHARE = 0.005, 0.02, 0.2, 0.12
@@ -59,7 +59,7 @@ def release_mixture(
         rng: Draws the samples and the components. Its seed must be secret.
     """
     mechanism = Mechanism(rho, sample_noise)
-    rate = _CLUSTERED_ROW_COUNT / max(public_row_count, 1)
+    rate = CLUSTERED_ROW_COUNT / max(public_row_count, 1)
     sample, residual_energies = _draw_sample(read_blocks(), space, rate, rng)
     counts = np.bincount(sample.labels, sample.weights, class_count).astype(float)
     counts, deviation = mechanism.add_noise(_LABEL_COUNT_SHARE, counts, 1)

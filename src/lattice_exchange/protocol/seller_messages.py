@@ -142,7 +142,7 @@ class Checkpoint(Message, frozen=True):
     `Checkpoint` that is then stored.
 
     Attributes:
-        answered_round_count: The training updates that were computed for release.
+        answered_round_count: The training updates and mixtures that were computed for release.
         decision_count: The clinic's erasures, retirements and changes of policy or ceiling.
         paid_segment_ids: The latest segments whose answers `spending` includes. It stays unset
             for a node that sends none, which would refuse an unknown field.
@@ -222,10 +222,12 @@ class Hello(Message, frozen=True, forbid_unknown_fields=False):
     Attributes:
         schema_hash: Names the schema that the seller has.
         session_number: Increases with each session of the process. Release 0.2.0 sends none.
+        supports_mixtures: The node decodes `MixtureRequest`, unlike release 0.3.0.
     """
 
     schema_hash: Identifier | None = None
     session_number: Count = 0
+    supports_mixtures: bool = False
 
 
 class Welcome(Message, frozen=True, forbid_unknown_fields=False):

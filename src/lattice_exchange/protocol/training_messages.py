@@ -21,6 +21,10 @@ MAX_EXPECTED_BATCH_SIZE = 65_536
 MAX_ROUND_WORK = 2 * 10**10
 MAX_INPUT_MAP_BYTES = 2 * 257 * 256
 MAX_PILOT_COPY_COUNT = 256
+MAX_MIXTURE_BYTES = 2**24
+# A listing has the mixtures of its first and its newest generations of pilots, up to this number.
+MAX_MIXTURE_COUNT = 3
+MIN_MIXTURE_RHO = 0.005
 MAX_RESIDUAL_SCALE = 1e3
 MAX_MAGNITUDE = 1e6  # Of a model parameter, a learning rate or a weight decay.
 PARAMETER_DTYPE = "<f4"
@@ -172,6 +176,24 @@ class GetPilotCopy(Message, frozen=True):
     pilot_id: Identifier
 
 
+class MixtureRequest(Message, frozen=True):
+    """Ask for a table's private mixture, from the pilot budget. Reply: `MixtureAnswer`.
+
+    It is charged once per `pilot_id`. A repetition returns the stored answer, whatever its `rho`.
+    A `rho` below `MIN_MIXTURE_RHO` asks only for that, or else is refused with `UNKNOWN_PILOT`.
+    """
+
+    pilot_id: Identifier
+    table_id: Identifier
+    rho: Rho
+
+
+class MixtureAnswer(Message, frozen=True):
+    """An encoded `MixturePayload`. Empty if no class is large enough, or the node discarded it."""
+
+    content: Annotated[bytes, Meta(max_length=MAX_MIXTURE_BYTES)] = b""
+
+
 AnyTrainingMessage = (
     OpenTraining
     | TrainingOpened
@@ -182,4 +204,6 @@ AnyTrainingMessage = (
     | ListPilotCopies
     | PilotCopyList
     | GetPilotCopy
+    | MixtureRequest
+    | MixtureAnswer
 )

@@ -20,7 +20,7 @@ from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.state.connection import read_connection_status
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, Settings, StoredStatement
+from lattice_exchange.seller.state.documents import Batch, MixtureRelease, Settings, StoredStatement
 from lattice_exchange.seller.state.locks import is_node_running
 from lattice_exchange.seller.state.sessions import close_sessions
 
@@ -64,7 +64,11 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 
 class BatchBudget(msgspec.Struct, frozen=True):
-    """One batch's spent epsilon, and the rho that it has left for each purpose."""
+    """One batch's spent epsilon, and the rho that it has left for each purpose.
+
+    Attributes:
+        spent_mixture_rho: What its mixtures have taken from the pilot budget.
+    """
 
     batch_id: int
     source: str
@@ -75,6 +79,7 @@ class BatchBudget(msgspec.Struct, frozen=True):
     sketch_rho: float
     pilot_rho: float
     training_rho: float
+    spent_mixture_rho: float
 
 
 class Clinic:
@@ -130,6 +135,7 @@ class Clinic:
         accountant, is_offered = Accountant(self.state), self.state.get_listing().is_offered
         listed_ids = segments.combine_segments(self.state.list_segments("verified")).unit_counts
         spent_budget, budget = accountant.get_budget(), accountant.get_unreserved_budget()
+        mixtures = self.state.get_all(MixtureRelease)
         return [
             BatchBudget(
                 batch_id=batch.batch_id,
@@ -141,6 +147,7 @@ class Clinic:
                 sketch_rho=budget.compute_remaining_rho(batch.batch_id, "sketch"),
                 pilot_rho=budget.compute_remaining_rho(batch.batch_id, "pilot"),
                 training_rho=budget.compute_remaining_rho(batch.batch_id, "training"),
+                spent_mixture_rho=sum((x.get_batch_rho(batch.batch_id) for x in mixtures), 0.0),
             )
             for batch in self.state.get_all(Batch)
         ]

@@ -300,6 +300,7 @@ class ScriptedSeller:
         self.commitment_id, self.segments = None, []
         self.headers = build_handshake_headers(secrets.token_hex(8))
         self.is_sending_heartbeats = True
+        self.supports_mixtures = False
         self.logistic_step = 0.001
         self.requests, self.overrides = [], {}
         self.opened_sessions, self.computed_rounds, self._latest_rounds = {}, Counter(), {}
@@ -323,7 +324,8 @@ class ScriptedSeller:
         await self._stack.enter_async_context(
             run_in_background(self.channel.serve_requests(self._handle_request, _raise_error))
         )
-        self.welcome = await self.send_request(messages.Hello(), messages.Welcome)
+        hello = messages.Hello(supports_mixtures=self.supports_mixtures)
+        self.welcome = await self.send_request(hello, messages.Welcome)
         await self._stack.enter_async_context(run_in_background(self._send_heartbeats()))
 
     async def close_connection(self):

@@ -88,6 +88,7 @@ class SellerRequestHandler:
         listing = await self.listings.get_listing_state(seller_id)
         await self.challenger.refresh_overdue_flag(session)
         session.session_number = session.session_number or hello.session_number
+        session.supports_mixtures |= hello.supports_mixtures
         return messages.Welcome(
             schema_hash=schema_hash,
             schema=None if is_schema_known else msgspec.msgpack.encode(self.schemas.get_schema()),

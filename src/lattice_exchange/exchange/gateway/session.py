@@ -73,9 +73,10 @@ class SellerSession:
             after a heartbeat does.
         is_redial_expected: Whether the gateway has closed the connection to get a new greeting.
         session_number: That of the seller's `Hello`, or None before it.
+        supports_mixtures: See `Hello`.
         overlap_seconds: Time for which another process of the seller has also been connected.
         policy_change_count: The heartbeats that had another policy than the previous one.
-        has_missing_pilots: Its solo pilots ended without a model, so a new policy retries them.
+        has_missing_pilots: It lacks a solo pilot or a mixture, so a new policy retries them.
         listing_lock: Orders the verdict on an audit answer before a later change of the listing.
         tasks: Work that ends with the connection.
     """
@@ -101,6 +102,7 @@ class SellerSession:
         self.silent_seconds = self.grace_seconds = 0.0
         self.is_grace_renewable = False
         self.session_number: int | None = None
+        self.supports_mixtures = False
         self.is_audit_overdue = self.has_pending_audit = False
         self.is_disconnected = self.is_closed = self.is_redial_expected = False
         self.policy_change_count, self.has_missing_pilots = 0, False

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.mixture_store import MixtureStore
 from lattice_exchange.exchange.quotes import simulation_jobs
 from lattice_exchange.exchange.quotes.quote_service import QuoteDraft, QuoteService
 from lattice_exchange.exchange.quotes.simulation_inputs import SimulationInputs
@@ -26,10 +27,11 @@ class SimulatedQuoteService:
 
     quotes: QuoteService
     evidence: EvidenceStore
+    mixtures: MixtureStore
     cache_directory: CacheDirectory
 
     def __post_init__(self) -> None:
-        self._inputs = SimulationInputs(self.evidence, self.cache_directory)
+        self._inputs = SimulationInputs(self.evidence, self.mixtures, self.cache_directory)
 
     def acquire_slot(self, buyer_id: str) -> AbstractAsyncContextManager[None]:
         """Wait until this node can start a simulation for `buyer_id`."""
@@ -70,9 +72,9 @@ class SimulatedQuoteService:
         seller_ids = draft.selection.available_ids
         if draft.request.is_search:
             seller_ids = tuple(line.seller_id for line in draft.valuation.lines)
-        upload, sketch_files = await asyncio.gather(
+        upload, release_files = await asyncio.gather(
             self.quotes.tasks.load_upload(task),
-            self._inputs.load_sketches(seller_ids, snapshot),
+            self._inputs.load_releases(seller_ids, snapshot),
         )
         return await self.quotes.workers.run_at_idle_priority(
             task.buyer_id,
@@ -82,7 +84,7 @@ class SimulatedQuoteService:
             draft.cached.file,
             upload,
             task.model,
-            sketch_files,
+            release_files,
             draft.valuation,
             progress_file,
             validation_row_count=task.validation_row_count,

@@ -1,4 +1,4 @@
-"""Cache files of the sellers' sketches, which only a simulation reads."""
+"""Cache files of the sellers' sketches and mixtures, which only a simulation reads."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, MutableMapping, Sequence
@@ -8,6 +8,8 @@ from lattice_exchange.exchange.background import gather_or_cancel
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot
+from lattice_exchange.exchange.market.mixture_store import MixtureStore
+from lattice_exchange.exchange.quotes.simulation_jobs import ReleaseFiles
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
 
@@ -17,28 +19,43 @@ _MAX_CACHED_BYTES = 2 * 2**30
 class SimulationInputs:
     """Reads each input from the store once, while it stays among the recently used."""
 
-    def __init__(self, evidence: EvidenceStore, cache_directory: CacheDirectory) -> None:
+    def __init__(
+        self, evidence: EvidenceStore, mixtures: MixtureStore, cache_directory: CacheDirectory
+    ) -> None:
         self._evidence = evidence
+        self._mixtures = mixtures
         self._cache_directory = cache_directory
         self._files: MutableMapping[str, CacheFile] = create_file_cache(
             _MAX_CACHED_BYTES, lambda file: file
         )
         self._reads: KeyedTasks[CacheFile] = KeyedTasks("read_simulation_input")
 
-    async def load_sketches(
+    async def load_releases(
         self, seller_ids: Sequence[str], snapshot: MarketSnapshot
-    ) -> dict[str, CacheFile]:
-        """Return, by seller ID, the file of the `ListingSketch` of its commitment in `snapshot`."""
+    ) -> dict[str, ReleaseFiles]:
+        """Return, by seller ID, the files of its commitment in `snapshot`."""
         commitment_ids = [snapshot.listings[key].commitment_id for key in seller_ids]
+        mixture_hashes = await self._mixtures.list_content_hashes(commitment_ids)
         files = await gather_or_cancel(
-            self._load_file(f"sketch/{key}", partial(self._evidence.get_sketch, key))
-            for key in commitment_ids
+            map(self._load_release_files, commitment_ids, mixture_hashes)
         )
         return dict(zip(seller_ids, files, strict=True))
 
     async def close(self) -> None:
         """Cancel the unfinished reads."""
         await self._reads.close()
+
+    async def _load_release_files(
+        self, commitment_id: str, mixture_hashes: list[str]
+    ) -> ReleaseFiles:
+        read_sketch = partial(self._evidence.get_sketch, commitment_id)
+        return ReleaseFiles(
+            await self._load_file(f"sketch/{commitment_id}", read_sketch),
+            [
+                await self._load_file(f"mixture/{key}", partial(self._mixtures.get_payload, key))
+                for key in mixture_hashes
+            ],
+        )
 
     async def _load_file(self, key: str, read_value: Callable[[], Awaitable[object]]) -> CacheFile:
         async def write_file() -> CacheFile:

@@ -7,7 +7,7 @@ store therefore has all of them.
 from collections.abc import Iterator, Mapping
 
 from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.exchange.market import evidence
+from lattice_exchange.exchange.market import evidence, mixture_store
 from lattice_exchange.exchange.market.schema_files import build_chunk_key
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY
 from lattice_exchange.exchange.parties import directory
@@ -153,6 +153,9 @@ def _iterate_references(document: Document) -> Iterator[str]:
         yield _describe_action(action, is_log=not key.startswith(directory.LOG_PREFIX))
     elif key.startswith(evidence.LOG_PREFIX):
         yield from _iterate_evidence_references(document)
+    elif key.startswith(mixture_store.KEY_PREFIX):
+        if content_hash := document.decode(mixture_store.MixtureRecord).content_hash:
+            yield MANIFEST_PREFIX + mixture_store.KEY_PREFIX + content_hash
     elif key == SCHEMA_KEY:
         schema = document.decode(Schema)
         yield f"{MANIFEST_PREFIX}schema/reference/{schema.hash}"

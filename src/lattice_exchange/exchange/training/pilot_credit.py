@@ -11,6 +11,7 @@ import msgspec
 from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.privacy.accounting import DEFAULT_EPSILON
 from lattice_exchange.privacy.budget import SHARES, PrivacyBudget
+from lattice_exchange.privacy.cost_division import divide_generation_budget
 from lattice_exchange.privacy.sketch_budget import MAX_SKETCH_SHARE, get_published_rho
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult, compute_round_size
 from lattice_exchange.valuation.pilots.planning import (
@@ -26,6 +27,8 @@ from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 _RHO_STEP_FACTOR = 2.1
 # An audit of the other kind of model, or an interrupted one, may have come first.
 _AUDIT_BUDGET_MARGIN = 0.75
+# A pilot of release 0.3.0 was credited without a mixture's cost, so that must fit in the margin.
+_UNPLANNED_MIXTURE_SHARE = 0.12
 
 
 def credit_pilot(
@@ -66,9 +69,23 @@ def credit_pilot(
 
 
 def subtract_costs(candidate: PilotCandidate, plans: list[PilotPlan]) -> PilotCandidate:
-    """Return `candidate` after it has paid for its solo `plans`."""
-    cost = sum(plan.participants[0].rho for plan in plans)
+    """Return `candidate` after it has paid for its solo `plans` and their mixture."""
+    cost = sum(plan.participants[0].rho for plan in plans) + plan_mixture_rho(candidate)
     return replace(candidate, remaining_rho=candidate.remaining_rho - cost)
+
+
+def plan_mixture_rho(candidate: PilotCandidate) -> float:
+    """Return the cost of the mixture of a generation whose pilots are planned for `candidate`."""
+    shares = divide_generation_budget(candidate.row_count, candidate.mean_row_weight)
+    return shares.mixture * candidate.remaining_rho
+
+
+def select_mixture_rho(solo: PilotResult, remaining_rho: float) -> float:
+    """Return the cost of the mixture of `solo`: the planned one, unless the budget has fallen."""
+    if not solo.mixture_rho:
+        return _UNPLANNED_MIXTURE_SHARE * remaining_rho
+    shares = divide_generation_budget()
+    return min(solo.mixture_rho, remaining_rho * shares.mixture / (1 - shares.pilots))
 
 
 def _count_auditable_generations(remainder: PilotCandidate, solo: PilotResult) -> int:

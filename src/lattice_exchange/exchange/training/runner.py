@@ -58,6 +58,7 @@ class PilotJob(msgspec.Struct, frozen=True):
         remainder: For a solo pilot, see `credit_pilot`.
         listed_commitment_id: For a solo pilot, see `PilotEntry`.
         job_commitment_ids: For a training job, see `PilotEntry`.
+        mixture_rho: For a solo pilot, see `PilotResult`.
     """
 
     kind: PilotKind
@@ -67,6 +68,7 @@ class PilotJob(msgspec.Struct, frozen=True):
     remainder: PilotCandidate | None = None
     listed_commitment_id: str | None = None
     job_commitment_ids: tuple[str, ...] = ()
+    mixture_rho: float = 0.0
 
     @property
     def key(self) -> str:
@@ -238,6 +240,7 @@ class PilotRunner:
                 result = await asyncio.to_thread(
                     credit_pilot, result, round_count, sketch, job.remainder
                 )
+                result = msgspec.structs.replace(result, mixture_rho=job.mixture_rho)
             elif job.kind == "solo":
                 result = msgspec.structs.replace(result, is_interrupted=federation.has_used_id())
             elif job.kind == "training_job":

@@ -1,4 +1,4 @@
-"""Runs a listing's solo pilots when it starts, and after each append or large erasure.
+"""Runs a listing's solo pilots and mixture when it starts, and after each append or large erasure.
 
 They run at the node that holds the seller's connection. Smaller changes start none.
 """
@@ -11,8 +11,9 @@ from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.training.mixtures import MixtureCollector
 from lattice_exchange.exchange.training.pilot_copies import PilotCopies
-from lattice_exchange.exchange.training.pilot_credit import subtract_costs
+from lattice_exchange.exchange.training.pilot_credit import plan_mixture_rho, subtract_costs
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.exchange.training.slots import limit_hold_time
 from lattice_exchange.ledger.service import Ledger
@@ -38,6 +39,7 @@ class SoloPilotScheduler:
     schemas: SchemaRegistry
     router: SellerRouter
     runner: PilotRunner
+    mixtures: MixtureCollector
     signer: DocumentSigner
 
     def __post_init__(self) -> None:
@@ -77,15 +79,24 @@ class SoloPilotScheduler:
             if attempt and self._is_pilot_due(commitment_id, plan.architecture.hidden_units):
                 await self.runner.submit_job(
                     PilotJob(
-                        "solo", attempt, remainder=remainder, listed_commitment_id=commitment_id
+                        "solo",
+                        attempt,
+                        remainder=remainder,
+                        listed_commitment_id=commitment_id,
+                        mixture_rho=plan_mixture_rho(candidate),
                     )
                 )
         failed_ids = await self._run_stored_jobs(copies, commitment_id)
         await copies.send_results(commitment_id)
         if any(x.is_interrupted for x in await self.evidence.get_pilot_results(failed_ids)):
             return  # The pilots are still due, and their next attempt has a new ID.
-        session.has_missing_pilots = not plans or any(
-            self._is_pilot_due(commitment_id, plan.architecture.hidden_units) for plan in plans
+        is_mixture_refused = not await self._collect_mixtures(session, commitment_id)
+        session.has_missing_pilots = (
+            is_mixture_refused
+            or not plans
+            or any(
+                self._is_pilot_due(commitment_id, plan.architecture.hidden_units) for plan in plans
+            )
         )
         if not session.has_missing_pilots or session.policy_change_count == policy_change_count:
             session.update_presence(piloted_commitment_id=commitment_id)
@@ -100,6 +111,17 @@ class SoloPilotScheduler:
                     # Without its copy, a restored store would end this pilot at an earlier round.
                     await copies.send_results(commitment_id)
         return [entry.pilot_id for entry in entries if not entry.has_checkpoints]
+
+    async def _collect_mixtures(self, session: SellerSession, commitment_id: str) -> bool:
+        """Return False if the seller has refused a request."""
+        if not session.supports_mixtures:
+            return True
+        candidate = self.runner.build_candidate(session.seller_id, commitment_id, "pilot")
+        requests = await self.mixtures.plan_requests(commitment_id, candidate.remaining_rho)
+        if not requests:
+            return True
+        async with limit_hold_time(self._slots):
+            return all([await self.mixtures.collect_mixture(session, x) for x in requests])
 
     def _is_pilot_due(self, commitment_id: str, hidden_units: int) -> bool:
         evidence = self.evidence

@@ -36,7 +36,7 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
             schemas would probe a file: each one shows whether the file has a label that it lacks.
     """
     schema_hash = state.get_settings().schema_hash
-    hello = Hello(schema_hash, next(_session_numbers))
+    hello = Hello(schema_hash, next(_session_numbers), supports_mixtures=True)
     welcome = await channel.send_request(hello, Welcome, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
     if welcome.schema_hash != schema_hash:
         with state.edit_settings() as settings:

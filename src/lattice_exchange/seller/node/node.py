@@ -16,6 +16,7 @@ from lattice_exchange.protocol.training_messages import (
     CloseTraining,
     GetPilotCopy,
     ListPilotCopies,
+    MixtureRequest,
     OpenTraining,
     PilotCopy,
     TrainingRound,
@@ -29,6 +30,7 @@ from lattice_exchange.seller.node.enrollment import OFFER_INTERVAL_SECONDS, Enro
 from lattice_exchange.seller.node.heartbeats import HeartbeatSequencer, get_reported_policy
 from lattice_exchange.seller.node.keepalive import compute_tick_delay
 from lattice_exchange.seller.node.listing import ListingService
+from lattice_exchange.seller.node.mixtures import MixtureService
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS, Outbox
 from lattice_exchange.seller.node.record_lock import lock_records
 from lattice_exchange.seller.node.replicator import SpendingReplicator
@@ -65,15 +67,17 @@ class SellerNode:
     ) -> None:
         self.config = config
         self.state = state
-        # An enrollment takes up to minutes, during which the listed commitment is still audited.
+        # An enrollment or a mixture takes up to minutes, during which the node is still audited.
         self._enrollment_worker = Worker(engine_name, state.directory, OFFER_INTERVAL_SECONDS)
         self._request_worker = Worker(engine_name, state.directory, config.worker_idle_seconds)
+        self._mixture_worker = Worker(engine_name, state.directory, idle_seconds=0)
         self._checkpoint_file = CheckpointFile(config, state)
         self.accountant = Accountant(state)
         self.replicator = SpendingReplicator(self.accountant, self._checkpoint_file)
         self.enroller = Enroller(config, state, self.replicator, self._enrollment_worker)
         self.listing = ListingService(state, self.replicator, self._request_worker)
         self.training = TrainingService(state, self.replicator, self._request_worker)
+        self.mixtures = MixtureService(state, self.replicator, self._mixture_worker)
         self._heartbeats = HeartbeatSequencer(state, self.replicator, self.build_heartbeat)
         self._changes = ChangeSignal()
         self._channel: Outbox | None = None
@@ -99,6 +103,7 @@ class SellerNode:
         finally:
             await self._enrollment_worker.stop()
             await self._request_worker.stop()
+            await self._mixture_worker.stop()
 
     async def handle_request(self, request: Message, channel: Outbox) -> Message:
         """Return the reply to a gateway's request, or raise `RefusedError`."""
@@ -109,6 +114,11 @@ class SellerNode:
                 return self.training.open_session(request)
             case CloseTraining():
                 return self.training.close_session(request)
+            case MixtureRequest():
+                mixture = await self.mixtures.answer_request(request, channel)
+                # The exchange's status then has this cost as soon as the pilots have ended.
+                await channel.send_notification(await self._wait_for_heartbeat(channel))
+                return mixture
             case PilotCopy():
                 pilot_copies.store_pilot_copy(self.state, request)
                 return messages.Acknowledgement()

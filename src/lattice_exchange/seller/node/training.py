@@ -22,6 +22,7 @@ from lattice_exchange.protocol.training_messages import (
     TrainingUpdate,
 )
 from lattice_exchange.seller.failures import WorkerError
+from lattice_exchange.seller.node.consent import require_consent
 from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.worker import Worker
 from lattice_exchange.seller.state.accountant import Accountant
@@ -168,18 +169,7 @@ class TrainingService:
         return session
 
     def _check_policy(self, request: OpenTraining) -> None:
-        settings = self._state.get_settings()
-        policy = settings.policy
-        # Held payments settle during the clinic's own pause, so it answers their audits.
-        if settings.pause_reason is not None or (policy.paused and not _is_audit(request)):
-            raise RefusedError(RefusalCode.PAUSED)
-        is_buyer_approved = (
-            policy.approved_buyer_ids is None
-            or request.buyer_id in policy.approved_buyer_ids
-            or (request.buyer_id is None and request.purpose == "pilot")
-        )
-        if request.purpose not in policy.approved_purposes or not is_buyer_approved:
-            raise RefusedError(RefusalCode.NOT_APPROVED)
+        require_consent(self._state, request.purpose, request.buyer_id, is_audit=_is_audit(request))
 
     def _reserve_session(self, request: OpenTraining) -> TrainingSession:
         # A purchase that was settled before a replacement is still delivered.

@@ -23,6 +23,7 @@ from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRo
 from lattice_exchange.seller.jobs import CommitResult
 from lattice_exchange.seller.records.enrollment_plan import plan_enrollment
 from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
+from lattice_exchange.seller.records.mixture import compute_mixture
 from lattice_exchange.seller.records.random_stream import RandomStream
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
@@ -33,7 +34,12 @@ from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.records.stored_counts import update_stored_counts
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import LIVE_STATES, Segment, TrainingSession
+from lattice_exchange.seller.state.documents import (
+    LIVE_STATES,
+    MixtureRelease,
+    Segment,
+    TrainingSession,
+)
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 
 _MAX_CACHED_TRAINER_COUNT = 4
@@ -169,6 +175,11 @@ class Engine:
         if len(self._trainers) > _MAX_CACHED_TRAINER_COUNT:
             del self._trainers[next(iter(self._trainers))]
         return trainer.run_round(request)
+
+    def compute_mixture(self, release: MixtureRelease) -> bytes:
+        """Return the encoded mixture that `release` has paid for."""
+        self.random_bytes.bind_request(release)
+        return compute_mixture(release, self.store, self.random_bytes)
 
     def _find_unit_limit(self, sequence_number: int) -> int:
         unit_limits = SketchAccountant(self.state).unit_limits

@@ -182,7 +182,7 @@ class Accountant:
         self._advance_checkpoint(paid_segment_ids=segment_ids[-MAX_SEGMENT_COUNT:])
 
     def record_answered_round(self) -> None:
-        """Count a training update. Call this in the transaction that stores it."""
+        """Count a training update or a mixture. Call this in the transaction that stores it."""
         round_count = self.get_checkpoint().answered_round_count
         self._advance_checkpoint(answered_round_count=round_count + 1)
 

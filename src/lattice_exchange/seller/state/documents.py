@@ -292,6 +292,31 @@ class TrainingSession(msgspec.Struct):
     class_ids: tuple[int, ...] = ()
 
 
+class MixtureRelease(msgspec.Struct):
+    """A charged `MixtureRequest`. Its `MixtureAnswer` exists in the states `stored` and `sent`.
+
+    Attributes:
+        batch_ids: See `TrainingSession`, also for `cost_shares` and `unit_count`.
+        attempt_count: The computations that were started.
+        erasure_count: That of `Settings` when the answer was stored.
+    """
+
+    pilot_id: str
+    table_id: str
+    sequence_number: int
+    rho: float
+    batch_ids: tuple[int, ...]
+    cost_shares: tuple[float, ...]
+    unit_count: int
+    state: Literal["charged", "stored", "sent", "closed"] = "charged"
+    attempt_count: int = 0
+    erasure_count: int = 0
+
+    def get_batch_rho(self, batch_id: int) -> float:
+        """Return what `batch_id` has paid."""
+        return self.rho * dict(zip(self.batch_ids, self.cost_shares, strict=True)).get(batch_id, 0)
+
+
 class StoredPilotCopy(msgspec.Struct):
     """A solo pilot's result. `sequence_number` increases with each one."""
 

@@ -20,7 +20,7 @@ from lattice_exchange.seller.state.documents import (
     Listing,
     Segment,
 )
-from lattice_exchange.seller.state.sessions import close_sessions
+from lattice_exchange.seller.state.sessions import close_mixtures, close_sessions
 from lattice_exchange.seller.state.sketch_costs import compute_sketch_costs, compute_unit_limits
 
 
@@ -228,6 +228,7 @@ def end_segment(state: SellerState, sequence_number: int, problem: str | None = 
             return
         _return_records_to_buffer(state, segment)
         close_sessions(state, set(segment.unit_counts))
+        close_mixtures(state, set(segment.unit_counts), includes_sent=True)
         cancel_commit(state, list(segment.unit_counts), problem)
 
 

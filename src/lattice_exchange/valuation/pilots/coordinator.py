@@ -145,6 +145,7 @@ class PilotResult(msgspec.Struct, frozen=True):
         is_interrupted: It ended early because a seller no longer had its session. A training job
             is also interrupted if it lacks rounds for another reason, or a seller left it midway.
         completed_round_count: Its rounds of training. None in release 0.2.0 and earlier.
+        mixture_rho: What a solo pilot's generation has left for its mixture. 0 up to release 0.3.0.
     """
 
     pilot_id: str
@@ -162,6 +163,7 @@ class PilotResult(msgspec.Struct, frozen=True):
     auditable_generation_count: int = 0
     is_interrupted: bool = False
     completed_round_count: int | None = None
+    mixture_rho: float = 0.0
 
     @property
     def priced_size(self) -> float:

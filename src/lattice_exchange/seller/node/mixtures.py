@@ -1,0 +1,114 @@
+"""Charges, computes, stores and sends the private mixture of a generation of pilots."""
+
+import asyncio
+
+from lattice_exchange.privacy.accounting import compute_gaussian_curve
+from lattice_exchange.privacy.cost_division import CostDivision
+from lattice_exchange.protocol.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.training_messages import (
+    MAX_MIXTURE_COUNT,
+    MIN_MIXTURE_RHO,
+    MixtureAnswer,
+    MixtureRequest,
+)
+from lattice_exchange.seller.node.consent import require_consent
+from lattice_exchange.seller.node.replicator import SpendingReplicator
+from lattice_exchange.seller.node.worker import Worker
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import MixtureRelease
+from lattice_exchange.seller.state.segments import find_table_batches
+from lattice_exchange.seller.state.sessions import close_mixture
+
+# The exchange can interrupt and time a computation, so one charge covers only this many.
+MAX_ATTEMPT_COUNT = 4
+
+
+class MixtureService:
+    """Charges once for each `pilot_id`, before reading a record, and sends at most one result."""
+
+    def __init__(self, state: SellerState, replicator: SpendingReplicator, worker: Worker) -> None:
+        self._state = state
+        self._accountant = Accountant(state)
+        self._replicator = replicator
+        self._worker = worker
+        self._lock = asyncio.Lock()
+
+    async def answer_request(self, request: MixtureRequest, channel: Channel) -> MixtureAnswer:
+        """Return the answer, which is stored before it is first sent."""
+        async with self._lock:
+            if (release := self._start_attempt(request)).state == "charged":
+                await self._store_answer(request, release)
+        await self._replicator.confirm_checkpoint(channel)
+        with self._state.open_transaction():
+            release = self._open_release(request)
+            if release.state == "stored":
+                release.state = "sent"
+                self._state.put_document(release, request.pilot_id)
+                if release.erasure_count != self._state.get_settings().erasure_count:
+                    # It is not computed again: this disk may be a backup from before it was sent.
+                    close_mixture(self._state, release)
+            return self._state.get_document(MixtureAnswer, request.pilot_id) or MixtureAnswer()
+
+    def _start_attempt(self, request: MixtureRequest) -> MixtureRelease:
+        with self._state.open_transaction():
+            release = self._open_release(request)
+            if release.state == "charged":
+                release.attempt_count += 1
+                self._state.put_document(release, request.pilot_id)
+                if release.attempt_count > MAX_ATTEMPT_COUNT:
+                    close_mixture(self._state, release)
+        return release
+
+    async def _store_answer(self, request: MixtureRequest, release: MixtureRelease) -> None:
+        state = self._state
+        generation = state.get_store_version().generation
+        answer = MixtureAnswer(await self._worker.run_job("compute_mixture", release))
+        with state.open_transaction():
+            if (release := self._open_release(request)).state == "closed":
+                return
+            if state.get_store_version().generation != generation:
+                raise RefusedError(RefusalCode.UNAVAILABLE)  # It may have read an erased record.
+            release.state, release.erasure_count = "stored", state.get_settings().erasure_count
+            state.put_document(release, request.pilot_id)
+            state.put_document(answer, request.pilot_id)
+            # A backup that has only the charge is then behind the checkpoint, and cannot answer.
+            self._accountant.record_answered_round()
+            stored = [x for x in state.get_all(MixtureRelease) if x.state in ("stored", "sent")]
+            for item in sorted(stored, key=lambda x: x.sequence_number)[1 : 1 - MAX_MIXTURE_COUNT]:
+                close_mixture(state, item)
+
+    def _open_release(self, request: MixtureRequest) -> MixtureRelease:
+        """Check the consent and the table, and charge `request.rho` unless a release exists."""
+        require_consent(self._state, "pilot")
+        if (unit_counts := find_table_batches(self._state, request.table_id)) is None:
+            raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
+        release = self._state.get_document(MixtureRelease, request.pilot_id)
+        if release is not None and release.table_id != request.table_id:
+            raise RefusedError(RefusalCode.CONFLICT)
+        return release or self._charge_release(request, unit_counts)
+
+    def _charge_release(
+        self, request: MixtureRequest, unit_counts: dict[int, int]
+    ) -> MixtureRelease:
+        if request.rho < MIN_MIXTURE_RHO:
+            raise RefusedError(RefusalCode.UNKNOWN_PILOT)
+        budget = self._accountant.get_unreserved_budget()
+        division = CostDivision.from_budget(budget, "pilot", unit_counts)
+        shares = division.cost_shares
+        costs = {key: compute_gaussian_curve(share * request.rho) for key, share in shares.items()}
+        if not (costs and all(budget.can_afford(key, "pilot", x) for key, x in costs.items())):
+            raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
+        self._accountant.charge_batches(costs, "pilot")
+        release = MixtureRelease(
+            request.pilot_id,
+            request.table_id,
+            sequence_number=len(self._state.get_all(MixtureRelease)),
+            rho=request.rho,
+            batch_ids=tuple(shares),
+            cost_shares=tuple(shares.values()),
+            unit_count=sum(unit_counts.values()),
+        )
+        self._state.put_document(release, request.pilot_id)
+        return release
