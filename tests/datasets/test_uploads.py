@@ -210,3 +210,15 @@ def test_separate_dictionary_of_string_views_is_decoded():
     assert table.labels.tolist() == read_table((FEATURES, ["malignant", "benign"])).labels.tolist()
     with pytest.raises(LatticeError, match="data row 2 has no label"):
         read_table((FEATURES, pa.chunked_array([first, null])))
+
+
+@pytest.mark.parametrize("dtype", ["float16", "float32"])
+def test_features_keep_their_precision(tmp_path, dtype):
+    features = np.random.default_rng(0).standard_normal((6, 3)).astype(dtype)
+    labels = np.arange(6) % 2
+    np.savez(tmp_path / "rows.npz", features=features, labels=labels)
+    frame = pd.DataFrame(features).add_prefix("f").assign(label=labels)
+
+    for source in ((features, labels), tmp_path / "rows.npz", frame):
+        dataset, _, _ = read_task_datasets(source, source, get_schema=pytest.fail)
+        assert (dataset.get_dtype(), dataset.features) == (dtype, features.tobytes())

@@ -1,9 +1,8 @@
 """Uploads in chunks, each with its own retries. A repeated upload sends only the missing ones."""
 
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from concurrent import futures
-from contextlib import contextmanager
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -14,7 +13,7 @@ from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Chunk, ChunkList, Dataset, StoredChunk, decode_features
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.chunks import split_request
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, suppress_error
 
 # Concurrent chunks hide each one's round trips. On a slow link, many would each fall below the
 # exchange's minimum rate.
@@ -56,7 +55,7 @@ def upload_task(transport: Transport, request: TaskRequest, query: Query) -> Tas
     def send_chunks(chunk_query: Query) -> bool:
         """Return False if the exchange lacks the routes, because it has not been upgraded yet."""
         route, hashes = api_routes.FIND_MISSING_CHUNKS, ChunkList(list(chunks))
-        with _suppress_error(ErrorCode.NOT_FOUND):
+        with suppress_error(ErrorCode.NOT_FOUND):
             missing = transport.call_route(route, hashes, affinity_key=task_id)
             contents = (chunks[chunk_hash] for chunk_hash in missing.chunk_hashes)
             upload_chunks(transport, api_routes.UPLOAD_TASK_CHUNK, contents, chunk_query, task_id)
@@ -66,13 +65,13 @@ def upload_task(transport: Transport, request: TaskRequest, query: Query) -> Tas
     def create_task(body: TaskRequest) -> Task:
         route, task_query = api_routes.CREATE_TASK, {**query, "allow_pending": "true"}
         while True:
-            with _suppress_error(ErrorCode.TASK_PENDING):
+            with suppress_error(ErrorCode.TASK_PENDING):
                 return transport.call_route(route, body, query=task_query, affinity_key=task_id)
 
     if not (chunks and send_chunks({"write_behind": "true"})):
         train, validation = map(_convert_to_float32, (request.train, request.validation))
         return create_task(replace(request, train=train, validation=validation))
-    with _suppress_error(ErrorCode.NOT_FOUND):
+    with suppress_error(ErrorCode.NOT_FOUND):
         return create_task(chunked_request)
     # The node has changed or restarted before it stored a chunk.
     send_chunks({})
@@ -83,12 +82,3 @@ def _convert_to_float32(dataset: Dataset) -> Dataset:
     if not dataset.dtype:
         return dataset
     return replace(dataset, features=decode_features(dataset, "dataset").tobytes(), dtype=UNSET)
-
-
-@contextmanager
-def _suppress_error(code: ErrorCode) -> Iterator[None]:
-    try:
-        yield
-    except LatticeError as error:
-        if error.code is not code:
-            raise

@@ -80,3 +80,13 @@ def prefix_errors(parameter: str) -> Iterator[None]:
         yield
     except LatticeError as error:
         raise LatticeError(error.code, f"{parameter}: {error.message}") from None
+
+
+@contextmanager
+def suppress_error(code: ErrorCode) -> Iterator[None]:
+    """Ignore a `LatticeError` from the block if it has `code`."""
+    try:
+        yield
+    except LatticeError as error:
+        if error.code is not code:
+            raise

@@ -32,6 +32,7 @@ from lattice_exchange.exchange.console.uploads import (
 )
 from lattice_exchange.exchange.http.buyer_routes import admit_buyer_request
 from lattice_exchange.exchange.http.middleware import UploadBudget
+from lattice_exchange.exchange.tasks.task_inputs import LARGE_TASK_VALUE_COUNT
 from lattice_exchange.exchange.workers.cache_files import CacheFile
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES, Dataset, Page, SchemaInfo
@@ -47,14 +48,13 @@ from lattice_exchange.protocol.api_quotes import (
     TaskRequest,
     TaskSpelling,
 )
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.protocol.signatures import decode_document
 from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec, parse_hidden_units
 
 _OVERVIEW_PAGE_SIZE = PAGE_SIZE // 2
 _CONCURRENT_UPLOAD_COUNT = 2
-# Larger files are parsed at the lowest priority.
-_LARGE_UPLOAD_BYTES = 2**27
+_LARGE_UPLOAD_BYTES = 4 * LARGE_TASK_VALUE_COUNT
 _PAYMENT_WAIT_SECONDS = 5
 
 
@@ -326,7 +326,11 @@ async def _submit_task(page: PageContext) -> Task:
         request = await _add_current_scores(
             page, request, schema.class_names, spelling.has_text_labels
         )
-    return await page.call_api(api_routes.CREATE_TASK, data=request, **spelling._asdict())
+    while True:
+        with suppress_error(ErrorCode.TASK_PENDING):
+            return await page.call_api(
+                api_routes.CREATE_TASK, data=request, allow_pending=True, **spelling._asdict()
+            )
 
 
 async def _read_datasets(
@@ -337,16 +341,7 @@ async def _read_datasets(
     upload_files = [await _save_upload(page, name) for name in ("train", "validation")]
     feature_files = [services.tasks.cache_directory.allocate_file("features") for _ in upload_files]
     async with admit_buyer_request(page.call) as buyer_id:
-        datasets, spelling = await services.workers.run_upload_job(
-            buyer_id,
-            parse_uploads,
-            upload_files,
-            feature_files,
-            schema,
-            {name: str(page.form.get(name, "")) for name in COLUMN_FIELD_NAMES},
-            services.config.max_task_bytes,
-            is_large=sum(map(os.path.getsize, upload_files)) > _LARGE_UPLOAD_BYTES,
-        )
+        datasets, spelling = await _parse_files(page, upload_files, feature_files, schema)
     chunk_files: list[CacheFile] = []
     for index, file in enumerate(feature_files):
         if not datasets[index].features:
@@ -355,6 +350,26 @@ async def _read_datasets(
             chunk_files += files
             datasets[index] = replace(datasets[index], chunk_hashes=list(chunk_hashes))
     return datasets, spelling, chunk_files
+
+
+async def _parse_files(
+    page: PageContext,
+    upload_files: list[CacheFile],
+    feature_files: list[CacheFile],
+    schema: SchemaInfo,
+) -> tuple[list[Dataset], TaskSpelling]:
+    """Parse the files as a large task if they are large, or turn out to be when decompressed."""
+    services, buyer_id = page.call.services, page.call.identity.party_id
+    run_job, max_bytes = services.workers.run_upload_job, services.config.max_task_bytes
+    column_fields = {name: str(page.form.get(name, "")) for name in COLUMN_FIELD_NAMES}
+    arguments = upload_files, feature_files, schema, column_fields
+    if sum(map(os.path.getsize, upload_files)) <= _LARGE_UPLOAD_BYTES:
+        with suppress_error(ErrorCode.LIMIT_EXCEEDED):
+            return await run_job(
+                buyer_id, parse_uploads, *arguments, min(max_bytes, _LARGE_UPLOAD_BYTES)
+            )
+    async with services.tasks.large_task_slots.acquire_slot(buyer_id):
+        return await run_job(buyer_id, parse_uploads, *arguments, max_bytes, is_large=True)
 
 
 async def _add_current_scores(

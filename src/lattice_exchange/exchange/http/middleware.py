@@ -14,7 +14,7 @@ from litestar.utils.scope.state import ScopeState
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.metrics import NodeMetrics
-from lattice_exchange.protocol.api import Identity
+from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES, Identity
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # A body must keep this average rate after the grace period. A stalled one would otherwise hold its
@@ -104,7 +104,9 @@ class UploadBudget:
                 await app(scope, receive_message, send_message)
             finally:
                 self._reserved_bytes -= reservation
-                self._release_body(scope, 0 if is_accepted else reservation.total())
+                # Accepted chunks are in no cycle, and collections for them would stall the loop.
+                is_chunk = is_accepted and reservation.total() < 2 * UPLOAD_CHUNK_BYTES
+                self._release_body(scope, 0 if is_chunk else reservation.total())
 
         return handle_request
 

@@ -96,7 +96,7 @@ class TaskService:
         self._loader = UploadLoader(schemas, market_cache, self.chunks, cache_directory)
         self._preparer = TaskPreparer(workers, cache_directory, network_store)
         # One large task at a time bounds the memory. Another buyer gets an additional slot.
-        self._large_task_slots = FairSlots(1)
+        self.large_task_slots = FairSlots(1)
         self._cached_tasks: MutableMapping[str, CachedTask] = create_file_cache(
             _MAX_CACHED_BYTES, lambda cached: cached.file
         )
@@ -221,7 +221,7 @@ class TaskService:
     def _acquire_slot(
         self, buyer_id: str, split: SplitRequest
     ) -> AbstractAsyncContextManager[None]:
-        return self._large_task_slots.acquire_slot(buyer_id) if split.is_large else nullcontext()
+        return self.large_task_slots.acquire_slot(buyer_id) if split.is_large else nullcontext()
 
     async def _load_request(self, task: Task) -> SplitRequest:
         await self._schemas.require_schema()
