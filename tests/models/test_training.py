@@ -107,15 +107,18 @@ def test_logistic_fit_of_correlated_features_and_unequal_classes_needs_few_passe
     assert np.abs(probabilities.T - expected.predict_proba(features)).mean() < 1e-3
 
 
+@pytest.mark.parametrize("samples_rows", [False, True])
 @pytest.mark.parametrize("l2_penalty", [1.0, 30.0])
-def test_mlp_differs_from_scikit_learn_about_as_much_as_another_seed(l2_penalty):
+def test_mlp_differs_from_scikit_learn_about_as_much_as_another_seed(l2_penalty, samples_rows):
     (features, labels), (test_features, _) = draw_rows(1500, 4, 1), draw_rows(2000, 4, 2)
     architecture = Architecture(10, 32, 4)
     fits = [fit_mlp(features, labels, ModelSpec("mlp", 32, l2_penalty), None, s) for s in (0, 1)]
     expected, reseeded = (fit.predict_proba(test_features) for fit in fits)
 
     rng = np.random.default_rng(0)
-    parameters = train_mlp(architecture, features, labels, l2_penalty=l2_penalty, rng=rng)
+    parameters = train_mlp(
+        architecture, features, labels, l2_penalty=l2_penalty, rng=rng, samples_rows=samples_rows
+    )
 
     probabilities = compute_softmax(compute_logits(parameters, architecture, test_features))
     assert np.abs(probabilities.T - expected).mean() < 1.3 * np.abs(reseeded - expected).mean()

@@ -29,12 +29,15 @@ def train_mlp(
     l2_penalty: float,
     rng: np.random.Generator,
     row_weights: FloatArray | None = None,
+    samples_rows: bool = False,
 ) -> FloatArray:
     """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights.
 
     Args:
         features: Shape (row_count, dimension), float32.
         row_weights: Sample weights. As in scikit-learn, each batch is divided by its own weight.
+        samples_rows: See `row_sampling`. It saves 12% at 768 features, and little on narrow rows.
+            It was compared with exact training only on buyers' tables (journal/task-cost.md).
     """
     row_count = len(features)
     parameters = initialize_parameters(architecture, rng)
@@ -54,6 +57,7 @@ def train_mlp(
         learning_rates=np.repeat(learning_rates, len(batch_sizes)),
         penalties=penalties,
         moment_decays=DEFAULT_MOMENT_DECAYS,
+        samples_rows=samples_rows,
     )
     return network.unpack_parameters()
 

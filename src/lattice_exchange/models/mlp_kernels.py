@@ -13,6 +13,7 @@ from numpy import float32, uint64
 
 from lattice_exchange.models.adam import MomentDecays, compute_bias_corrections, update_parameters
 from lattice_exchange.models.compilation import (
+    Index,
     Indices,
     Matrix,
     MutableMatrix,
@@ -33,6 +34,7 @@ from lattice_exchange.models.panels import (
     add_panel_inner_products,
     add_panel_product,
 )
+from lattice_exchange.models.row_sampling import sample_rows
 from lattice_exchange.models.tiles import TILE_SIZE, load_tile
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
@@ -67,6 +69,7 @@ class PackedMlp:
         learning_rates: FloatArray,
         penalties: FloatArray,
         moment_decays: MomentDecays,
+        samples_rows: bool = False,
     ) -> None:
         """Take one step of Adam for each of `batch_sizes`.
 
@@ -76,6 +79,7 @@ class PackedMlp:
         Args:
             masses: The loss weight of each (row, class).
             row_indices: The concatenated batches.
+            samples_rows: Whether the backward pass applies `sample_rows`.
         """
         self._check_shape(inputs, (len(inputs), self._architecture.dimension))
         self._check_shape(masses, (len(inputs), self._architecture.class_count))
@@ -92,6 +96,7 @@ class PackedMlp:
             batch_sizes,
             pack_floats(learning_rates * corrections),
             pack_floats(1 - np.array(moment_decays)),
+            int(samples_rows),
             self._get_sizes(),
         )
 
@@ -250,8 +255,10 @@ def _compute_errors(outputs: FloatArray, masses: FloatArray, row_indices: IntArr
 
 
 @compile_helper
-def _propagate_backward(parameters: FloatArray, chunk: _Chunk, gradient: FloatArray) -> None:
-    """Add the chunk's gradient to `gradient`. Its outputs must hold the errors."""
+def _propagate_backward(
+    parameters: FloatArray, chunk: _Chunk, row_count: int, gradient: FloatArray
+) -> None:
+    """Add the chunk's gradient to `gradient`. Its outputs are the errors of `row_count` rows."""
     errors, deltas, output_width = chunk.outputs, chunk.deltas, len(chunk.outputs) // PANEL_WIDTH
     for label in range(output_width):
         total = float32(0)
@@ -270,9 +277,10 @@ def _propagate_backward(parameters: FloatArray, chunk: _Chunk, gradient: FloatAr
             for unit in range(PANEL_WIDTH):
                 a, b, c, d = load_tile(deltas, row * PANEL_WIDTH + unit, PANEL_WIDTH)
                 bias_sums[unit] += a + b + c + d
+        nonzero_deltas = deltas[: (row_count + -row_count % TILE_SIZE) * PANEL_WIDTH]
         for panel in range(len(chunk.inputs)):
             panel_sums = weight_sums[panel * PANEL_SIZE : (panel + 1) * PANEL_SIZE]
-            add_panel_product(chunk.inputs[panel], 1, PANEL_WIDTH, deltas, panel_sums)
+            add_panel_product(chunk.inputs[panel], 1, PANEL_WIDTH, nonzero_deltas, panel_sums)
 
 
 @compile_kernel
@@ -285,6 +293,7 @@ def _run_adam(
     batch_sizes: Indices,
     step_sizes: Vector,
     rates: Vector,
+    samples_rows: Index,
     sizes: Indices,
 ) -> None:
     chunk, stop = _allocate_chunk(sizes), 0
@@ -297,7 +306,11 @@ def _run_adam(
             _gather_rows(inputs, indices, chunk.inputs)
             _propagate_forward(parameters, chunk)
             total_mass += _compute_errors(chunk.outputs, masses, indices)
-            _propagate_backward(parameters, chunk, gradient)
+            row_count = len(indices)
+            if samples_rows:
+                errors = chunk.outputs.reshape(-1, PANEL_WIDTH)
+                row_count = sample_rows(errors, row_count, (chunk.inputs, chunk.activations))
+            _propagate_backward(parameters, chunk, row_count, gradient)
         update_parameters(
             parameters, means, squares, penalties, gradient, total_mass, step_sizes[step], rates
         )
