@@ -40,6 +40,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [One clock for the market](market-clock.md)
 - [The MLP surrogate](mlp-surrogate.md)
 - [Compiled MLP training, and the cost of a new task](mlp-training.md)
+- [The cost of new training rows](task-cost.md)
 - [MongoDB 7.0 or 8.0](mongodb-version.md)
 - [Floods, bursts and overload](overload.md)
 - [Continuing a pilot after each append](pilot-continuation.md)

@@ -1,11 +1,14 @@
 """The baseline and the predicted gain match scikit-learn's over the whole range of `l2_penalty`."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
 
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
+from lattice_exchange.models import logistic
 from lattice_exchange.models.logistic import LogisticTrainer, append_bias_column, train_logistic
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
@@ -109,3 +112,16 @@ def test_accuracy_matches_scikit_learn_at_a_moderate_penalty_on_separable_rows()
 
     accuracy = np.mean((append_bias_column(features) @ weights.T).argmax(axis=1) == labels)
     assert accuracy == pytest.approx(fit_estimator(*train, 0.3).score(features, labels), abs=0.01)
+
+
+@pytest.mark.parametrize("row_count", [300, 6_000], ids=["separable", "overlapping"])
+def test_table_at_the_time_limit_gets_few_passes_and_matches_scikit_learn(row_count, monkeypatch):
+    train, (features, labels) = draw_rows(row_count, 256, 5, 1), draw_rows(4_000, 256, 5, 2)
+    monkeypatch.setattr(logistic, "_MAX_UNWHITENED_PRODUCT_COUNT", 60 * 5 * train[0].size)
+    monkeypatch.setattr(logistic, "_sum_losses", Mock(wraps=logistic._sum_losses))
+
+    weights = train_logistic(*train, 5, l2_penalty=0.01)
+
+    assert logistic._sum_losses.call_count < 80
+    accuracy = np.mean((append_bias_column(features) @ weights.T).argmax(axis=1) == labels)
+    assert accuracy == pytest.approx(fit_estimator(*train, 0.01).score(features, labels), abs=0.01)

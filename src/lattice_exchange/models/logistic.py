@@ -37,6 +37,10 @@ _MAX_ACCEPTED_GRADIENT = 10 * _GRADIENT_TOLERANCE
 _MIN_LOSS_PER_PARAMETER, _MIN_PENALTY_PER_ROW = 2.0, 5 * _GRADIENT_TOLERANCE
 # If both are lower, this product of their ratios to those limits suffices (journal/task-cost.md).
 _MIN_RATIO_PRODUCT = 0.025
+# Following scikit-learn's path may take this many iterations, and about 3 minutes of products.
+_MAX_UNWHITENED_ITERATION_COUNT, _MAX_UNWHITENED_PRODUCT_COUNT = 2_000, 2 * 10**12
+# For a table at that time limit. Here the minimum's accuracy is still within 0.4 points.
+_LARGE_TABLE_LOSS_PER_PARAMETER = 0.25
 # Weights that move the logits by less would vanish beside the float32 biases.
 _MIN_LOGIT_DEVIATION = 1e-3
 
@@ -195,8 +199,14 @@ class LogisticTrainer:
         min_penalty = _MIN_PENALTY_PER_ROW * len(self._labels)
         if penalty >= min_penalty:
             return 0.0
-        min_loss = _MIN_LOSS_PER_PARAMETER * self._class_count * (self._features.shape[1] + 1)
-        return float(min_loss / max(penalty / min_penalty / _MIN_RATIO_PRODUCT, 1))
+        min_loss = _MIN_LOSS_PER_PARAMETER / max(penalty / min_penalty / _MIN_RATIO_PRODUCT, 1)
+        if self._count_unwhitened_iterations() < _MAX_UNWHITENED_ITERATION_COUNT:
+            min_loss = min(min_loss, _LARGE_TABLE_LOSS_PER_PARAMETER)
+        return float(min_loss * self._class_count * (self._features.shape[1] + 1))
+
+    def _count_unwhitened_iterations(self) -> int:
+        affordable_count = _MAX_UNWHITENED_PRODUCT_COUNT // self._features.size // self._class_count
+        return min(_MAX_UNWHITENED_ITERATION_COUNT, affordable_count)
 
     def _compute_max_penalty(self, row_weights: FloatArray | None) -> float:
         """Under a strong penalty, the weights are the gradient at zero divided by the penalty."""
@@ -235,12 +245,18 @@ class LogisticTrainer:
             loss, gradient, _ = self._compute_objective(weights, penalty, row_weights)
             return loss / row_count, (outputs.T @ gradient).ravel() / row_count
 
+        iteration_count = self._count_unwhitened_iterations()
         result = minimize(
             compute_objective,
             np.zeros(outputs.shape[1] * (width + 1)),
             jac=True,
             method="L-BFGS-B",
-            options={"maxiter": 2_000, "maxls": 50, "gtol": _GRADIENT_TOLERANCE, "ftol": 0},
+            options={
+                "maxiter": iteration_count,
+                "maxls": 50,
+                "gtol": _GRADIENT_TOLERANCE,
+                "ftol": 0,
+            },
         )
         has_converged = bool(np.abs(result.jac).max() <= _MAX_ACCEPTED_GRADIENT)
         return _Fit(pack_floats(build_weights(result.x)), has_converged, result.fun * row_count)
