@@ -91,4 +91,5 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Review of the valuation and the models](valuation-review.md)
 - [Features wider than the table](wide-features.md)
 - [Counting and selling the records that no sketch reads](stored-counts.md)
+- [Releasing the mixture from a seller's node](mixture-release.md)
 - [From image files to features](image-embedding.md)

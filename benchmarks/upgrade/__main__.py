@@ -32,8 +32,11 @@ def read_evidence_budgets(cluster: LocalCluster, python: Path | str) -> dict[str
     budgets = {}
     for seller in cluster.state.list_processes("seller"):
         output = run_command(python, "seller", "budget", "--json", "--config", seller.config_file)
+        batches = json.loads(output)
+        for batch in batches:  # An upgraded node is expected to pay for one mixture.
+            batch["pilot_rho"] = round(batch["pilot_rho"] + batch.get("spent_mixture_rho", 0), 9)
         budgets[seller.id] = [
-            round(batch["sketch_rho"] + batch["pilot_rho"], 12) for batch in json.loads(output)
+            round(batch["sketch_rho"] + batch["pilot_rho"], 12) for batch in batches
         ]
     return budgets
 
