@@ -20,7 +20,6 @@ from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
-from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.exchange.wiring import ExchangeNode, run_market_services
 from lattice_exchange.ledger.credit_rules import find_credit_conflict
 from lattice_exchange.ledger.types import build_buyer_account_id
@@ -256,7 +255,7 @@ class TestMarket:
         account_id = build_buyer_account_id(buyer_id)
         await node.ledger.record_deposit(account_id, DEPOSIT_CENTS, idempotency_key=account_id)
         if task := await node.tasks.find_task(BUYER_ID, task_id):
-            request = decode_task_request(await node.tasks.get_request(task))
+            request = await load_inline_request(node, task)
             await node.tasks.create_task(buyer_id, request)
         return buyer_id
 
@@ -470,3 +469,17 @@ async def _retain_stored_task(retain_task, buyer_id, task_id):
 
 def _raise_error(error):
     raise error
+
+
+async def load_inline_request(node, task):
+    """Return the request of `task` without chunks, which only its own buyer can name."""
+    upload = await node.tasks.load_upload(task)
+    request = upload.load_request()
+    for name in ("train", "validation"):
+        if (dataset := getattr(request, name)).chunk_hashes:
+            features = b"".join(map(upload.load_chunk, dataset.chunk_hashes))
+            dataset = msgspec.structs.replace(
+                dataset, features=features, chunk_hashes=msgspec.UNSET
+            )
+            request = msgspec.structs.replace(request, **{name: dataset})
+    return request

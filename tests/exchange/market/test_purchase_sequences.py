@@ -13,7 +13,6 @@ from dataclasses import dataclass, field
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate, Quota
@@ -23,7 +22,7 @@ from lattice_exchange.protocol.signatures import decode_document
 from testing.cli import run_lattice
 from testing.faults.checker.credits import has_correct_price
 from tests.exchange.market import purchase_harness
-from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market
+from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, load_inline_request, run_with_market
 from tests.exchange.market.purchase_harness import (
     ScriptedBuyer,
     add_sellers,
@@ -218,7 +217,7 @@ async def test_prices_and_refusals_follow_from_what_was_paid(market, monkeypatch
     await node.directory.admit_party(AdmissionRequest(OBSERVER_ID, "buyer"))
     tasks = [await buyer.create_task(), await buyer.create_task(4, metric="auroc")]
     for task in tasks:
-        request = decode_task_request(await node.tasks.get_request(task))
+        request = await load_inline_request(node, task)
         await node.tasks.create_task(OBSERVER_ID, request)
     sequence, exclusion = (
         PurchaseSequence(market, tasks, seed),
