@@ -76,6 +76,6 @@ of the whole machine.
 | 50,000 by 6,144 | 54 | 60 | 53 | 5.4 | 0.12; 0.11 |
 
 Only the SDK's run stored chunks, since all three used one file. The second row's logistic tasks had `l2_penalty` 300 and 1,000.
-With 1, the baseline follows scikit-learn's unpreconditioned path, and we stopped it after 915 iterations and 313 core-seconds.
+With 1, the baseline followed scikit-learn's unpreconditioned path, and we stopped it after 915 iterations and 313 core-seconds. That path is now bounded.
 
 The SDK of 0.3.0 against this exchange, and this SDK against an exchange of 0.3.0, gave the same task ID.
