@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from lattice_exchange.datasets.transform import fit_transform
+from lattice_exchange.mixtures.clustering import Clustering
 from lattice_exchange.mixtures.geometry import MixtureSpace
 from lattice_exchange.mixtures.mechanism import Mechanism
 from lattice_exchange.mixtures.payload import decode_mixture
@@ -94,6 +95,23 @@ def test_mixture_has_the_classes_means_and_label_errors_of_the_table():
     is_wrong = mixture.component_classes[:, None] != np.arange(3)
     error_rate = mixture.label_counts[is_wrong].sum() / mixture.counts.sum()
     assert error_rate == pytest.approx(np.mean(labels != classes), abs=0.05)
+
+
+def test_rows_of_an_omitted_class_take_the_same_work_and_change_no_value(monkeypatch):
+    draw_components, row_counts = Clustering.draw_components, set()
+
+    def record_row_count(clustering, inputs, labels, rng):
+        row_counts.add(len(inputs))
+        return draw_components(clustering, inputs, labels, rng)
+
+    monkeypatch.setattr(Clustering, "draw_components", record_row_count)
+    is_omitted = np.arange(9_000) < 5
+    labels = np.where(is_omitted, 2, RECORDS[1])
+
+    payload = release_records(RECORDS[0], labels)
+
+    assert payload == release_records(RECORDS[0] + 50 * is_omitted[:, None], labels)
+    assert (payload.classes, row_counts) == ((0, 1, 3), {9_000})
 
 
 def test_a_tiny_table_has_no_mixture():

@@ -103,6 +103,27 @@ def test_ceiling_reservations_and_consent_are_enforced(node, gateway, mixture_re
     assert send_request(rho=0.999 * initial.pilot_rho).content
 
 
+def test_concurrent_requests_and_a_restore_stay_within_the_budget(node, gateway, mixture_request):
+    initial_rho = get_budget(node).pilot_rho
+    requests = [
+        replace(mixture_request, pilot_id=f"solo-{index % 3}", rho=0.4 * initial_rho)
+        for index in range(6)
+    ]
+    node.back_up_disk()
+
+    replies = [future.result() for future in list(map(gateway.start_request, requests))]
+
+    assert replies[:3] == replies[3:]
+    assert replies[:3].count(RefusalCode.BUDGET_EXCEEDED) == 1
+
+    node.restore_disk(keeps_checkpoint_file=True)
+    gateway.checkpoint = None
+    node.start()
+
+    assert set(map(gateway.send_request, requests)) == {RefusalCode.BUDGET_EXCEEDED}
+    assert get_budget(node).pilot_rho == pytest.approx(0.2 * initial_rho)
+
+
 def test_backup_of_an_interrupted_release_gives_no_second_answer(node, gateway):
     node.start("tests.seller.leaky_node", "StalledMixtureEngine")
     request = MixtureRequest("solo-1", gateway.enroll_node(), RHO)

@@ -4,7 +4,10 @@ import os
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from lattice_exchange.protocol.seller_messages import MAX_STORED_COUNT, StoredCounts
+from lattice_exchange.seller.records import stored_counts
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.stored_counts import update_stored_counts
 from lattice_exchange.seller.records.trainer import Trainer
@@ -88,6 +91,28 @@ def test_only_a_large_change_pays_for_new_counts(clinic, gateway):
     clinic.wait_for_listing(300)
     assert gateway.stored_counts.counts[0] < counts.counts[0] / 2
     assert clinic.list_budgets()[0].training_rho < budget.training_rho
+
+
+def test_counts_that_the_exchange_returns_do_not_set_the_padding(clinic, node, monkeypatch):
+    node.kill()
+    state, request = clinic.state, build_open_request("table")
+    with state.edit_listing() as listing:
+        forged_counts = StoredCounts((MAX_STORED_COUNT,) * 2, (0, 0))
+        listing.published = replace(listing.published, stored_counts=forged_counts)
+
+    def get_rows_per_unit():
+        session = TrainingSession(request, tuple(list_batch_ids(state))[:1], 1_500, 0.0)
+        trainer = Trainer(session, SCHEMA, RecordStore(state, SCHEMA), os.urandom)
+        return next(trainer.sample_batch()).record_counts.shape[1]
+
+    assert get_rows_per_unit() < 100
+
+    add_new_records(state, 3_000, seed=2, patients=PATIENTS)
+    clinic.request_commit()
+    monkeypatch.setattr(stored_counts, "plan_count_cost", lambda *_: ((), 0.0))
+    update_stored_counts(RecordStore(state, SCHEMA))
+
+    assert get_rows_per_unit() < 100
 
 
 def test_unsent_counts_are_withheld_after_an_erasure(clinic, node, gateway):

@@ -13,6 +13,9 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 _PRINCIPAL_AXIS_COUNT = 32
 # Residuals are scaled like the table's axis at this quantile of the variances.
 _RESIDUAL_QUANTILE = 0.1
+# The exchange chooses the transform. Within these bounds no float16 residual overflows a float32
+# point. An overflow would give a NaN, which no noise hides.
+_MIN_DEVIATION, _MAX_DEVIATION = 1e-4, 1e4
 
 
 @dataclass(frozen=True)
@@ -34,6 +37,7 @@ class MixtureSpace:
         whitening = transform.projection / np.where(scales > 0, scales, 1)[:, None]
         precisions, axes = np.linalg.eigh(whitening.T @ whitening)
         deviations = np.maximum(precisions, 1e-12) ** -0.5 / get_input_scale(transform.dimension)
+        deviations = deviations.clip(_MIN_DEVIATION, _MAX_DEVIATION)
         return cls(
             1 / float(np.quantile(deviations, _RESIDUAL_QUANTILE)),
             transform.residual_width,

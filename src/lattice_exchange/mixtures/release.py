@@ -66,13 +66,11 @@ def release_mixture(
     classes = np.flatnonzero(counts > max(3.5 * deviation, 5))
     if not len(classes):
         return None
-    is_listed = np.isin(sample.labels, classes)
-    labels = np.searchsorted(classes, sample.labels[is_listed])
-    sample = Sample(sample.inputs[is_listed], labels, sample.weights[is_listed])
+    sample = Sample(sample.inputs, *_index_labels(classes, sample.labels, sample.weights))
     clustering = fit_clustering(mechanism, sample, counts[classes], space.principal_map, rng)
     components = clustering.draw_components(sample.inputs, sample.labels, rng)
     offsets = sample.inputs - clustering.centers[components]
-    squared_norms = np.vecdot(offsets, offsets) + residual_energies[is_listed]
+    squared_norms = np.vecdot(offsets, offsets) + residual_energies
     radius = mechanism.release_radius(_RADIUS_SHARE, squared_norms, sample.weights, space.width)
     rate, seed = _SUMMED_ROW_COUNT / max(public_row_count, 1), int.from_bytes(rng.bytes(32))
     table = _AssignedTable(read_blocks, space, classes, clustering, rate, seed)
@@ -96,13 +94,23 @@ class _AssignedTable:
         """Yield each block's offsets from `centers`, weights, components and label indices."""
         rng = np.random.default_rng(self.seed)
         for inputs, labels, weights, _ in self.read_blocks():
-            is_sampled = rng.random(len(labels)) < self.sampling_rate
-            indices = np.flatnonzero(is_sampled & np.isin(labels, self.classes))
+            indices = np.flatnonzero(rng.random(len(labels)) < self.sampling_rate)
             rows = inputs.select_rows(indices)
-            targets = np.searchsorted(self.classes, labels[indices])
+            targets, row_weights = _index_labels(self.classes, labels[indices], weights[indices])
             components = self.clustering.draw_components(rows.projected, targets, rng)
             offsets = self.space.build_points(rows) - centers[components]
-            yield offsets, weights[indices].astype(float), components, targets
+            yield offsets, row_weights, components, targets
+
+
+def _index_labels(
+    classes: IntArray, labels: IntArray, weights: FloatArray
+) -> tuple[IntArray, FloatArray]:
+    """Return the indices of `labels` in `classes`, and `weights` with 0 for other labels.
+
+    Skipping the rows of other labels would make the duration depend on their exact count.
+    """
+    indices = np.searchsorted(classes[:-1], labels)
+    return indices, weights.astype(float) * (classes[indices] == labels)
 
 
 def _draw_sample(

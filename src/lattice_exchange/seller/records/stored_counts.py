@@ -38,11 +38,11 @@ def update_stored_counts(store: RecordStore) -> None:
         budget = Accountant(state).get_unreserved_budget()
         paying_ids, rho = plan_count_cost(budget, unit_counts)
         # Counts that have not been sent may include a record that has been erased since.
-        counts = state.get_listing().published.stored_counts
+        is_sent = state.get_listing().published.stored_counts == previous.counts
+        counts = previous.counts if is_sent else None
         if paying_ids:
             labels = store.select_labels(inputs.source_batch_ids, paying_ids)
-            sent_counts = counts if counts == previous.counts else None
-            counts = _refresh_counts(store, labels, paying_ids, rho, sent_counts)
+            counts = _refresh_counts(store, labels, paying_ids, rho, counts)
         state.put_document(CountRelease(inputs, counts))
 
 

@@ -19,7 +19,7 @@ from lattice_exchange.seller.records.unit_sampler import (
     UnitSampler,
     select_rows_per_unit,
 )
-from lattice_exchange.seller.state.documents import MixtureRelease, TrainingSession
+from lattice_exchange.seller.state.documents import CountRelease, MixtureRelease, TrainingSession
 
 # The noisy number of units plus this many of its deviations is above the true number.
 _PADDING_DEVIATION_COUNT = 6
@@ -89,7 +89,8 @@ def _estimate_rows_per_unit(release: _Release, store: RecordStore) -> int:
     """Return a unit's usual size from noisy releases. Only the counts include later records."""
     sizes = (store.state.get_batch(key).noisy_size for key in release.batch_ids)
     initial_size = select_rows_per_unit(size.unit_size_histogram for size in sizes if size)
-    stored = store.state.get_listing().published.stored_counts
+    # The listing's counts come from the exchange, which could inflate them to time one record.
+    stored = (store.state.get_document(CountRelease) or CountRelease()).counts
     mean_size = sum(stored.counts) // release.unit_count if stored else 0
     return max(initial_size, min(mean_size, MAX_ROWS_PER_UNIT))
 
