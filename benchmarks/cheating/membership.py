@@ -21,9 +21,12 @@ from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import NORM_BOUND
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.datasets.schema import Schema, build_schema
+from lattice_exchange.mixtures.payload import MixturePayload
+from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.training_messages import MixtureAnswer
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, TrainingSession
+from lattice_exchange.seller.state.documents import Batch, MixtureRelease, TrainingSession
 from lattice_exchange.seller.state.segment_files import SegmentFiles
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
@@ -81,6 +84,8 @@ def attack_seller(data_directory: Path, attacker: Attacker, is_member: np.ndarra
         (segment,) = state.list_segments("verified")
         files = SegmentFiles(state, segment.sequence_number)
         sessions = state.get_all(TrainingSession)
+        (mixture_release,) = state.get_all(MixtureRelease)
+        (mixture_answer,) = state.get_all(MixtureAnswer)
         (batch,) = state.get_all(Batch)
         stated_epsilon = Accountant(state).get_budget().compute_spent_epsilon(batch.batch_id)
     manifest = decode_manifest(files.manifest.read_bytes())
@@ -93,10 +98,12 @@ def attack_seller(data_directory: Path, attacker: Attacker, is_member: np.ndarra
         "label counts": sum(
             attacker.score_label_counts(x) for x in rounds if not x.request.learning_rates
         ),
+        "mixture": attacker.score_mixture(decode_record(mixture_answer.content, MixturePayload)),
     }
     label_rho = sum(x.rho * x.request.label_step_count / x.request.step_count for x in sessions)
     training_rho = sum(session.rho for session in sessions) - label_rho
     rhos = {"sketch": manifest.header.rho, "training": training_rho, "label counts": label_rho}
+    rhos["mixture"] = mixture_release.rho
     scores["all"], rhos["all"] = sum(scores.values()), sum(rhos.values())
     return Result(is_member, scores, rhos, stated_epsilon)
 

@@ -11,7 +11,11 @@ from scipy import special, stats
 
 from benchmarks.cheating.recording_seller import RecordedRound
 from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.mixtures.clustering import Clustering
+from lattice_exchange.mixtures.geometry import MixtureSpace, clip_rows, sum_groups
+from lattice_exchange.mixtures.payload import Mixture, MixturePayload, decode_mixture
 from lattice_exchange.models.clipping import TrainingRows, run_forward_pass, sum_clipped_gradients
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.label_counts import count_label_outcomes
 from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.protocol.training_messages import PARAMETER_DTYPE
@@ -21,6 +25,9 @@ from lattice_exchange.valuation.types import ReleasedSketch
 
 GUESS_SHARE = 0.1
 CONFIDENCE = 0.95
+ASSIGNMENT_DRAW_COUNT = 16
+# A center's score is overconfident: the attacker knows neither its rows nor its initial value.
+CENTER_SCORE_WEIGHT = 0.25
 
 
 @dataclass(frozen=True)
@@ -78,6 +85,30 @@ class Attacker:
             scores.append(count_label_outcomes(logits, row.labels).ravel() @ cell_scores)
         return np.array(scores) * settings.sampling_rate * settings.label_step_count
 
+    def score_mixture(self, payload: MixturePayload) -> np.ndarray:
+        """Average the scores over draws of the rows' components, which the node keeps secret."""
+        space = MixtureSpace.from_transform(self.schema.transform)
+        mixture = decode_mixture(payload, space, self.schema.class_count)
+        rows, labels, residuals = map(np.concatenate, zip(self.known, self.canaries, strict=True))
+        is_canary = np.arange(len(labels)) >= len(self.known[1])
+        weights = np.where(is_canary, 0.5, 1) * np.isin(labels, mixture.classes)
+        labels = np.searchsorted(mixture.classes[:-1], labels)
+        inputs = InputMap.decode(b"", space.dimension, residual_scale=1).map_rows(rows, residuals)
+        classes, points = mixture.component_classes, space.build_points(inputs)
+        confusion = sum_groups(mixture.label_counts, classes, len(mixture.classes))
+        clustering = Clustering(
+            classes,
+            mixture.counts,
+            mixture.centers[:, : space.dimension],
+            mixture.metric,
+            label_logits=np.log(confusion.T / confusion.sum(axis=1)),
+        )
+        scores = []
+        for generator in np.random.default_rng(0).spawn(ASSIGNMENT_DRAW_COUNT):
+            components = clustering.draw_components(inputs.projected, labels, generator)
+            scores.append(score_assigned_points(mixture, points, labels, weights, components))
+        return (np.mean(scores, axis=0) * (weights > 0))[is_canary]
+
     def _predict_release(self, recorded: RecordedRound) -> np.ndarray:
         """Run the round without noise, on all known records and on the canaries at half weight."""
         settings, request = recorded.settings, recorded.request
@@ -99,7 +130,7 @@ class Attacker:
         return trainer.run_round(parameters, request.learning_rates, request.weight_decay)
 
     def _list_canary_rows(self, recorded: RecordedRound) -> list[TrainingRows]:
-        inputs, labels, weights = self._map_table(recorded, self.canaries, 1.0)
+        inputs, labels, weights, _ = self._map_table(recorded, self.canaries, 1.0)
         return [
             TrainingRows(inputs.select_rows(index), labels[index], weights[index])
             for index in np.arange(len(labels))[:, None]
@@ -110,6 +141,33 @@ class Attacker:
         _, input_map = decode_network(recorded.settings, self.schema)
         weights = np.full(len(labels), weight, np.float32)
         return TrainingRows(input_map.map_rows(rows, residuals), labels, weights)
+
+
+def score_assigned_points(
+    mixture: Mixture,
+    points: np.ndarray,
+    labels: np.ndarray,
+    weights: np.ndarray,
+    components: np.ndarray,
+) -> np.ndarray:
+    """Correlate each clipped offset with the unexplained centers, label shifts and covariance."""
+    offsets = points.astype(float) - mixture.centers[components]
+    offsets = clip_rows(offsets, np.quantile(np.linalg.norm(offsets[weights == 1], axis=1), 0.8))
+    weighted = offsets * weights[:, None]
+
+    def score_means(groups, counts, means, deviations) -> np.ndarray:
+        unexplained = means * counts[:, None] - sum_groups(weighted, groups, len(counts))
+        return np.vecdot(offsets, unexplained[groups]) / (deviations * counts)[groups] ** 2
+
+    label_counts = mixture.label_counts.sum(axis=0)
+    scores = score_means(components, mixture.counts, 0, mixture.center_deviations)
+    scores *= CENTER_SCORE_WEIGHT
+    scores += score_means(labels, label_counts, mixture.label_shifts, mixture.label_deviations)
+    if mixture.covariance is not None:
+        unexplained = mixture.covariance * mixture.counts.sum() - weighted.T @ offsets
+        variance = 2 * (mixture.covariance_deviation * mixture.counts.sum()) ** 2
+        scores += np.vecdot(offsets @ unexplained, offsets) / variance
+    return scores
 
 
 def compute_separation(scores: np.ndarray, is_member: np.ndarray) -> float:

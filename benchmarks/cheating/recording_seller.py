@@ -5,14 +5,17 @@ With `--no-noise` it omits all privacy noise, as the positive control of the mem
 
 import argparse
 from pathlib import Path
+from unittest import mock
 
 import msgspec
+import numpy as np
 
 from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.node.node import run_node
+from lattice_exchange.seller.records import mixture
 from lattice_exchange.seller.records.engine import Engine
-from lattice_exchange.seller.state.documents import TrainingSession
+from lattice_exchange.seller.state.documents import MixtureRelease, TrainingSession
 from lattice_exchange.simulation.dishonest_engines import AbsentNoiseEngine, ForgedUpdatesEngine
 
 MODULE_NAME = "benchmarks.cheating.recording_seller"
@@ -38,7 +41,9 @@ class RecordingEngine(Engine):
 
 
 class NoiselessRecordingEngine(RecordingEngine, AbsentNoiseEngine, ForgedUpdatesEngine):
-    pass
+    def compute_mixture(self, release: MixtureRelease) -> bytes:
+        with mock.patch.object(mixture, "sample_normal", lambda count, **_: np.zeros(count)):
+            return super().compute_mixture(release)
 
 
 def read_rounds(data_directory: Path) -> list[RecordedRound]:

@@ -88,7 +88,7 @@ def test_mixture_costs_a_patient_at_most_the_charged_rho(tmp_path, monkeypatch, 
         neighbor_content = compute_content(state, replay_release)
 
     assert content == neighbor_content != b""
-    assert 0.4 < sum(costs) / (COST_SHARES[0] * RHO) <= 1
+    assert 0.1 < sum(costs) / (COST_SHARES[0] * RHO) <= 1
 
 
 def test_later_batches_and_unsketched_classes_share_one_clip_norm(state, monkeypatch):

@@ -115,6 +115,10 @@ def test_simulation_changes_only_the_pooled_gains(cluster, client, request_optio
     assert (fast.estimate, quote.estimate) == ("fast", "simulated")
     assert {"learning_curve"} < find_different_fields(fast, quote) <= SIMULATED_FIELDS
     assert quote.get_fast_offered_gain() == fast.offered_gain
+    gains = [quote.predicted_gain, *quote.gain_interval, *dict(quote.learning_curve).values()]
+    gains += [quote.offered_gain, *quote.offered_interval]
+    assert gains == [round(gain, 1) for gain in gains]
+    assert {gain % 1 for gain in quote.class_gains.values()} == {0}
     assert quote.expires_at - quote.issued_at == pytest.approx(fast.expires_at - fast.issued_at)
     assert (shares, shares[-1]) == (sorted(shares), 1)
     accuracy = measure_accuracy(cluster, task.model, [line.seller_id for line in quote.lines])

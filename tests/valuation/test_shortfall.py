@@ -52,6 +52,22 @@ def test_the_allowed_loss_grows_with_a_smaller_pilot_and_fewer_rows(
 
 
 @pytest.mark.parametrize(
+    ("lost_points", "solo_size", "expected"), [(8, 4e5, True), (8, 5e5, False), (11, 5e5, True)]
+)
+def test_only_a_large_mlp_has_the_wider_allowance(lost_points, solo_size, expected):
+    def build_mlp_pilot(threshold, effective_size):
+        parameters = encode_parameters(np.array([1, 50, 0, 1, 0, -50 - threshold]))
+        checkpoints = (Checkpoint(effective_size, parameters),)
+        return PilotResult("pilot", Architecture(1, 1, 2), ("s",), ("c",), (1.0,), (), checkpoints)
+
+    inputs = np.linspace(-50, 50, 4_000, dtype=np.float32)[:, None]
+    scorer = Scorer.from_sorted_labels((inputs[:, 0] > 0).astype(int), "accuracy")
+    audit, solo = build_mlp_pilot(lost_points, solo_size / 8), build_mlp_pilot(0, solo_size)
+
+    assert has_shortfall(scorer, InputRows(inputs, inputs[:, :0]), audit, solo) == expected
+
+
+@pytest.mark.parametrize(
     ("row_count", "hidden_units", "expected"),
     [(10_000, 128, False), (200_000, 128, True), (5_000, 0, False), (50_000, 0, True)],
 )

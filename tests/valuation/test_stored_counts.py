@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from lattice_exchange.protocol.seller_messages import MAX_STORED_COUNT, StoredCo
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.market.profile import build_seller_profile
 from lattice_exchange.valuation.market.stored_counts import build_profile_with_counts
+from lattice_exchange.valuation.pricing import offers
 from lattice_exchange.valuation.types import Tariff, TaskData
 from testing.in_process_market import GaussianClasses, InProcessMarket, measure_task_gain
 
@@ -45,8 +47,14 @@ def quote_with_counts(market, task, stored):
     )
     market.snapshot = build_market([build_profile_with_counts(build_profile, stored)])
     valuator = market.create_valuator(task)
-    (entry,) = valuator.rank_sellers(market.snapshot, ["clinic"], Tariff())
-    return market.request_quote(valuator), (entry.predicted_gain, entry.lines)
+    with mock.patch.object(offers, "compute_priced_gain", wraps=offers.compute_priced_gain) as spy:
+        (entry,) = valuator.rank_sellers(market.snapshot, ["clinic"], Tariff())
+        quote = market.request_quote(valuator)
+    # The price shows a cap only if that is below the measured margin.
+    cap_gains = [
+        (call.args[1].cap_gain, call.args[1].predicted_gain) for call in spy.call_args_list
+    ]
+    return quote, (entry.predicted_gain, entry.lines, cap_gains)
 
 
 def test_prediction_is_for_all_stored_records(market):
