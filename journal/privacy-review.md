@@ -138,8 +138,46 @@ failed. The [duplicate verdict](duplicate-verdict.md) and the
 | A limit for each seller | A job on several sellers would hold the healthy sellers' shares while it waits. Not built |
 | Release the slot after a fixed time, and continue | Chosen. Slow work can exceed the slot count, by at most that count every 30 s |
 
+## A third review: mixtures, stored counts and later batches
+
+A model that had not written the code derived each sensitivity of the mixture and the stored counts
+again. All agree with `docs/privacy.md`. The new pilot budgets change only what the exchange asks
+for, and the node charges what it is sent. Each test below failed before its fix.
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| The exchange's schema set the mixture's residual scale without a bound. With three column scales multiplied by 1e-37, only records above a chosen magnitude overflow float32 | One such record put NaNs in the centers, at the least rho. So did a row of weight 0, and padding rows can be uncommitted records | The scales are clamped to [1e-4, 1e4]. Refusing a result with a NaN would have leaked the same bit |
+| The rows of each unit came from the stored counts that the exchange returns with the listing | A forged count gave patients of 2 records 1,024 rows, which multiplies their part in a round's duration, and the node's memory | Only the node's own counts are read |
+| A mixture skipped the rows of its omitted classes, so its work depended on their exact number | 8,995 rows instead of 9,000. The time was not measured | They have weight 0 |
+
+`tests/seller/test_neighboring_tables.py` replays one run's noisy values on a store without one
+patient, who has 180 extreme records in three batches, and adds the cost of each statistic. It was
+0.95 to 0.98 of the first batch's charge under three schemas, and 0.47 to 0.62 under a fourth.
+In training, that patient moves a step by the first batch's weight times the clip norm, with a
+later batch and an unsketched class. Concurrent mixture requests, and a restore under an exchange
+that hides its checkpoint, stayed within the budget.
+
+The membership benchmark had been failing with a `ValueError` since training rows got record counts.
+It now also scores the mixture. In a first run the separations were 0.22 for the label shifts
+(limit 0.25), 0.17 for the covariance (0.19) and 0.11 for the centers (0.29), whose starting values
+are not released. With equal weights a second run gave 0.21, and 0.83 for all releases. The centers
+then got a weight of 0.25, and `docs/cheating.md` has a third run: the same tables, with new noise.
+Label counts gave 0.20 and 0.23, each ± 0.03, against a limit of 0.19.
+
+A simulated quote has a fixed seed and the fast estimate's rounding, which a test now asserts.
+
+### Changed tests
+
+| Test | Finding |
+| --- | --- |
+| A delivered linear model's distance to the pilot | Weaker for one draw (0.1% instead of 1%), but the median is unchanged: 5.5% on 40 seeds before the new budgets (least 1.5%), and 5.6% on 39 after (least 0.6%, two under 1%). A buyer's models have always spanned a linear pilot to a few percent |
+| An outcome pilot's work | As strict: both bounds are 2.1 epochs. The same commit raised a large MLP's allowance from 1.5 to 2.5 points a halving without a test. It now has one |
+| Stored counts change no price | It passed when the cap was made to read the counts, because another bound set its price. It now compares the cap's inputs, and fails under that change |
+
 ## Left open
 
+- The duration of a mixture's attempt depends on its noisy values, and one charge covers four attempts.
+- What many simulated quotes together reveal of a mixture was not measured.
 - A restore of the whole machine relies on the exchange's checkpoint, unless `checkpoint_file` is
   elsewhere.
 - An erasure is visible when it matches a record. Retiring the commitment after every `erase` would
