@@ -16,7 +16,7 @@ from calibration.histories import HistoryKind
 from calibration.parallel import map_in_parallel
 from calibration.report import format_report, tabulate_errors
 from calibration.requests import RequestBuilder
-from calibration.samples import Sample, build_sample
+from calibration.samples import Sample, list_samples
 from calibration.simulate import MarketSimulation
 from lattice_exchange.valuation import estimation
 from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME, Constants
@@ -40,13 +40,12 @@ def calibrate_estimator(
     corpus_directory: Path,
     cache_directory: Annotated[Path, typer.Argument(help="Also gets errors.parquet.")],
     *,
-    refit_stages: Annotated[bool, typer.Option(help="Also replace the row models.")] = False,
     cached_only: Annotated[bool, typer.Option(help="Skip markets without samples.")] = False,
     dry_run: Annotated[bool, typer.Option(help="Change no constant.")] = False,
 ) -> None:
-    """Refit the error model on the unsealed markets, and rewrite the package's constants file.
+    """Refit both models on the unsealed markets, and rewrite the package's constants file.
 
-    Delete CACHE_DIRECTORY/samples after a change to the estimator's measurements or row models,
+    Delete CACHE_DIRECTORY/samples after a change to the estimator's measurements,
     and CACHE_DIRECTORY/evidence too after a change to sketches, pilots or the buyer's own models.
     """
     true_scores = TrueScores()
@@ -61,7 +60,7 @@ def calibrate_estimator(
 
         def build_samples() -> list[Sample]:
             builder = RequestBuilder(simulation, true_scores, history_kind)
-            return list(map(build_sample, builder.iterate_requests()))
+            return [x for request in builder.iterate_requests() for x in list_samples(request)]
 
         return load_or_compute(path, build_samples) if path.exists() or not cached_only else []
 
@@ -70,7 +69,7 @@ def calibrate_estimator(
     keys += [(name, True, None) for name in names if _VARIED_MARKETS.fullmatch(name)]
     keys += [(x, False, "selective_erasure") for x in names if _ERASURE_MARKETS.fullmatch(x)]
     samples = [sample for market in map_in_parallel(get_samples, keys) for sample in market]
-    fit = fit_constants(samples, refit_stages=refit_stages)
+    fit = fit_constants(samples)
     if not dry_run:
         write_constants(fit.constants)
     table = tabulate_errors(fit)

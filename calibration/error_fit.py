@@ -10,13 +10,12 @@ from msgspec.structs import replace
 from scipy.special import expit
 
 from calibration.parallel import map_in_parallel
-from calibration.regression import compute_network_gradients, measure_ranges
+from calibration.regression import compute_network_gradients, standardize_covariates
 from lattice_exchange.models.adam import Adam
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.valuation.estimation.covariate_network import (
     INTERCEPT,
     evaluate_network,
-    standardize_values,
 )
 from lattice_exchange.valuation.estimation.error_model import (
     MIN_DISTANCE,
@@ -34,7 +33,7 @@ _MIN_GROUP_SIZE = 20
 _TAIL_PROBABILITY = 0.04
 # The slope, in the logarithm of an error over an end's distance, of the smoothed exceedance.
 _EXCEEDANCE_SHARPNESS = 6.0
-_HIDDEN_UNIT_COUNT, _STEP_COUNT, _BATCH_SIZE, _LEARNING_RATE = 12, 2_500, 384, 0.015
+_HIDDEN_UNIT_COUNT, _STEP_COUNT, _BATCH_SIZE, _LEARNING_RATE = 12, 4_000, 512, 0.015
 _WEIGHT_DECAY, _BIAS_DECAY = 0.008, 1e-4
 # Gaussian noise on the standard scores keeps the network from identifying a market by them.
 _INPUT_NOISE = 1.0
@@ -93,15 +92,13 @@ def compute_coverage_factor(
 
 def fit_quantiles(samples: Sequence[ErrorSample]) -> ErrorModel:
     """Fit the median, and ends that each leave `_TAIL_PROBABILITY` of `samples` beyond them."""
-    term_names, covariate_names = map(list, samples[0].inputs)
+    term_names = list(samples[0].inputs.terms)
     terms = np.float32([[x.inputs.terms[name] for name in term_names] for x in samples])
-    values = np.float64([[x.inputs.covariates[name] for name in covariate_names] for x in samples])
-    ranges = measure_ranges(covariate_names, values, tail_share=0)
-    range_matrix = np.array(list(ranges.values()))
+    ranges, scores, is_indicator = standardize_covariates([x.inputs.covariates for x in samples])
     first, second = _train_network(
         terms,
-        scores=np.float32([np.append(1, standardize_values(x, range_matrix)) for x in values]),
-        is_indicator=np.append(True, np.isin(values, (0, 1)).all(axis=0)),
+        scores=scores,
+        is_indicator=is_indicator,
         errors=np.float32([sample.error for sample in samples]),
         weights=np.array([sample.weight for sample in samples]),
     )

@@ -1,73 +1,95 @@
-"""Fits the fast estimate's constants, on errors of row models that did not see the market."""
+"""Fits the score models, and then the error model to their errors on sources that they left out."""
 
 from collections import Counter
 from collections.abc import Sequence
-from typing import NamedTuple, get_args
+from typing import NamedTuple
 
 from calibration.corpus.catalogue import get_layout, get_source, is_real
 from calibration.error_fit import ErrorSample, fit_error_model
 from calibration.parallel import map_in_parallel
 from calibration.samples import Sample
-from calibration.stage_fit import Fold, fit_stage, select_left_out
-from lattice_exchange.valuation.estimation.classifiers import Stage
+from calibration.score_fit import ScoreSample, fit_score_model
+from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES
 from lattice_exchange.valuation.estimation.constants import (
     METHOD_VERSION,
     Constants,
     FittedMarkets,
     Manifest,
     compute_digest,
-    load_constants,
 )
-from lattice_exchange.valuation.estimation.error_inputs import build_error_inputs
 from lattice_exchange.valuation.estimation.error_model import ErrorQuantiles
+from lattice_exchange.valuation.estimation.model_inputs import (
+    build_error_inputs,
+    build_score_inputs,
+)
+from lattice_exchange.valuation.estimation.score_model import ScoreModel
 
-_STAGE_FOLD_COUNT = 6
+_FOLD_COUNT = 10
 # Errors are correlated within a market and a source, so weights grow more slowly than counts.
 _MARKET_EXPONENT, _SOURCE_EXPONENT = -0.7, -0.5
 _REAL_WEIGHT = 1.5
+# The requests for which the targets for the error apply are costly, so the corpus has few.
+_STANDARD_WEIGHT = 2.0
 
 
 class FitResult(NamedTuple):
-    """New `constants`, and their cross-validation.
-
-    Attributes:
-        samples: With the scores of row models that were not fitted on their markets.
-        quantiles: For each of `samples` and its metrics, from an error model without its source.
-    """
+    """New `constants`. For each of `samples`, `scores` and `quantiles` left out its source."""
 
     constants: Constants
-    samples: list[Sample]
+    samples: Sequence[Sample]
+    scores: list[float]
     quantiles: list[ErrorQuantiles]
 
 
-def fit_constants(samples: Sequence[Sample], *, refit_stages: bool) -> FitResult:
-    """Fit the error model, for the shipped stages or, with `refit_stages`, for new ones."""
+def fit_constants(samples: Sequence[Sample]) -> FitResult:
+    """Fit every constant of the fast estimate."""
+    score_models, scores = fit_score_models(samples)
+    error_samples = [
+        ErrorSample(
+            inputs=build_error_inputs(sample.measurements, score),
+            error=sample.true_score - score,
+            weight=weight,
+            source=get_source(sample.key.market_name),
+            group=(sample.measurements.stage, sample.measurements.metric),
+        )
+        for sample, score, weight in zip(samples, scores, _weight_samples(samples), strict=True)
+    ]
+    error_model, quantiles = fit_error_model(error_samples, _list_folds(samples))
     names = {sample.key.market_name for sample in samples}
     sources, layouts = (sorted(set(map(get_part, names))) for get_part in (get_source, get_layout))
-    markets, shipped = FittedMarkets(sources, layouts, len(names)), load_constants()
-    ordered = sorted(sources, key=is_real)
-    folds: list[Fold] = [tuple(ordered[x::_STAGE_FOLD_COUNT]) for x in range(_STAGE_FOLD_COUNT)]
-    folds += [()] * refit_stages
-    results = map_in_parallel(
-        lambda stage: fit_stage([x for x in samples if x.stage == stage], folds), get_args(Stage)
-    )
-    fits = dict(zip(get_args(Stage), results, strict=True))
-    stages, stage_markets = shipped.stages, shipped.manifest.stages
-    if refit_stages:
-        stages, stage_markets = {stage: fit[()] for stage, fit in fits.items()}, markets
-    left_out = [
-        sample.apply_constants(select_left_out(fits[sample.stage], sample))
-        if _is_fitted(sample.key.market_name, stage_markets)
-        else sample
-        for sample in samples
+    markets = FittedMarkets(sources, layouts, len(names))
+    manifest = Manifest(METHOD_VERSION, markets, compute_digest(score_models, error_model))
+    return FitResult(Constants(manifest, score_models, error_model), samples, scores, quantiles)
+
+
+def fit_score_models(samples: Sequence[Sample]) -> tuple[dict[ModelKind, ScoreModel], list[float]]:
+    """Return the models, and each sample's score from a fit without its fold of sources."""
+    folds = _list_folds(samples)
+    fold_by_source = {source: fold for fold in folds for source in fold}
+    keys = [(x.measurements.kind, fold_by_source[get_source(x.key.market_name)]) for x in samples]
+    pairs = [
+        (key, ScoreSample(build_score_inputs(sample.measurements), sample.true_score, weight))
+        for key, sample, weight in zip(keys, samples, _weight_samples(samples), strict=True)
     ]
-    error_model, quantiles = fit_error_model(list_error_samples(left_out), list(zip(sources)))
-    manifest = Manifest(METHOD_VERSION, stage_markets, markets, compute_digest(stages, error_model))
-    return FitResult(Constants(manifest, stages, error_model), left_out, quantiles)
+
+    def fit_without_fold(job: tuple[ModelKind, tuple[str, ...]]) -> ScoreModel:
+        return fit_score_model([x for key, x in pairs if key[0] == job[0] and key != job])
+
+    jobs = [(kind, fold) for kind in FINAL_STAGES for fold in (*folds, ())]
+    models = dict(zip(jobs, map_in_parallel(fit_without_fold, jobs), strict=True))
+    scores = [models[key].predict_score(sample.inputs) for key, sample in pairs]
+    return {kind: models[kind, ()] for kind in FINAL_STAGES}, scores
 
 
-def list_error_samples(samples: Sequence[Sample]) -> list[ErrorSample]:
-    """Return the gain's error for each of `samples` and its metrics."""
+def _list_folds(samples: Sequence[Sample]) -> list[tuple[str, ...]]:
+    """Divide the sources, so that the folds have equal shares of the real ones."""
+    sources = sorted({get_source(x.key.market_name) for x in samples})
+    sources.sort(key=is_real)
+    return [tuple(sources[index::_FOLD_COUNT]) for index in range(_FOLD_COUNT)]
+
+
+def _weight_samples(samples: Sequence[Sample]) -> list[float]:
     sample_counts = Counter(sample.key.market_name for sample in samples)
     market_counts = Counter(map(get_source, sample_counts))
     weights = {
@@ -76,18 +98,4 @@ def list_error_samples(samples: Sequence[Sample]) -> list[ErrorSample]:
         * _REAL_WEIGHT ** is_real(name)
         for name, count in sample_counts.items()
     }
-    return [
-        ErrorSample(
-            inputs=build_error_inputs(measurements),
-            error=sample.compute_error(metric),
-            weight=weights[sample.key.market_name],
-            source=get_source(sample.key.market_name),
-            group=(sample.stage, metric),
-        )
-        for sample in samples
-        for metric, measurements in sample.measurements.items()
-    ]
-
-
-def _is_fitted(market_name: str, markets: FittedMarkets) -> bool:
-    return get_source(market_name) in markets.sources and get_layout(market_name) in markets.layouts
+    return [weights[x.key.market_name] * _STANDARD_WEIGHT**x.key.is_standard for x in samples]

@@ -1,22 +1,17 @@
-"""What the fits share: a loss, a network's gradient, and the rounding of their results."""
+"""What the fits share: standard scores, and a network's gradient."""
 
-from collections.abc import Iterable
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from scipy.special import expit
 
-from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.covariate_network import CovariateRange
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.valuation.estimation.covariate_network import (
+    CovariateRange,
+    standardize_values,
+)
 
-# Below this error, in points, the loss is quadratic.
-_QUADRATIC_ERROR = 0.5
 _MIN_DEVIATION = 0.01
-
-
-def compute_absolute_loss(errors: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return the smoothed magnitudes of the score `errors` in points, and their derivatives."""
-    losses = np.hypot(100 * errors, _QUADRATIC_ERROR)
-    return losses, 100**2 * errors / losses
 
 
 def compute_network_gradients(
@@ -31,16 +26,20 @@ def compute_network_gradients(
     )
 
 
-def measure_ranges(
-    names: Iterable[str], covariates: FloatArray, tail_share: float
-) -> dict[str, CovariateRange]:
-    """Return the range of each column of `covariates`, without `tail_share` at each end."""
-    lower, upper = np.quantile(covariates, [tail_share, 1 - tail_share], axis=0)
-    deviations = np.maximum(covariates.clip(lower, upper).std(axis=0), _MIN_DEVIATION)
-    rows = np.transpose([lower, covariates.mean(axis=0), upper, deviations]).round(4).tolist()
-    return dict(zip(names, map(CovariateRange._make, rows), strict=True))
+def standardize_covariates(
+    samples: Sequence[Mapping[str, float]],
+) -> tuple[dict[str, CovariateRange], FloatArray, BoolArray]:
+    """Return the covariates' ranges, their standard scores, and which of those are indicators.
 
-
-def name_coefficients(names: Iterable[str], values: Iterable[float]) -> dict[str, float]:
-    """Pair `names` with `values`, rounded to four significant digits."""
-    return {name: float(f"{value:.4g}") for name, value in zip(names, values, strict=True)}
+    The first column of the standard scores is the intercept.
+    """
+    names = list(samples[0])
+    values = np.array([[sample[name] for name in names] for sample in samples], float)
+    deviations = np.maximum(values.std(axis=0), _MIN_DEVIATION)
+    columns = values.min(axis=0), values.mean(axis=0), values.max(axis=0), deviations
+    ranges = np.column_stack(columns).round(4)
+    scores = np.ones((len(values), 1 + len(names)), np.float32)
+    scores[:, 1:] = [standardize_values(row, ranges) for row in values]
+    is_indicator = np.append(True, np.isin(values, (0, 1)).all(axis=0))
+    named_ranges = dict(zip(names, map(CovariateRange._make, ranges.tolist()), strict=True))
+    return named_ranges, scores, is_indicator

@@ -1,7 +1,5 @@
 """Errors and coverage on left-out sources."""
 
-from dataclasses import asdict
-
 import pandas as pd
 
 from calibration.corpus.catalogue import get_layout, get_source, is_real
@@ -9,34 +7,31 @@ from calibration.error_fit import MIN_COVERAGE
 from calibration.fit import FitResult
 from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES
 
-_COLUMNS = ["coverage", "width", "mae", "uncorrected_mae", "bias", "uncorrected_bias"]
+_COLUMNS = ["coverage", "width", "mae", "bias"]
 
 
 def tabulate_errors(fit: FitResult) -> pd.DataFrame:
-    """Return a row for each sample and metric. Errors and widths are in points."""
-    rows, quantiles = [], iter(fit.quantiles)
-    for sample in fit.samples:
-        name, is_final = sample.key.market_name, sample.stage in FINAL_STAGES.values()
-        shared = asdict(sample.key) | {"stage": sample.stage, "source": get_source(name)}
-        shared |= {"layout": get_layout(name), "is_real": is_real(name)}
-        for metric, measurements in sample.measurements.items():
-            errors, error, score = next(quantiles), sample.compute_error(metric), measurements.score
-            reported_score = errors.correct_score(score) if is_final else score
-            lower, upper = errors.compute_interval(score, reported_score)
-            values = {
-                "metric": metric,
-                "coverage": 100.0 * (lower <= score + error <= upper),
-                "width": 100 * (min(upper, 1) - max(lower, 0)),
-                "bias": 100 * (reported_score - score - error),
-                "uncorrected_bias": -100 * error,
-            }
-            rows.append(shared | values)
-    table = pd.DataFrame(rows)
-    return table.assign(mae=table.bias.abs(), uncorrected_mae=table.uncorrected_bias.abs())
+    """Return a row for each sample. Errors and widths are in points."""
+    rows = []
+    for sample, score, errors in zip(fit.samples, fit.scores, fit.quantiles, strict=True):
+        name, (lower, upper) = sample.key.market_name, errors.compute_interval(score)
+        values = {
+            "source": get_source(name),
+            "layout": get_layout(name),
+            "is_real": is_real(name),
+            "stage": sample.measurements.stage,
+            "metric": sample.measurements.metric,
+            "coverage": 100.0 * (lower <= sample.true_score <= upper),
+            "width": 100 * (min(upper, 1) - max(lower, 0)),
+            "bias": 100 * (score - sample.true_score),
+            "mae": 100 * abs(score - sample.true_score),
+        }
+        rows.append(vars(sample.key) | values)
+    return pd.DataFrame(rows)
 
 
 def format_report(table: pd.DataFrame) -> str:
-    """Summarize the result of `tabulate_errors`. An uncorrected error lacks the fitted median."""
+    """Summarize the result of `tabulate_errors`."""
     final = table[table.stage.isin(FINAL_STAGES.values())]
     usual, usual_final = (x[(x.state == "full") & ~x.is_varied] for x in (table, final))
 

@@ -13,14 +13,11 @@ from calibration.corpus.tasks import CorpusTask, Training, list_tasks
 from calibration.corpus.truth import (
     METRICS,
     TrueScores,
-    get_outcomes_path,
-    load_outcomes,
     run_training,
 )
 from calibration.histories import History, HistoryKind, get_history
 from calibration.simulate import EvidenceLevel, MarketSimulation
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import (
@@ -41,7 +38,7 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 EvidenceState = EvidenceLevel | HistoryKind
 
 _MAX_MIX_COUNT = 16
-MIN_DOZENS_SIZE = 12
+_MIN_DOZENS_SIZE = 12
 # The shares of the tasks that are also valued on 600 rows, and with a mix that has no pilots.
 _SMALL_VALIDATION_SHARE, _UNPILOTED_SHARE = 0.15, 0.6
 _HISTORY_KINDS: tuple[HistoryKind, ...] = (
@@ -84,8 +81,6 @@ class Request:
     Attributes:
         sessions: The task under each metric that its validation rows define.
         true_scores: With and without the sellers, in [0, 1].
-        true_accuracies: For each validation row, the share of real trainings that classify it
-            correctly. It is NaN if the corpus directory lacks the training's outcomes.
     """
 
     key: RequestKey
@@ -93,7 +88,6 @@ class Request:
     mix: Mix
     classifiers: Classifiers
     true_scores: dict[Metric, tuple[float, float]]
-    true_accuracies: FloatArray
 
 
 class RequestBuilder:
@@ -123,7 +117,7 @@ class RequestBuilder:
             if not self._truth.has_scores(self._market, task.baseline):
                 continue
             mixes = [x for x in task.mixes if self._has_truth(task, x)]
-            mixes.sort(key=lambda mix: random.random() * (len(mix) < MIN_DOZENS_SIZE))
+            mixes.sort(key=lambda mix: random.random() * (len(mix) < _MIN_DOZENS_SIZE))
             states: list[tuple[tuple[str, ...], EvidenceState]]
             changed: list[tuple[tuple[str, ...], EvidenceState]]
             changed = [(mix, self._history_kind) for mix in self._list_history_mixes(index, mixes)]
@@ -202,10 +196,9 @@ class RequestBuilder:
             key = RequestKey(
                 market.name, task_index, seller_ids, split, state, is_large, simulation.is_varied
             )
-            accuracies = self._load_true_accuracies(market, training, split)
             for stages in (SCREENING_STAGES, FINAL_STAGES):
                 classifiers = builder.build_classifiers(mix, stages[task.model.kind])
-                yield Request(key, sessions, mix, classifiers, true_scores, accuracies)
+                yield Request(key, sessions, mix, classifiers, true_scores)
 
     def _select_state(self, seller_id: str, state: EvidenceState) -> EvidenceState:
         is_unchanged = state == self._history_kind and seller_id != self._history_seller_id
@@ -224,20 +217,10 @@ class RequestBuilder:
         if self._truth.has_scores(market, training):
             return {x: self._truth.get_score(market, training, x, split) / 100 for x in METRICS}
         row = self._simulation.get_or_compute(
-            f"truth-{training.compute_key(market)}", lambda: run_training(market, training)[0]
+            f"truth-{training.compute_key(market)}", lambda: run_training(market, training)
         )
         scores = np.reshape(row, (len(SPLITS), -1))[SPLITS.index(split)] / 100
         return dict(zip(METRICS, scores.tolist(), strict=True))
-
-    def _load_true_accuracies(
-        self, market: CorpusMarket, training: Training, split: Split
-    ) -> FloatArray:
-        labels = training.map_labels(market.buyers[training.buyer_id].get_split(split).labels)
-        order, directory = np.argsort(labels, kind="stable"), self._simulation.corpus_directory
-        if not get_outcomes_path(directory, training.compute_key(market)).exists():
-            return np.full(len(labels), np.nan)
-        predictions = load_outcomes(directory, market, training).predictions
-        return np.asarray(np.mean(predictions[:, order] == labels[order], axis=0))
 
     def _build_profile(self, seller_id: str, state: EvidenceState) -> SellerProfile | None:
         """Return None if the seller's sketch lists no class."""

@@ -5,7 +5,6 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Annotated
 
-import numpy as np
 import typer
 from threadpoolctl import threadpool_limits
 
@@ -21,7 +20,6 @@ from calibration.corpus.truth import (
     SCORES_PATH,
     TrueScores,
     append_scores,
-    get_outcomes_path,
     run_training,
 )
 
@@ -68,12 +66,7 @@ def complete_scores(corpus_directory: Path, scores_path: Path, name: str) -> int
     trainings = dict.fromkeys(each for task in list_tasks(market) for each in task.list_trainings())
     missing = [training for training in trainings if not known_scores.has_scores(market, training)]
     for training in missing:
-        key = training.compute_key(market)
-        scores, outcomes = run_training(market, training)
-        path = get_outcomes_path(corpus_directory, key)
-        path.parent.mkdir(parents=True, exist_ok=True)
-        np.savez_compressed(path, **vars(outcomes))
-        append_scores(scores_path, key, scores)
+        append_scores(scores_path, training.compute_key(market), run_training(market, training))
     return len(missing)
 
 

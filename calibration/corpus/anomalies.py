@@ -145,6 +145,18 @@ def drop_classes(market: CorpusMarket, random: np.random.Generator) -> CorpusMar
     return market.map_sellers(change_seller)
 
 
+def drop_buyer_classes(market: CorpusMarket, random: np.random.Generator) -> CorpusMarket:
+    """Remove up to 30% of the classes from half of the buyers' training sets."""
+
+    def change_buyer(buyer: Buyer) -> Buyer:
+        classes = random.permutation(np.unique(buyer.train.labels))
+        dropped = classes[: int(len(classes) * max(random.uniform(-0.3, 0.3), 0))]
+        indices = np.flatnonzero(~np.isin(buyer.train.labels, dropped))
+        return replace(buyer, train=buyer.train.select_rows(indices))
+
+    return replace(market, buyers={key: change_buyer(x) for key, x in market.buyers.items()})
+
+
 def zero_reference_features(market: CorpusMarket, random: np.random.Generator) -> CorpusMarket:
     """Make 5 to 70% of the features constant in the reference set."""
     column_count = int(market.width * random.uniform(0.05, 0.7))

@@ -12,6 +12,7 @@ from calibration.corpus.embeddings import EmbeddingStore
 from calibration.corpus.image_sets import IMAGE_SETS
 from calibration.corpus.layouts import RANDOM_LAYOUTS, SMALL_LAYOUTS
 from calibration.corpus.market import CorpusMarket
+from calibration.corpus.random_family import LATENTS
 from calibration.corpus.real_markets import LAYOUTS, cut_random_market, cut_real_market
 from calibration.corpus.synthetic_markets import (
     FAMILY_NAMES,
@@ -22,7 +23,7 @@ from lattice_exchange.simulation.families import FAMILIES
 
 SEALED_SOURCES = (
     *("faces", "ham10000", "malaria", "scenes"),
-    *("flows", "imaging", "stages", "styles", "topics", "translations"),
+    *("flows", "folded", "imaging", "stages", "styles", "topics", "translations"),
 )
 """No constant, setting or design decision may depend on an estimate's error on these sources."""
 
@@ -46,6 +47,14 @@ _STRONG_EMBEDDINGS = (
 )
 # Few markets of these layouts draw an extreme value, so the error model needs more of them.
 _REPEATED_LAYOUTS = ("scales1", "scales2", "scales3", "narrow_mlp1", "rare_positives1")
+_ISOTROPIC_MARKET_COUNTS = {
+    "rare_positives": 8,
+    "weighted": 4,
+    "many_classes": 4,
+    "missing_classes": 4,
+    "few_rows": 4,
+    "small_sellers": 5,
+}
 _CHEAP_FAMILIES = (
     *("boundary", "hypercube", "manifolds", "modes"),
     *("parts", "shells", "teacher", "trees"),
@@ -159,8 +168,16 @@ def _list_randomized_markets() -> list[str]:
     for prefix in _STRONG_EMBEDDINGS:
         names += _format_names([prefix], "cameras", 2 if is_sealed(get_source(prefix)) else 3)
     names += _format_names(filter(is_sealed, FAMILY_NAMES), "cameras", 2)
+    names.append("folded-cameras0")
     for layout, families in _LARGE_MIX_FAMILIES.items():
         names += _format_names(families.split(), layout, 1)
+    unsealed_latents = [family for family in LATENTS if not is_sealed(family)]
+    names += _format_names(unsealed_latents, "wide_short", 4)
+    names += [f"{family}-wide1" for family in unsealed_latents if family != "boundary"]
+    names += _format_names(unsealed_latents[::2], "very_wide", 1)
+    names += _format_names(("hypercube", "modes", "parts", "spherical"), "small_sellers", 1)
+    for layout in (*SMALL_LAYOUTS, "small_sellers"):
+        names += _format_names(["isotropic"], layout, _ISOTROPIC_MARKET_COUNTS.get(layout, 1))
     for layout_index, layout in enumerate(SMALL_LAYOUTS):
         for family_index, family in enumerate(FAMILY_NAMES):
             # Built-in families have fixed classes, and `boundary` may never draw one of dozens.

@@ -125,11 +125,19 @@ RANDOM_LAYOUTS = {
     "cameras": _CAMERAS,
     "noisy": replace(_CAMERAS, random_label_probability=1, label_schemes=("long_tail",)),
     "wide": _WIDE,
+    "wide_short": replace(_WIDE, seller_count_range=(4, 9), total_row_range=(90_000, 220_000)),
     "tall": replace(
         _WIDE, total_row_range=(700_000, 5_000_000), widths=(), clinical_prior_probability=0.4
     ),
     "wide_tall": replace(
         _WIDE, seller_count_range=(24, 36), total_row_range=(4_000_000, 5_000_000), widths=(512,)
+    ),
+    "very_wide": RandomLayout(widths=(1_024, 1_536), tasks=TaskDistribution(hidden_units=(32, 64))),
+    "small_sellers": RandomLayout(
+        seller_count_range=(6, 20),
+        seller_row_range=(700, 1_800),
+        class_count_range=(12, 36),
+        add_anomaly=anomalies.drop_buyer_classes,
     ),
     **SMALL_LAYOUTS,
 }

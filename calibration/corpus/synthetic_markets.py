@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from calibration.corpus.flat_families import FLAT_FAMILIES
 from calibration.corpus.label_schemes import draw_uniform_errors
 from calibration.corpus.latents import draw_log_uniform
 from calibration.corpus.layouts import RandomLayout
@@ -112,12 +113,14 @@ def _draw_family(family_name: str, layout: RandomLayout, random: np.random.Gener
     if family_name in FAMILIES:
         return FAMILIES[family_name](random)
     width = int(random.choice(layout.widths)) if layout.widths else None
-    if random.random() < layout.clinical_prior_probability:
+    if family_name not in FLAT_FAMILIES and random.random() < layout.clinical_prior_probability:
         family = RandomFamily(random, family_name, len(_HAM10000_CLASS_COUNTS), width)
         family.class_prior = _HAM10000_CLASS_COUNTS / _HAM10000_CLASS_COUNTS.sum()
         return family
     bounds = layout.class_count_range
     class_count = round(draw_log_uniform(random, *bounds)) if bounds else None
+    if family_name in FLAT_FAMILIES:
+        return FLAT_FAMILIES[family_name](random, class_count)
     return RandomFamily(random, family_name, class_count, width)
 
 

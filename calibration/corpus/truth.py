@@ -1,15 +1,13 @@
-"""The corpus's ground truth: scores in a committed table, and per-row outcomes in a cache."""
+"""The corpus's ground truth, as scores in a committed table."""
 
 import csv
 import itertools
-from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
 from calibration.corpus.market import SPLITS, CorpusMarket, Split, Table
 from calibration.corpus.tasks import CorpusTask, Mix, Training
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.simulation.ground_truth import LabelledRows, fit_models
 
 SCORES_PATH = Path(__file__).with_name("true_scores.csv")
@@ -17,21 +15,8 @@ METRICS = ("accuracy", "balanced_accuracy", "auroc", "sensitivity")
 _COLUMNS = list(itertools.product(SPLITS, METRICS))
 
 
-@dataclass(frozen=True)
-class RowOutcomes:
-    """What one training predicts for the validation rows, in their order.
-
-    Attributes:
-        predictions: Shape (seed_count, row_count). The most probable class.
-        label_probabilities: Shape (row_count,). The seeds' mean probability of the row's label.
-    """
-
-    predictions: IntArray
-    label_probabilities: FloatArray
-
-
-def run_training(market: CorpusMarket, training: Training) -> tuple[list[float], RowOutcomes]:
-    """Train with scikit-learn. Return one row of the score table, and the per-row outcomes."""
+def run_training(market: CorpusMarket, training: Training) -> list[float]:
+    """Train with scikit-learn, and return one row of the score table."""
 
     def load_rows(table: Table) -> LabelledRows:
         return table.load_features(), training.map_labels(table.labels)
@@ -47,27 +32,9 @@ def run_training(market: CorpusMarket, training: Training) -> tuple[list[float],
         split: models.score_rows(load_rows(buyer.get_split(split)), training.operating_point)
         for split in SPLITS
     }
-    features, labels = load_rows(buyer.validation)
-    probabilities = models.predict_probabilities(features)
-    label_probabilities = np.vecdot(probabilities.mean(axis=0), labels[:, None] == models.classes)
-    outcomes = RowOutcomes(
-        models.classes[probabilities.argmax(axis=2)].astype(np.uint8),
-        label_probabilities.astype(np.float16),
-    )
     # A split without a positive row has no sensitivity, and None converts to NaN.
     values = np.array([getattr(scores[split], metric) for split, metric in _COLUMNS], float)
-    return values.tolist(), outcomes
-
-
-def get_outcomes_path(corpus_directory: Path, key: str) -> Path:
-    """Return the cache file of the training with `key`."""
-    return corpus_directory / "outcomes" / f"{key}.npz"
-
-
-def load_outcomes(corpus_directory: Path, market: CorpusMarket, training: Training) -> RowOutcomes:
-    """Load the cached per-row outcomes of `training`."""
-    with np.load(get_outcomes_path(corpus_directory, training.compute_key(market))) as arrays:
-        return RowOutcomes(**arrays)
+    return list(values.tolist())
 
 
 def append_scores(path: Path, key: str, scores: list[float]) -> None:

@@ -62,7 +62,7 @@ class ResultDirectory:
         }
         for training in trainings:
             if not scores.has_scores(market, training):
-                row = run_training(market, training)[0]
+                row = run_training(market, training)
                 append_scores(self._weighted_scores_path, training.compute_key(market), row)
 
     def read_projektor_run(

@@ -149,7 +149,7 @@ def test_committed_scores_are_complete_and_match_a_new_training(tmp_path, name):
     tasks = list_tasks(market)
     training = tasks[0].get_training(tasks[0].mixes[0])
 
-    measured, _ = run_training(market, training)
+    measured = run_training(market, training)
 
     assert all(scores.has_scores(market, each) for task in tasks for each in task.list_trainings())
     expected = [scores.get_score(market, training, x, split) for split in SPLITS for x in METRICS]

@@ -1,6 +1,6 @@
-"""Coverage and width of the shipped intervals, with seeded noise, on markets that no fit reads.
+"""Coverage, width and error of the estimate, with seeded noise, on markets that no fit reads.
 
-`python -m calibration.corpus train` with `--scores` writes the ground truth of `MARKET_NAMES`.
+`python -m calibration.corpus train` with `--scores` writes the ground truth of `LIMITS`.
 """
 
 from pathlib import Path
@@ -15,10 +15,23 @@ from calibration.simulate import MarketSimulation
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import estimate_gain
 
-MARKET_NAMES = (
-    *("teacher-shuffled9", "parts-scales9", "modes-confounded9", "boundary-rare_positives9"),
-    *("manifolds-few_rows9", "trees-narrow_mlp9", "dermatology-weighted9", "teacher-separated9"),
-)
+# For each kind of hard input: the largest mean absolute error and mean width, in points.
+# They exceed the measured values by 35% and 20%, because other BLAS kernels draw other noise.
+LIMITS = {
+    "teacher-shuffled9": (2.2, 20),
+    "parts-scales9": (2.3, 16),
+    "modes-confounded9": (5.5, 54),
+    "boundary-rare_positives9": (4.9, 31),
+    "manifolds-few_rows9": (3.5, 21),
+    "trees-narrow_mlp9": (1.9, 13),
+    "dermatology-weighted9": (2.7, 12),
+    "teacher-separated9": (1.1, 6),
+    "modes-outliers9": (3.0, 20),
+    "hypercube-constant_reference9": (6.2, 40),
+    "teacher-penalties9": (1.2, 12),
+    "parts-many_classes9": (1.9, 12),
+    "manifolds-wide_short9": (2.5, 16),
+}
 # The ratio is about 6 over the corpus, and 7.5 on these few markets.
 MIN_COVERAGE, MAX_WIDTH_OVER_ERROR = 0.85, 8.5
 
@@ -45,7 +58,7 @@ def estimate_request(request, metric):
 def report(tmp_path_factory):
     directory = tmp_path_factory.mktemp("coverage")
     true_scores = TrueScores(Path(__file__).with_name("coverage_true_scores.csv"))
-    simulations = (MarketSimulation(directory, directory, name) for name in MARKET_NAMES)
+    simulations = (MarketSimulation(directory, directory, name) for name in LIMITS)
     return pd.DataFrame(
         estimate_request(request, metric)
         for simulation in simulations
@@ -55,7 +68,7 @@ def report(tmp_path_factory):
 
 
 def test_report_has_every_market_and_the_corpus_has_none_of_them(report):
-    assert set(report.market) == set(MARKET_NAMES) - set(list_market_names(include_sealed=True))
+    assert set(report.market) == set(LIMITS) - set(list_market_names(include_sealed=True))
 
 
 @pytest.mark.parametrize(
@@ -71,3 +84,9 @@ def test_intervals_are_a_small_multiple_of_the_error(report):
     summary = report.groupby("stage")[["width", "error"]].mean()
 
     assert summary.width.sum() <= MAX_WIDTH_OVER_ERROR * summary.error.sum(), summary.to_string()
+
+
+def test_each_market_is_within_its_limits(report):
+    summary = report.groupby("market")[["error", "width"]].mean().loc[list(LIMITS)]
+
+    assert (summary.to_numpy() <= list(LIMITS.values())).all(), summary.to_string()

@@ -78,4 +78,4 @@ def test_coverage_factor_covers_the_source_with_the_largest_errors(model):
     [((0.1, 0.2, 0.3), 0.5, (0.5, 0.8)), ((0.1, 0.2, 0.3), 0.95, (0.9, 1.1))],
 )
 def test_interval_contains_the_reported_score_and_has_a_valid_center(quantiles, score, expected):
-    assert ErrorQuantiles(*quantiles).compute_interval(score, score) == pytest.approx(expected)
+    assert ErrorQuantiles(*quantiles).compute_interval(score) == pytest.approx(expected)

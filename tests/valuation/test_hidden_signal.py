@@ -79,7 +79,6 @@ def quote_small_noisy_table(class_count, width, row_count, l2_penalty=1.0):
     return quote, measure_task_gain(task, [records])
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no release shows the overfitting")
 def test_small_noisy_table_is_not_quoted_the_nonlinear_gain_under_a_weak_penalty():
     quote, true_gain = quote_small_noisy_table(12, 64, 4_000, l2_penalty=1.0)
 

@@ -145,7 +145,7 @@ def test_weighted_mlp_gain_allows_for_memorized_positives(metric, request):
     if metric == "balanced_accuracy":
         request.applymarker(
             pytest.mark.xfail(
-                raises=AssertionError, strict=False, reason="the fitted median adds error"
+                raises=AssertionError, strict=False, reason="noise hides a rare class"
             )
         )
     assert quote.predicted_gain == pytest.approx(true_gain, abs=8)

@@ -150,7 +150,6 @@ def test_distillation_allowance_covers_the_loss_with_very_rare_classes(bimodal_m
         assert loss <= fused.distillation_loss + 0.2
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the screening estimate sets the cap")
 def test_seller_with_a_negative_offered_gain_is_not_sold():
     (features, labels), rng = draw_rows(8_000, 100), np.random.default_rng(100)
     noisy_labels = np.where(rng.random(len(labels)) < 0.6, rng.permutation(labels), labels)

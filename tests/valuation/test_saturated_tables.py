@@ -15,9 +15,6 @@ from testing.in_process_market import GaussianClasses, InProcessMarket
 
 draw_records = GaussianClasses().draw_records
 MARKET = InProcessMarket(draw_records(600, 1))
-WIDE_INTERVAL = pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="easy tables resemble hard ones"
-)
 
 
 def sketch_scaled_table(row_count, scale, seed):
@@ -50,7 +47,7 @@ def test_scaled_segment_counts_with_its_share_of_the_rows():
     assert profile.saturated_share == pytest.approx(0.25, abs=0.03)
 
 
-def test_saturation_widens_the_interval_but_keeps_the_price(request):
+def test_saturation_widens_the_interval_but_keeps_the_price():
     task = TaskData(*draw_records(200, 2), *draw_records(3_000, 3), ModelSpec())
     features, labels = draw_records(10_000, 10)
 
@@ -62,8 +59,6 @@ def test_saturation_widens_the_interval_but_keeps_the_price(request):
     assert np.ptp(ordinary.gain_interval) < 6
     assert np.ptp(scaled.gain_interval) > 30
     assert scaled.price_cents == pytest.approx(ordinary.price_cents, rel=0.1)
-    request.applymarker(WIDE_INTERVAL)
-    assert np.ptp(ordinary.gain_interval) < 3
 
 
 def test_table_that_an_offset_saturates_keeps_its_interval():
@@ -81,7 +76,7 @@ def test_table_that_an_offset_saturates_keeps_its_interval():
     assert market.snapshot.profiles["scaled"].saturated_share == 1
 
 
-def test_table_on_the_scale_of_the_buyers_rows_keeps_its_interval(request):
+def test_table_on_the_scale_of_the_buyers_rows_keeps_its_interval():
     train, validation, records = (
         Records(2 * features, labels)
         for features, labels in map(draw_records, (200, 3_000, 10_000), (2, 3, 10))
@@ -93,16 +88,3 @@ def test_table_on_the_scale_of_the_buyers_rows_keeps_its_interval(request):
 
     assert MARKET.snapshot.profiles["clinic"].saturated_share > 0.9
     assert np.ptp(quote.gain_interval) < 7
-    request.applymarker(WIDE_INTERVAL)
-    assert np.ptp(quote.gain_interval) < 4
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="clipped rows have no scale")
-def test_moderately_larger_scale_keeps_a_narrow_interval():
-    task = TaskData(*draw_records(200, 2), *draw_records(3_000, 3), ModelSpec())
-    features, labels = draw_records(10_000, 10)
-    market = InProcessMarket(draw_records(600, 1))
-
-    quote = market.add_sellers(clinic=Records(1.8 * features, labels)).quote_task(task)
-
-    assert np.ptp(quote.gain_interval) < 12

@@ -45,7 +45,6 @@ def test_interval_holds_if_the_penalty_leaves_a_constant_model(quote_and_true_ga
     assert measure_interval_miss(quote.gain_interval, true_gain) < 0.1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the teachers have no penalty")
 def test_predicted_gain_is_that_of_the_constant_model(quote_and_true_gain):
     quote, true_gain = quote_and_true_gain
 

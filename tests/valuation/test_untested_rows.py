@@ -113,7 +113,7 @@ def test_the_interval_holds_for_a_buyer_that_lacks_classes(profiles, seller_ids,
     if (seller_ids, metric) == (SMALL_IDS[:1], "auroc"):
         request.applymarker(
             pytest.mark.xfail(
-                raises=AssertionError, strict=False, reason="the fitted median adds error"
+                raises=AssertionError, strict=False, reason="noise hides a rare class"
             )
         )
     assert metric != "auroc" or abs(estimate.predicted_gain - truth.get_gain(metric)) < 3

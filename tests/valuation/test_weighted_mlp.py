@@ -7,7 +7,7 @@ from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.ground_truth import measure_scores
-from lattice_exchange.valuation.estimation import point_estimate
+from lattice_exchange.valuation.estimation import scores as classifier_scores
 from lattice_exchange.valuation.types import TaskData
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
@@ -40,7 +40,7 @@ def draw_binary_tables(negatives_per_positive, seller_row_count, separation):
         ),
     ],
 )
-def test_memorization_correction_does_not_increase_the_error(
+def test_allowance_for_memorized_class_weights_does_not_increase_the_error(
     draw_tables, hidden_units, metric, monkeypatch
 ):
     reference, train, validation, records = draw_tables()
@@ -49,7 +49,7 @@ def test_memorization_correction_does_not_increase_the_error(
     market = InProcessMarket(reference).add_sellers(clinic=records)
 
     quote = market.quote_task(task)
-    monkeypatch.setattr(point_estimate, "estimate_rare_classes", lambda *_, **__: 0.0)
+    monkeypatch.setattr(classifier_scores, "_CANCELLED_WEIGHT_EXPONENT", 0.0)
     uncorrected_quote = market.quote_task(task)
 
     true_score = measure_scores(train, validation, [records], model, seeds=(0,)).get_score(metric)

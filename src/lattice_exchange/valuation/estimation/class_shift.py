@@ -1,11 +1,8 @@
-"""Corrects for sellers whose classes differ by more than the validation set's do.
+"""Measures whether the sellers' classes differ by more than the validation set's do.
 
 If each class comes from its own camera, training learns the camera. Noisy evidence shows only a
 part of that harm. The Wasserstein distance finds such a mix, and its transport measures the harm.
-The factors are fitted: see journal/bugs/class-shift-is-overestimated.md.
 """
-
-import math
 
 import numpy as np
 
@@ -18,11 +15,6 @@ from lattice_exchange.valuation.statistics.distance import compute_transport
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 _MIN_VALIDATION_ROW_COUNT = 5
-# The correction saturates, and has half of its limits at this transport gain.
-_HALF_TRANSPORT_GAIN = 0.05
-# Noise of this spectral scale in a covariance hides half of the shift that noise can hide.
-_HALF_COVARIANCE_NOISE = 1.5
-_MAX_SHIFT = 0.045
 
 
 def measure_transport_gain(task: PreparedTask, mix: Mix, classifiers: Classifiers) -> float:
@@ -35,16 +27,6 @@ def measure_transport_gain(task: PreparedTask, mix: Mix, classifiers: Classifier
     transported = logits + offsets.take(task.validation_classes, axis=1)
     before, after = (scorer.compute_score(compute_softmax(x)) / 100 for x in (logits, transported))
     return excess_share * max(after - before, 0)
-
-
-def estimate_class_shift(task: PreparedTask, mix: Mix, transport_gain: float) -> float:
-    """Return the change of the score for the result of `measure_transport_gain`."""
-    if not transport_gain:
-        return 0.0
-    saturation = transport_gain**2 / (transport_gain**2 + _HALF_TRANSPORT_GAIN**2)
-    noise = float(np.average([x.sketch_noise for x in mix.profiles], weights=mix.seller_masses))
-    half_noise = _HALF_COVARIANCE_NOISE / math.sqrt(task.validation_blocks.dimension)
-    return -saturation * _MAX_SHIFT * noise / (noise + half_noise)
 
 
 def _measure_excess_distance(task: PreparedTask, mix: Mix) -> tuple[FloatArray, float]:

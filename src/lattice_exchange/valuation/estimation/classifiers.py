@@ -55,6 +55,8 @@ VoterMatrices: TypeAlias = Annotated[
 ]
 
 _MIN_LOG_PROBABILITY = -30.0
+# In a blend, no overconfident model may veto a class.
+_MIN_BLENDED_LOG_PROBABILITY = -12.0
 # A trained network tells sites apart less sharply than the Gaussians would.
 _DENSITY_EXPONENT = 0.25
 _MAX_LOG_DENSITY_RATIO = 20.0
@@ -62,7 +64,7 @@ _INFLUENCE_TEMPERATURE = 3.0
 # An MLP fits a rare class's rows individually, so their weight moves its boundary less.
 _MLP_CLASS_WEIGHT_EXPONENT = 0.8
 _SCREENING_LINEAR_SHARE = 0.35
-# In accuracy. The row model was calibrated on label groups with about this advantage or less.
+# In accuracy. The score model was calibrated on label groups with about this advantage or less.
 _MAX_GROUPED_ADVANTAGE = 0.08
 _BISECTION_COUNT = 10
 
@@ -74,8 +76,8 @@ class Classifiers:
     Attributes:
         log_probabilities: Each of shape (class_count, row_count). `surrogate` imitates that
             training. `teachers` mixes the sellers' teachers by their local density. `baseline` is
-            the buyer's model without sellers, and `free` the tuned logistic model with the
-            reference set. An MLP task also has `linear`, the logistic surrogate.
+            the mean of the buyer's models without sellers, and `free` the tuned logistic model with
+            the reference set. An MLP task also has `linear`, the logistic surrogate.
         buyer_influence: For each row, from 0 among sellers' rows to 1 far from all of them.
         dropped_signal: See `DroppedColumns`.
         linear_weights: See `LogisticSurrogate.get_weights`.
@@ -133,9 +135,9 @@ class ClassifierBuilder:
         linear += residual_logits
         log_priors = np.log((counts.pooled + 1) * weights, dtype=np.float32)
         models = {
-            "surrogate": _normalize_logits(linear),
+            "surrogate": bound_log_probabilities(linear),
             "teachers": teachers,
-            "free": _normalize_logits(self._free_logits + log_priors[:, None]),
+            "free": bound_log_probabilities(self._free_logits + log_priors[:, None]),
             "baseline": self._baseline_log_probabilities,
         }
         if is_mlp:
@@ -146,7 +148,7 @@ class ClassifierBuilder:
             else:
                 baseline = pack_floats(task.baseline_probabilities[0])
                 logits = _blend_without_training(teachers, baseline, models["linear"], influence)
-            models["surrogate"] = _normalize_logits(pack_floats(logits))
+            models["surrogate"] = bound_log_probabilities(pack_floats(logits))
         elif task.class_count < len(task.class_groups):
             models["teachers"] = _limit_advantage(teachers, models["surrogate"], task.scorer)
         coefficients = linear_weights, self._logistic_surrogate.free_weights
@@ -158,8 +160,8 @@ class ClassifierBuilder:
 
     @cached_property
     def _baseline_log_probabilities(self) -> FloatArray:
-        probabilities = self._task.baseline_probabilities[0]
-        return pack_floats(np.log(probabilities + math.exp(_MIN_LOG_PROBABILITY)))
+        probabilities = self._task.baseline_probabilities + math.exp(_MIN_LOG_PROBABILITY)
+        return bound_log_probabilities(pack_floats(np.log(probabilities).mean(axis=0)))
 
     @cached_property
     def _free_logits(self) -> FloatArray:
@@ -198,6 +200,12 @@ class ClassifierBuilder:
         return _SellerPredictions(ratios * probabilities, effects)
 
 
+def blend_logits(first: FloatArray, second: FloatArray, second_share: float) -> FloatArray:
+    """Return the weighted mean of the log probabilities `first` and `second`."""
+    first, second = (np.maximum(x, _MIN_BLENDED_LOG_PROBABILITY) for x in (first, second))
+    return first + np.float32(second_share) * (second - first)
+
+
 def _mix_teachers(
     mix: Mix, sellers: list[_SellerPredictions], class_weights: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
@@ -216,7 +224,7 @@ def _limit_advantage(teachers: FloatArray, surrogate: FloatArray, scorer: Scorer
     A teacher scores a label group by the sum of its classes, which no linear model can imitate.
     """
 
-    def blend_logits(share: float) -> FloatArray:
+    def add_teachers(share: float) -> FloatArray:
         return surrogate + np.float32(share) * (teachers - surrogate)
 
     max_accuracy = scorer.find_correct_rows(surrogate).mean() + _MAX_GROUPED_ADVANTAGE
@@ -224,9 +232,9 @@ def _limit_advantage(teachers: FloatArray, surrogate: FloatArray, scorer: Scorer
         return teachers
     share = 0.0
     for step in 0.5 ** np.arange(1, _BISECTION_COUNT + 1):
-        if scorer.find_correct_rows(blend_logits(share + step)).mean() <= max_accuracy:
+        if scorer.find_correct_rows(add_teachers(share + step)).mean() <= max_accuracy:
             share += step
-    return _normalize_logits(pack_floats(blend_logits(share)))
+    return bound_log_probabilities(pack_floats(add_teachers(share)))
 
 
 @compile_kernel
@@ -295,7 +303,7 @@ def _blend_without_training(
 
 
 @compile_kernel
-def _normalize_logits(logits: MutableMatrix) -> FloatArray:
+def bound_log_probabilities(logits: MutableMatrix) -> FloatArray:
     """Overwrite `logits` with bounded log probabilities, and return them."""
     normalize_logits(logits, np.empty_like(logits))
     entries = logits.reshape(-1)

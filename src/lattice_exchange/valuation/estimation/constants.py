@@ -4,77 +4,20 @@ import functools
 import hashlib
 from collections.abc import Iterable, Mapping
 from importlib import resources
-from typing import get_args
 
 import msgspec
-import numpy as np
 
-from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.valuation.estimation.classifiers import Stage
+from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES
 from lattice_exchange.valuation.estimation.covariate_network import (
     INTERCEPT,
-    CovariateRange,
-    evaluate_network,
-    standardize_values,
 )
-from lattice_exchange.valuation.estimation.covariates import Covariates
 from lattice_exchange.valuation.estimation.error_model import OUTPUT_NAMES, ErrorModel
-from lattice_exchange.valuation.estimation.row_model import SETTING_NAMES
-from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
+from lattice_exchange.valuation.estimation.score_model import ScoreModel
 
 CONSTANTS_FILE_NAME = "constants.json"
-METHOD_VERSION = 7
+METHOD_VERSION = 8
 """Increase it with any change to the code that changes estimates or needs new constants."""
-
-Coefficients = dict[str, float]
-_SCORE_NAMES = (*Covariates._fields, INTERCEPT)
-
-
-class SettingsNetwork(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
-    """One hidden layer from the covariates' standard scores to the row model's settings.
-
-    Attributes:
-        inputs: For each covariate, its weight in each hidden unit.
-        outputs: For each setting, its intercept and then the weight of each hidden unit.
-    """
-
-    inputs: dict[str, list[float]]
-    outputs: dict[str, list[float]]
-
-    @functools.cached_property
-    def _matrices(self) -> tuple[FloatArray, FloatArray]:
-        outputs = [self.outputs[name] for name in SETTING_NAMES]
-        return np.array(list(self.inputs.values())), np.transpose(outputs)
-
-    def compute_settings(self, standard_scores: Mapping[str, float]) -> FloatArray:
-        """Return the float32 settings, in the order of `SETTING_NAMES`."""
-        values = np.array([standard_scores[name] for name in self.inputs])
-        return evaluate_network(values, *self._matrices).astype(np.float32)
-
-
-class StageConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
-    """The constants of one stage.
-
-    Attributes:
-        ranking_shifts: The shift of each ranking metric, by standard score and ranking term.
-    """
-
-    covariates: dict[str, CovariateRange]
-    settings: SettingsNetwork
-    ranking_shifts: dict[Metric, Coefficients]
-
-    def standardize_covariates(self, covariates: Covariates) -> dict[str, float]:
-        """Return the standard scores of `covariates`, after clipping them to their ranges.
-
-        `INTERCEPT` is 1.
-        """
-        scores = standardize_values(np.array(covariates), self._ranges).tolist()
-        return dict(zip(_SCORE_NAMES, (*scores, 1.0), strict=True))
-
-    @functools.cached_property
-    def _ranges(self) -> FloatArray:
-        return np.array([self.covariates[name] for name in Covariates._fields], float)
 
 
 class FittedMarkets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -89,8 +32,7 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What the constants were fitted with and on. `digest` is the result of `compute_digest`."""
 
     method_version: int
-    stages: FittedMarkets
-    error_model: FittedMarkets
+    markets: FittedMarkets
     digest: str
 
 
@@ -98,7 +40,7 @@ class Constants(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The content of the constants file."""
 
     manifest: Manifest
-    stages: dict[Stage, StageConstants]
+    score_models: dict[ModelKind, ScoreModel]
     error_model: ErrorModel
 
     @property
@@ -107,14 +49,10 @@ class Constants(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return f"{self.manifest.method_version}-{self.manifest.digest[:8]}"
 
 
-def apply_coefficients(coefficients: Coefficients, values: Mapping[str, float]) -> float:
-    """Return the sum of each coefficient times the value of the same name."""
-    return float(sum(factor * values[name] for name, factor in coefficients.items()))
-
-
-def compute_digest(stages: Mapping[Stage, StageConstants], error_model: ErrorModel) -> str:
+def compute_digest(score_models: Mapping[ModelKind, ScoreModel], error_model: ErrorModel) -> str:
     """Return the SHA-256 of the names and values in the arguments, whatever their order."""
-    return hashlib.sha256(msgspec.msgpack.encode((stages, error_model), order="sorted")).hexdigest()
+    content = msgspec.msgpack.encode((score_models, error_model), order="sorted")
+    return hashlib.sha256(content).hexdigest()
 
 
 @functools.cache
@@ -127,15 +65,13 @@ def decode_constants(content: bytes) -> Constants:
     """Decode a constants file, or raise ValueError if it does not fit its manifest or this code."""
     constants = msgspec.json.decode(content, type=Constants)
     _require_equal("method_version", [constants.manifest.method_version], [METHOD_VERSION])
-    model = constants.error_model
-    _require_equal("digest", [constants.manifest.digest], [compute_digest(constants.stages, model)])
+    model, score_models = constants.error_model, constants.score_models
+    _require_equal("digest", [constants.manifest.digest], [compute_digest(score_models, model)])
     _require_equal("error_model inputs", model.inputs, [INTERCEPT, *model.covariates])
     _require_equal("error_model outputs", model.outputs, OUTPUT_NAMES)
-    _require_equal("stages", constants.stages, get_args(Stage))
-    for name, stage in constants.stages.items():
-        _require_equal(f"{name} covariates", stage.covariates, Covariates._fields)
-        _require_equal(f"{name} settings", stage.settings.outputs, SETTING_NAMES)
-        _require_equal(f"{name} ranking_shifts", stage.ranking_shifts, RANKING_METRICS)
+    _require_equal("score_models", score_models, FINAL_STAGES)
+    for kind, score_model in score_models.items():
+        _require_equal(f"{kind} inputs", score_model.inputs, [INTERCEPT, *score_model.covariates])
     return constants
 
 

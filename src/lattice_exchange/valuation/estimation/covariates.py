@@ -40,7 +40,6 @@ _SKETCH_EFFICIENCY = 0.01
 _HALF_NOISE_ROWS_PER_COLUMN = 4
 # Keeps the ratio of two class sizes finite.
 _PRIOR_ROW_COUNT = 5
-_PRIOR_CHOICE_COUNT, _MAX_CHOICE_DEFICIT = 3, 2.0
 # No class is certain: these are added to its information, for each row and once.
 _MIN_ROW_INFORMATION, _MIN_CLASS_INFORMATION = 0.02, 0.5
 
@@ -62,7 +61,8 @@ class Covariates(NamedTuple):
         log_temperature: The temperature that calibrates the surrogate on the validation rows.
         class_imbalance: The divergence of the validation set's class shares from equal ones.
         log_prior_shift: The deviation of the log ratios of the pooled class shares to those.
-        unlisted_share: With `log_untested_factor`, a mean of that field of `ClassCovariates`.
+        unlisted_share: The mean of that field of `ClassCovariates`.
+        log_untested_factor: The mean log ratio of a class's expected rows to the known ones.
         surrogate_softness: The surrogate's mean probability of the label, minus its accuracy, in
             log odds.
         memorization_effect: `capacity` times the same for the teachers' probability.
@@ -124,38 +124,21 @@ class ClassCovariates(NamedTuple):
     """Arrays with an entry for each of the task's classes.
 
     Attributes:
-        privacy_noise: From 0 to 1, the part of the evidence about the class that noise hides.
+        presence: The probability that real training has a row of the class.
+        privacy_noise: From 0 to 1, the part of the evidence about it that noise hides.
         unlisted_share: See `UntestedRows.compute_unlisted_shares`.
-        log_untested_factor: Its expected rows over the known ones.
-        buyer_share: The buyer's share of its rows.
-        choice_deficit: The log ratio of its validation rows to the surrogate's predictions of it.
-        fitted_loss_weight: `log_loss_weight` times the class's `Overfitting.interpolation`.
     """
 
+    presence: FloatArray
     privacy_noise: FloatArray
     unlisted_share: FloatArray
-    log_untested_factor: FloatArray
-    buyer_share: FloatArray
-    log_prior: FloatArray
-    log_loss_weight: FloatArray
-    fitted_loss_weight: FloatArray
-    choice_deficit: FloatArray
-    shrinkage: FloatArray
-    logit_noise: FloatArray
 
 
 class MixDescription(NamedTuple):
-    """The measurements of one mix.
-
-    Attributes:
-        class_matrix: The arrays of `classes` as its rows.
-        presence: For each class, the probability that real training has a row of it.
-    """
+    """The measurements of one mix."""
 
     covariates: Covariates
     classes: ClassCovariates
-    class_matrix: FloatArray
-    presence: FloatArray
     rows: RowStatistics
 
 
@@ -183,8 +166,6 @@ def describe_mix(
         **_describe_class_evidence(task, counts, untested),
         "log_prior": [*map(math.log, shares)],
         "log_loss_weight": log_weights,
-        "fitted_loss_weight": [*map(operator.mul, log_weights, overfitting.interpolation.tolist())],
-        "choice_deficit": [*map(_compute_deficit, true_counts, rows.choice_counts.tolist())],
         "shrinkage": overfitting.shrinkage.tolist(),
         "logit_noise": [*map(math.log1p, overfitting.noise_variances.tolist())],
     }
@@ -213,8 +194,8 @@ def describe_mix(
         1.0 if count else x
         for count, x in zip(pooled_counts, classes["unlisted_share"], strict=True)
     ]
-    matrix = np.array([presence, *(classes[name] for name in ClassCovariates._fields)], np.float32)
-    return MixDescription(covariates, ClassCovariates(*matrix[1:]), matrix[1:], matrix[0], rows)
+    matrix = np.array([presence, classes["privacy_noise"], classes["unlisted_share"]], np.float32)
+    return MixDescription(covariates, ClassCovariates(*matrix), rows)
 
 
 # The helpers below take lists, because a NumPy call costs more than a loop over the classes.
@@ -225,11 +206,6 @@ def _sum_products(left: Iterable[float], right: Iterable[float]) -> float:
 def _normalize_counts(counts: Sequence[float], prior_count: float = 0) -> list[float]:
     total_count = sum(counts) + prior_count * len(counts)
     return [(count + prior_count) / total_count for count in counts]
-
-
-def _compute_deficit(true_count: int, choice_count: float) -> float:
-    ratio = (true_count + _PRIOR_CHOICE_COUNT) / (choice_count + _PRIOR_CHOICE_COUNT)
-    return min(max(math.log(ratio), -_MAX_CHOICE_DEFICIT), _MAX_CHOICE_DEFICIT)
 
 
 def _summarize_classes(
@@ -295,7 +271,7 @@ def _describe_class_evidence(
 ) -> dict[str, Sequence[float]]:
     half_noise_count = _HALF_NOISE_ROWS_PER_COLUMN * task.validation_blocks.dimension
     untested_counts = (untested.unlisted_counts + untested.margin_counts).tolist()
-    noise, factors, buyer_shares = [], [], []
+    noise, factors = [], []
     for seller_counts, pooled_count, untested_count in zip(
         counts.sellers.T.tolist(), counts.pooled.tolist(), untested_counts, strict=True
     ):
@@ -305,12 +281,10 @@ def _describe_class_evidence(
         effective_count = row_count / math.sqrt(listing_count or 1)
         noise.append(seller_share / (1 + effective_count / half_noise_count))
         factors.append(math.log1p(untested_count / (pooled_count + _PRIOR_ROW_COUNT)))
-        buyer_shares.append(1 - seller_share)
     return {
         "privacy_noise": noise,
         "unlisted_share": untested.compute_unlisted_shares(counts.pooled).tolist(),
         "log_untested_factor": factors,
-        "buyer_share": buyer_shares,
     }
 
 

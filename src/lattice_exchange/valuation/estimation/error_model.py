@@ -24,8 +24,6 @@ from lattice_exchange.valuation.estimation.covariate_network import (
 OUTPUT_NAMES = ("median", "lower", "upper")
 # Added to each distance from the median. It cheaply covers small errors that no term shows.
 MIN_DISTANCE = 0.005
-# On left-out sources this share gains as much as the whole median.
-_MEDIAN_SHARE = 0.75
 # No error was observed outside the ranges, so this is a prior: the interval doubles for each
 # quarter of a range's length by which a covariate exceeds that range.
 _DOUBLING_EXTRAPOLATION = 0.25
@@ -33,10 +31,16 @@ _MAX_DOUBLING_COUNT = 20
 
 
 class ErrorInputs(NamedTuple):
-    """The non-negative `terms` and the `covariates` of one estimate, by name."""
+    """The non-negative `terms` and the `covariates` of one estimate, by name.
+
+    Attributes:
+        unbounded_loss: The least distance to the interval's lower end. It is a prior for a defect
+            whose size no release shows, and that is mostly mild in the fitted samples.
+    """
 
     terms: Mapping[str, float]
     covariates: Mapping[str, float]
+    unbounded_loss: float = 0.0
 
 
 class ErrorQuantiles(NamedTuple):
@@ -46,21 +50,14 @@ class ErrorQuantiles(NamedTuple):
     median: float
     upper: float
 
-    def correct_score(self, score: float) -> float:
-        """Return the predicted `score`, moved towards the true score's median."""
-        return min(max(score + _MEDIAN_SHARE * self.median, 0.0), 1.0)
-
-    def compute_interval(self, score: float, reported_score: float) -> tuple[float, float]:
-        """Return the true score's interval, extended to contain `reported_score`.
+    def compute_interval(self, score: float) -> tuple[float, float]:
+        """Return the true score's interval, extended to contain the predicted `score`.
 
         Its center is within [0, 1], but its ends may not be.
-
-        Args:
-            score: The prediction whose error these quantiles describe.
         """
         center = min(max(score + self.median, 0.0), 1.0)
         lower, upper = center + self.lower - self.median, center + self.upper - self.median
-        return min(lower, reported_score), max(upper, reported_score)
+        return min(lower, score), max(upper, score)
 
 
 class ErrorModel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -87,6 +84,7 @@ class ErrorModel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=T
         doubling_count = measure_extrapolation(values, ranges) / _DOUBLING_EXTRAPOLATION
         widening = 2 ** min(doubling_count, _MAX_DOUBLING_COUNT)
         below, above = (widening * (x**0.5 + MIN_DISTANCE) for x in squares.sum(axis=1).tolist())
+        below = max(below, inputs.unbounded_loss)
         return ErrorQuantiles(float(median - below), float(median), float(median + above))
 
     @functools.cached_property

@@ -5,16 +5,15 @@ from dataclasses import dataclass
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, SURROGATE, Classifiers
+from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Classifiers
 from lattice_exchange.valuation.estimation.constants import Constants
-from lattice_exchange.valuation.estimation.error_inputs import build_error_inputs
-from lattice_exchange.valuation.estimation.error_measurements import (
-    ErrorMeasurements,
-    TaskMeasurements,
-    measure_estimate,
-)
 from lattice_exchange.valuation.estimation.error_model import ErrorModel
-from lattice_exchange.valuation.estimation.point_estimate import estimate_point
+from lattice_exchange.valuation.estimation.measurements import Measurements, measure_mix
+from lattice_exchange.valuation.estimation.model_inputs import (
+    build_error_inputs,
+    build_score_inputs,
+    compute_baseline_weight,
+)
 from lattice_exchange.valuation.estimation.scaling_law import interpolate_learning_curve
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
 from lattice_exchange.valuation.market.mix import Mix
@@ -51,19 +50,17 @@ class Estimate:
 def estimate_gain(
     task: PreparedTask, mix: Mix, classifiers: Classifiers, constants: Constants, cache: ResultCache
 ) -> Estimate:
-    """Predict the gain of training with the full tables of `mix`.
-
-    Only a final estimate is corrected by the median error, so that it raises no price or rank.
-    """
+    """Predict the gain of training with the full tables of `mix`."""
     scorer, is_final = task.scorer, classifiers.stage in FINAL_STAGES.values()
-    point = estimate_point(task, mix, classifiers, constants.stages[classifiers.stage], cache)
-    measurements = measure_estimate(task, mix, point, cache)
-    errors = constants.error_model.predict_quantiles(build_error_inputs(measurements))
-    score = errors.correct_score(point.score) if is_final else point.score
-    lower, upper = errors.compute_interval(point.score, score)
-    gain, row_accuracies = 100 * score - task.baseline_score, point.row_accuracies
+    measurements, rows = measure_mix(task, mix, classifiers, cache)
+    score = constants.score_models[task.model.kind].predict_score(build_score_inputs(measurements))
+    errors = constants.error_model.predict_quantiles(build_error_inputs(measurements, score))
+    lower, upper = errors.compute_interval(score)
+    baseline = cache.get_or_compute(("baseline_accuracies",), lambda: _score_baseline_rows(task))
+    gain, baseline_weight = 100 * score - task.baseline_score, compute_baseline_weight(measurements)
+    row_accuracies: FloatArray = rows.accuracies + baseline_weight * (baseline - rows.accuracies)
     if scorer.metric in RANKING_METRICS:
-        row_values = adjust_row_values(point.voter_values[SURROGATE], scorer.row_weights, score)
+        row_values = adjust_row_values(rows.values, scorer.row_weights, score)
     else:
         row_values = row_accuracies = adjust_row_values(row_accuracies, scorer.row_weights, score)
     pilots = (pilot for profile in mix.profiles for pilot in profile.pilots.get_models().values())
@@ -72,7 +69,7 @@ def estimate_gain(
         gain_interval=(100 * lower - task.baseline_score, 100 * upper - task.baseline_score),
         cap_gain=0.0
         if is_final
-        else gain - _predict_cap_margin(constants.error_model, measurements),
+        else gain - _predict_cap_margin(constants.error_model, measurements, score),
         row_values=row_values,
         row_accuracies=row_accuracies,
         pilot_ids=tuple(pilot.pilot_id for pilot in pilots),
@@ -80,21 +77,21 @@ def estimate_gain(
     )
 
 
-def _predict_cap_margin(model: ErrorModel, measurements: ErrorMeasurements) -> float:
+def _predict_cap_margin(model: ErrorModel, measurements: Measurements, score: float) -> float:
     """Return the points between the screening estimate and the bound that caps a price.
 
     The bound ignores the sources of error that a buyer could add to its task to lower a price, and
     a shift by class, which an honest site can also show. A positive median does not raise it.
     """
-    task = measurements.task
-    ordinary = measurements._replace(
-        task=TaskMeasurements(
-            task.baseline_score, task.baseline_variance, task.quadratic_advantage
-        ),
-        transport_gain=0.0,
-    )
-    errors = model.predict_quantiles(build_error_inputs(ordinary))
+    ordinary = measurements.remove_task_anomalies()._replace(transport_gain=0.0)
+    errors = model.predict_quantiles(build_error_inputs(ordinary, score))
     return 100 * _CAP_DISTANCE_SHARE * (max(errors.median, 0) - errors.lower)
+
+
+def _score_baseline_rows(task: PreparedTask) -> FloatArray:
+    """Return the share of the baseline's seeds that classify each validation row correctly."""
+    outcomes = [task.scorer.find_correct_rows(x) for x in task.baseline_probabilities]
+    return np.asarray(np.mean(outcomes, axis=0, dtype=np.float32))
 
 
 def adjust_row_values(row_values: FloatArray, row_weights: FloatArray, score: float) -> FloatArray:

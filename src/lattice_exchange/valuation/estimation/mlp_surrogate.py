@@ -26,24 +26,20 @@ _PILOT_WIDTH = 128
 _PRUNING_STRIDE = 5
 _BATCH_SIZE = 64
 # These are for the pilots' width. A narrower network takes more steps, each of them cheaper.
-_STEP_COUNT, _STEP_WIDTH_EXPONENT = 320, 0.35
-_SELLER_ROW_COUNT, _MIN_ROWS_PER_CLASS = 4_096, 64
-_LEARNING_RATE, _MOMENT_DECAYS = 0.008, (0.7, 0.97)
-# Full training learns more from a larger mix, so the rows and the steps grow with its size.
-# A buyer's row counts several times in that size.
-_UNIT_ROW_COUNT, _BUYER_ROW_FACTOR, _SIZE_RANGE = 60_000, 5, (0.5, 16)
-_ROW_SIZE_EXPONENT, _STEP_SIZE_EXPONENT = 0.3, 0.15
+_STEP_COUNT, _STEP_WIDTH_EXPONENT = 160, 0.35
+_SELLER_ROW_COUNT, _MIN_ROWS_PER_CLASS = 3_072, 64
+_LEARNING_RATE, _MOMENT_DECAYS = 0.012, (0.7, 0.97)
 # Clipping makes a pilot's logits about this much too large.
 _PILOT_OVERCONFIDENCE = 1.7
 # Full training takes more steps on a larger mix, in which the buyer's rows move the network
 # further than their share of a fixed number of steps would.
 _NEUTRAL_ROW_COUNT = 30_000
-_BUYER_MASS_EXPONENT = 0.3
+_BUYER_MASS_EXPONENT, _BUYER_ROW_FACTOR = 0.3, 5
 # The initial network has seen none of the buyer's rows, and brief training would underfit them.
-_BUYER_MASS_FACTOR = 1.3
+_BUYER_MASS_FACTOR = 2.0
 # Every batch holds this many rows of each side, weighted to its share of the loss, so that a few
 # hundred steps see a small buyer as precisely as full training does.
-_MIN_BATCH_ROW_COUNT = 12
+_MIN_BATCH_ROW_COUNT = 20
 
 
 def predict_with_mlp_surrogate(
@@ -51,11 +47,8 @@ def predict_with_mlp_surrogate(
 ) -> FloatArray:
     """Return the surrogate's logits on the projected validation rows. They are deterministic."""
     rng = np.random.default_rng(0)
-    row_count = mix.row_counts.sum() + _BUYER_ROW_FACTOR * mix.buyer_row_count
-    relative_size = float(np.clip(row_count / _UNIT_ROW_COUNT, *_SIZE_RANGE))
-    drawn_count = _SELLER_ROW_COUNT * relative_size**_ROW_SIZE_EXPONENT
     inputs, masses = draw_seller_rows(
-        task, mix, max(drawn_count, _MIN_ROWS_PER_CLASS * len(task.class_groups))
+        task, mix, max(_SELLER_ROW_COUNT, _MIN_ROWS_PER_CLASS * len(task.class_groups))
     )
     architecture, parameters = _initialize_network(task, mix, inputs, rng)
     center, (matrix, inverse) = _compute_center(mix), task.standardization
@@ -64,7 +57,7 @@ def predict_with_mlp_surrogate(
     weights[:] = inverse @ weights
     output_biases += np.log(class_weights)
     width_factor = (_PILOT_WIDTH / architecture.hidden_units) ** _STEP_WIDTH_EXPONENT
-    step_count = int(_STEP_COUNT * width_factor * relative_size**_STEP_SIZE_EXPONENT)
+    step_count = int(_STEP_COUNT * width_factor)
     plan = _plan_batches(task, mix, masses * class_weights[:, None], class_weights, step_count)
     rows = np.empty((plan.targets.shape[1], len(center)), np.float32)
     np.matmul(inputs, matrix, out=rows[: masses.shape[1]].reshape(inputs.shape))

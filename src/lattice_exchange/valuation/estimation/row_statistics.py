@@ -36,7 +36,6 @@ class RowStatistics(NamedTuple):
             on the `CONFIDENT_ROW_SHARE` of the rows where it is most confident.
         surrogate_probability: With `teachers_probability`, the mean probability of the label.
         temperature: The one that gives the surrogate the least log loss.
-        choice_counts: The rows on which the surrogate predicts each class.
         informations: For each class, the sum of the calibrated `p * (1 - p)` over the training
             rows. The validation rows, reweighted to the pooled classes, stand for those.
     """
@@ -49,7 +48,6 @@ class RowStatistics(NamedTuple):
     teachers_probability: float
     temperature: float
     label_counts: FloatArray
-    choice_counts: FloatArray
     informations: FloatArray
 
 
@@ -90,7 +88,7 @@ def _measure_confident_errors(maxima: FloatArray, outcomes: FloatArray) -> float
 
 
 @compile_helper
-def select_label_probabilities(log_probabilities: FloatArray, labels: IntArray) -> FloatArray:
+def _select_label_probabilities(log_probabilities: FloatArray, labels: IntArray) -> FloatArray:
     """Return the probability of each row's label."""
     values = np.empty(len(labels), float32)
     for row in range(len(labels)):
@@ -178,13 +176,9 @@ def _measure_rows(
             difference_count += abs(outcomes[voter, row] - outcomes[SURROGATE, row])
         accuracies[voter] = compute_sum(outcomes[voter]) / row_count
         disagreements[voter] = difference_count / row_count
-    label_counts, choice_counts = np.empty(len(pooled_counts)), np.empty(len(pooled_counts))
-    for label in range(len(choice_counts)):
-        label_count, choice_count = 0, 0
-        for row in range(row_count):
-            label_count += labels[row] == label
-            choice_count += choices[SURROGATE, row] == float32(label)
-        label_counts[label], choice_counts[label] = label_count, choice_count
+    label_counts = np.zeros(len(pooled_counts))
+    for label in range(len(label_counts)):
+        label_counts[label] = np.searchsorted(labels, label + 1) - np.searchsorted(labels, label)
     temperature, softmax = _calibrate_model(voters[SURROGATE], labels)
     return (
         outcomes,
@@ -194,10 +188,9 @@ def _measure_rows(
             _measure_confident_errors(maxima[SURROGATE], outcomes[SURROGATE]),
             _measure_confident_errors(maxima[FREE], outcomes[FREE]),
         ),
-        compute_sum(select_label_probabilities(voters[SURROGATE], labels)) / row_count,
-        compute_sum(select_label_probabilities(voters[TEACHERS], labels)) / row_count,
+        compute_sum(_select_label_probabilities(voters[SURROGATE], labels)) / row_count,
+        compute_sum(_select_label_probabilities(voters[TEACHERS], labels)) / row_count,
         temperature,
         label_counts,
-        choice_counts,
         _sum_informations(softmax, pooled_counts),
     )

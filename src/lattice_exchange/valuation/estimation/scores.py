@@ -1,6 +1,8 @@
-"""The value of a task's metric for each classifier."""
+"""The value of a task's metric for each classifier, and for variants of the surrogate."""
 
+import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,17 +15,19 @@ from lattice_exchange.models.compilation import (
     Vector,
     compile_kernel,
 )
-from lattice_exchange.models.kernels import compute_sum
+from lattice_exchange.models.kernels import compute_exp, compute_sum
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import RANKING_METRICS as RANKING_METRICS
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import (
     BASELINE,
     FREE,
     SURROGATE,
-    VOTER_NAMES,
+    TEACHERS,
     Classifiers,
+    blend_logits,
+    bound_log_probabilities,
 )
 from lattice_exchange.valuation.estimation.covariates import MixDescription
 
@@ -31,6 +35,11 @@ from lattice_exchange.valuation.estimation.covariates import MixDescription
 ABSENT_CLASS_VALUES: dict[Metric, float] = {"auroc": 0.5, "sensitivity": 0.0}
 _TRUE_SEED_COUNT = 3
 _BIN_COUNT = 2_048
+_BASELINE_BLEND_SHARE, _CANCELLED_WEIGHT_EXPONENT = 0.3, 0.5
+# The deviation of the Gumbel noise on logits whose maximum follows their softmax.
+_SOFTMAX_NOISE = math.pi / math.sqrt(6)
+# Keeps the odds of a perfect score finite.
+_SCORE_MARGIN = 0.02
 # Below the smallest loss of a float32 probability that is not 1.
 _MIN_LOSS = np.float32(3e-8)
 
@@ -40,6 +49,12 @@ class ClassifierScores:
     """Each classifier's value of one metric, in [0, 1].
 
     Attributes:
+        scores: By `VOTER_NAMES`, and for these variants of the surrogate. `unadapted` precedes
+            `adapt_classifiers`. `baseline_blend` fits the buyer's rows more. `unweighted` has
+            weaker class weights, as a model that memorizes rare classes does. `law` has the scaling
+            law's noise in its logits, and `noisy` and `very_noisy` a fixed noise. `memorizing`
+            repeats the label of a training row nearby.
+        row_variance: The mean of `p * (1 - p)` for the probability that `noisy` is right.
         sampling_variance: Of the surrogate's score, over validation sets of this size.
         effective_row_count: The equally weighted rows whose mean is as precise as the metric.
         privacy_noise: With `unlisted_share`, the metric's mean of that field of `ClassCovariates`.
@@ -48,6 +63,7 @@ class ClassifierScores:
     """
 
     scores: dict[str, float]
+    row_variance: float
     sampling_variance: float
     effective_row_count: float
     privacy_noise: float
@@ -56,23 +72,91 @@ class ClassifierScores:
     presence_variance: float
 
 
+class RowPredictions(NamedTuple):
+    """For each validation row, the surrogate's value of the metric and chance of being right."""
+
+    values: FloatArray
+    accuracies: FloatArray
+
+
 def score_classifiers(
-    scorer: Scorer, classifiers: Classifiers, description: MixDescription
-) -> tuple[ClassifierScores, FloatArray]:
-    """Return the scores of `classifiers`, and each one's value of the metric for each row."""
-    models, weights, labels = classifiers.log_probabilities, scorer.row_weights, scorer.labels
-    classes, presence = description.classes, description.presence
-    values = description.rows.outcomes[: len(models)]
+    scorer: Scorer, classifiers: Classifiers, unadapted: FloatArray, description: MixDescription
+) -> tuple[ClassifierScores, RowPredictions]:
+    """Score `classifiers`. `unadapted` is their surrogate before `adapt_classifiers`."""
+    weights, labels, classes = scorer.row_weights, scorer.labels, description.classes
+    variants, outcomes = _build_variants(classifiers, unadapted), description.rows.outcomes
+    models, presence = classifiers.log_probabilities | variants, classes.presence[labels]
     if scorer.metric in RANKING_METRICS:
-        values = np.array([_score_ranking(scorer, x) for x in classifiers.voters[: len(models)]])
+        values = np.array([_score_ranking(scorer, model) for model in models.values()])
         absent_value, pooled_counts = ABSENT_CLASS_VALUES[scorer.metric], classifiers.counts.pooled
         _blend_unlisted_values(values, labels, pooled_counts, classes.unlisted_share, absent_value)
-    scores = ClassifierScores(
-        dict(zip(VOTER_NAMES, (values @ weights).tolist(), strict=False)),
+    else:
+        voter_outcomes = outcomes[: len(classifiers.log_probabilities)]
+        values = presence * [*voter_outcomes, *map(scorer.find_correct_rows, variants.values())]
+    scores = dict(zip(models, (values @ weights).tolist(), strict=True))
+    for name in ("linear", "unadapted", "unweighted"):
+        scores.setdefault(name, scores["surrogate"])
+    accuracies = _predict_noisy_rows(labels, classifiers, description)
+    noise_free_odds = _compute_odds(float(presence * outcomes[SURROGATE] @ weights))
+    for name, noisy_values in accuracies.items():
+        # Noise changes the odds of a ranking metric about as much as those of a right prediction.
+        odds = _compute_odds(float(presence * noisy_values @ weights))
+        odds *= _compute_odds(scores["surrogate"]) / noise_free_odds
+        scores[name] = (1 + 2 * _SCORE_MARGIN) * odds / (1 + odds) - _SCORE_MARGIN
+    noisy = presence * accuracies["noisy"]
+    summary = ClassifierScores(
+        scores,
+        float(np.abs(noisy * (1 - noisy)) @ weights),
         compute_sampling_variance(values[SURROGATE], weights),
-        *_average_classes(labels, weights, classes.privacy_noise, classes.unlisted_share, presence),
+        *_average_classes(labels, weights, *classes),
     )
-    return scores, values
+    return summary, RowPredictions(values[SURROGATE], (noisy + presence * outcomes[SURROGATE]) / 2)
+
+
+def _build_variants(classifiers: Classifiers, unadapted: FloatArray) -> dict[str, FloatArray]:
+    """Return the log probabilities of the noise-free variants that differ from the surrogate."""
+    surrogate, baseline = classifiers.voters[SURROGATE], classifiers.voters[BASELINE]
+    blend = blend_logits(surrogate, baseline, _BASELINE_BLEND_SHARE)
+    variants = {"baseline_blend": bound_log_probabilities(blend)}
+    if unadapted is not surrogate:
+        variants["unadapted"] = unadapted
+    if (offsets := _CANCELLED_WEIGHT_EXPONENT * np.log(classifiers.counts.loss_weights)).any():
+        variants["unweighted"] = bound_log_probabilities(surrogate - offsets[:, None])
+    return variants
+
+
+def _predict_noisy_rows(
+    labels: IntArray, classifiers: Classifiers, description: MixDescription
+) -> dict[str, FloatArray]:
+    """Return each row's chance of a right prediction by the variants that have noise."""
+    law_noise = math.sqrt(math.expm1(description.covariates.logit_noise) + 1e-3)
+    law_scale = _SOFTMAX_NOISE / (law_noise * description.rows.temperature)
+    accuracies = {
+        name: _compute_label_probabilities(classifiers.voters[SURROGATE], labels, scale)
+        for name, scale in {"law": law_scale, "noisy": 2.0, "very_noisy": 1.0}.items()
+    }
+    sellers = _compute_label_probabilities(classifiers.voters[TEACHERS], labels, 1.0)
+    buyer = description.rows.outcomes[BASELINE]
+    return accuracies | {"memorizing": sellers + classifiers.buyer_influence * (buyer - sellers)}
+
+
+@compile_kernel
+def _compute_label_probabilities(logits: Matrix, labels: Indices, scale: Scalar) -> FloatArray:
+    """Return the softmax of `scale * logits` at each row's label."""
+    own, totals = np.empty(len(labels), np.float32), np.zeros(len(labels), np.float32)
+    for row in range(len(labels)):
+        own[row] = logits[np.uint64(labels[row]), row]
+    for label in range(len(logits)):
+        for row in range(len(labels)):
+            log_odds = np.float32(scale) * (logits[label, row] - own[row])
+            totals[row] += compute_exp(min(max(log_odds, np.float32(-30)), np.float32(30)))
+    for row in range(len(labels)):
+        totals[row] = min(np.float32(1) / totals[row], np.float32(1))
+    return totals
+
+
+def _compute_odds(score: float) -> float:
+    return (score + _SCORE_MARGIN) / (1 + _SCORE_MARGIN - score)
 
 
 def _score_ranking(scorer: Scorer, log_probabilities: FloatArray) -> FloatArray:
@@ -133,9 +217,9 @@ def _blend_unlisted_values(
 def _average_classes(
     labels: Indices,
     row_weights: Vector,
+    presence: Vector,
     privacy_noise: Vector,
     unlisted_shares: Vector,
-    presence: Vector,
 ) -> tuple[float, float, float, float, float]:
     """Return the fields of `ClassifierScores` from `effective_row_count` on."""
     squared_weight = noise = unlisted_share = absent_share = variance = 0.0

@@ -13,6 +13,11 @@ from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_
 from lattice_exchange.valuation.statistics.operator_task import OperatorTask, build_operator_task
 from lattice_exchange.valuation.statistics.reference_span import ClassSpan, build_class_spans
 from lattice_exchange.valuation.statistics.reserve_task import ReserveTask, build_reserve_task
+from lattice_exchange.valuation.statistics.site_leverage import (
+    NO_LEVERAGE,
+    Leverage,
+    ReferenceGeometry,
+)
 
 
 @dataclass(frozen=True)
@@ -53,6 +58,29 @@ class MarketContext:
         """Only a process that builds profiles needs them."""
         table = _build_table_inputs(self.transform, self.reference_features)
         return build_class_spans(table, self.reference_labels)
+
+    @cached_property
+    def _geometries(self) -> list[ReferenceGeometry]:
+        """Those of the original features and of the model inputs."""
+        tables = self.reference_features, self.project_features(self.reference_features)
+        labels = self.reference_labels
+        return [ReferenceGeometry.from_rows(rows, labels, self.class_count) for rows in tables]
+
+    def measure_dropped_leverage(
+        self, features: FloatArray, inputs: FloatArray, labels: IntArray, logits: FloatArray
+    ) -> Leverage:
+        """Return what the dropped columns add to `ReferenceGeometry.measure_leverage`.
+
+        Args:
+            inputs: The result of `project_features` for `features`.
+        """
+        if not self.transform.has_dropped_columns:
+            return NO_LEVERAGE
+        full_width, projected = (
+            geometry.measure_leverage(rows, labels, logits)
+            for geometry, rows in zip(self._geometries, (features, inputs), strict=True)
+        )
+        return Leverage(*np.subtract(full_width, projected).clip(min=0).tolist())
 
     def project_features(self, features: FloatArray) -> FloatArray:
         """Map original features to float32 model inputs. The map is affine: nothing is clipped."""

@@ -20,6 +20,7 @@ from lattice_exchange.valuation.statistics.moments import (
     measure_moments,
     rebuild_matrices,
 )
+from lattice_exchange.valuation.statistics.site_leverage import NO_LEVERAGE, Leverage
 from lattice_exchange.valuation.statistics.spectrum import Spectrum, estimate_spectrum
 from lattice_exchange.valuation.statistics.surrogate import ObservedRows
 from lattice_exchange.valuation.tasks.baseline import (
@@ -76,6 +77,7 @@ class PreparedTask:
         design_effect: See `estimate_design_effect`.
         reference_variance: See `MarketContext`. It is below 1 if the classes are well separated.
         scale_imbalance: See `measure_scale_imbalance`.
+        dropped_leverage: See `MarketContext.measure_dropped_leverage`.
         current_model: A buyer can forge it, so no price may read it.
     """
 
@@ -102,6 +104,7 @@ class PreparedTask:
     design_effect: float
     reference_variance: float
     scale_imbalance: float = 1.0
+    dropped_leverage: Leverage = NO_LEVERAGE
     current_model: CurrentModel | None = None
 
     @cached_property
@@ -230,6 +233,12 @@ def prepare_task(
         ),
         reference_variance=context.reference_variance,
         scale_imbalance=measure_scale_imbalance(rows[True].features[len(task.train_labels) :]),
+        dropped_leverage=context.measure_dropped_leverage(
+            task.validation_features,
+            validation_inputs,
+            classes,
+            models[TaskFit(has_reference=True, tuned_kind="logistic_regression")].logits,
+        ),
         current_model=task.current_model,
     )
 

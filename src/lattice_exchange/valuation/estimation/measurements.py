@@ -1,4 +1,4 @@
-"""What the fast estimate measures about its own reliability. `error_inputs` combines these."""
+"""The scalars that describe one mix on one task. `model_inputs` combines them."""
 
 import math
 from dataclasses import replace
@@ -8,23 +8,37 @@ from typing import NamedTuple
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.specs import Metric, OperatingPoint
-from lattice_exchange.valuation.estimation.classifiers import Stage
-from lattice_exchange.valuation.estimation.covariates import Covariates
+from lattice_exchange.protocol.specs import Metric, ModelKind, OperatingPoint
+from lattice_exchange.valuation.estimation.class_shift import measure_transport_gain
+from lattice_exchange.valuation.estimation.classifiers import SURROGATE, Classifiers, Stage
+from lattice_exchange.valuation.estimation.covariates import Covariates, describe_mix
 from lattice_exchange.valuation.estimation.gaussian_classifiers import Advantage
+from lattice_exchange.valuation.estimation.heavy_tails import correct_absent_recalls
 from lattice_exchange.valuation.estimation.ignored_features import estimate_ignored_signal
 from lattice_exchange.valuation.estimation.label_purity import measure_purity
 from lattice_exchange.valuation.estimation.nonlinear_gain import (
     compute_unseen_share,
+    estimate_nonlinear_gain,
     measure_validation_advantage,
 )
-from lattice_exchange.valuation.estimation.point_estimate import PointEstimate
-from lattice_exchange.valuation.estimation.scores import ClassifierScores, compute_baseline_variance
+from lattice_exchange.valuation.estimation.rare_classes import measure_rarity
+from lattice_exchange.valuation.estimation.scores import (
+    ClassifierScores,
+    RowPredictions,
+    compute_baseline_variance,
+    score_classifiers,
+)
+from lattice_exchange.valuation.estimation.site_adaptation import adapt_classifiers
+from lattice_exchange.valuation.estimation.untested_rows import (
+    add_unlisted_classes,
+    estimate_untested_rows,
+)
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.statistics.distance import compute_distance
 from lattice_exchange.valuation.statistics.moments import measure_moments
+from lattice_exchange.valuation.statistics.site_leverage import NO_LEVERAGE, Leverage
 from lattice_exchange.valuation.statistics.sketch import clip_inputs, compute_clipping_scales
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
@@ -41,7 +55,7 @@ class TaskMeasurements(NamedTuple):
         baseline_score: In [0, 1].
         baseline_variance: See `compute_baseline_variance`.
         quadratic_advantage: See `measure_validation_advantage`. Zero for logistic regression.
-        design_effect: With `scale_imbalance`, that field of `PreparedTask`.
+        design_effect: With the next two, that field of `PreparedTask`.
         ignored_signal: See `estimate_ignored_signal`.
         unclipped_share: From 0 if the validation rows are as large as a saturated table's, to 1.
         threshold_range: The change of sensitivity between one standard deviation fewer and more
@@ -54,6 +68,7 @@ class TaskMeasurements(NamedTuple):
     quadratic_advantage: Advantage
     design_effect: float = 1.0
     scale_imbalance: float = 1.0
+    dropped_leverage: Leverage = NO_LEVERAGE
     ignored_signal: float = 0.0
     unclipped_share: float = 0.0
     threshold_range: float = 0.0
@@ -85,76 +100,105 @@ class SellerMeasurements(NamedTuple):
     mlp_untrained_share: float
 
 
-class ErrorMeasurements(NamedTuple):
+class Measurements(NamedTuple):
     """The scalars of one estimate. Means over classes are weighted by their shares of the metric.
 
     Attributes:
-        score: With the next four, see `PointEstimate`.
-        correction: The sum of its `Corrections`.
+        transport_gain: See `measure_transport_gain`.
+        nonlinear_gain: See `estimate_nonlinear_gain`. Only the final stage has it.
+        outlier_loss: See `correct_absent_recalls`.
         purity: The mean of `measure_purity`.
-        noisy_rarity: The mean of `ClassRarity.rarity` times the class's privacy noise.
+        rarity: The mean of `ClassRarity.rarity`.
+        noisy_rarity: That mean with the factor of the class's privacy noise.
         impure_rarity: That mean with the further factor of 1 minus the class's purity.
         absence: The mean of `ClassRarity.absence`.
         distinct_share: With `seller_row_count`, see `Mix`.
         pilot_row_count: The noise-free rows that the best pilot of the model's kind is worth.
     """
 
+    kind: ModelKind
     stage: Stage
     metric: Metric
     task: TaskMeasurements
     sellers: SellerMeasurements
-    score: float
-    row_variance: float
     transport_gain: float
     scores: ClassifierScores
     covariates: Covariates
-    correction: float
+    nonlinear_gain: float
+    outlier_loss: float
     purity: float
+    rarity: float
     noisy_rarity: float
     impure_rarity: float
     absence: float
     distinct_share: float
     seller_row_count: float
     pilot_row_count: float
+    validation_row_count: int
+
+    def remove_task_anomalies(self) -> "Measurements":
+        """Return these without the properties that a buyer could add to lower a price."""
+        task = self.task
+        return self._replace(
+            task=TaskMeasurements(
+                task.baseline_score, task.baseline_variance, task.quadratic_advantage
+            )
+        )
 
 
-def measure_estimate(
-    task: PreparedTask, mix: Mix, point: PointEstimate, cache: ResultCache
-) -> ErrorMeasurements:
-    """Collect the measurements for `point`, which is the estimate of `mix` on `task`."""
-    scorer, kind = task.scorer, task.model.kind
+def measure_mix(
+    task: PreparedTask, mix: Mix, classifiers: Classifiers, cache: ResultCache
+) -> tuple[Measurements, RowPredictions]:
+    """Complete the `classifiers` of `mix`, and compare them on the validation rows of `task`."""
+    scorer, kind, untested = task.scorer, task.model.kind, estimate_untested_rows(task, mix)
+    transport_gain = measure_transport_gain(task, mix, classifiers)
+    unadapted = add_unlisted_classes(classifiers, untested)
+    classifiers = adapt_classifiers(task, mix, unadapted)
+    description = describe_mix(task, mix, classifiers, untested)
+    scores, rows = score_classifiers(scorer, classifiers, unadapted.voters[SURROGATE], description)
+    rarity, nonlinear_gain = measure_rarity(classifiers.counts, untested), 0.0
+    accuracies, outlier_change = correct_absent_recalls(task, rarity.absence, rows.accuracies)
+    if classifiers.stage == "mlp":
+        nonlinear_gain = estimate_nonlinear_gain(task, mix, cache, scores.scores["surrogate"])
     task_measurements, variances = cache.get_or_compute(
         ("task_measurements",),
         lambda: (_measure_task(task, cache), _measure_clipped_variances(task)),
     )
-    sellers = mix.loss_shares @ [*map(partial(_measure_seller, task, variances), mix.profiles)]
+    sellers = mix.loss_shares @ [
+        cache.get_or_compute(
+            ("seller_measurements", profile.evidence_id),
+            partial(_measure_seller, task, variances, profile),
+        )
+        for profile in mix.profiles
+    ]
     class_weights = np.bincount(scorer.labels, scorer.row_weights, task.class_count)
-    purity = measure_purity(task, mix, point.classifiers.free_weights)
-    noisy_rarity = point.rarity.rarity * point.description.classes.privacy_noise
-    rare_values = np.array([noisy_rarity, noisy_rarity * (1 - purity), point.rarity.absence])
-    noisy, impure, absence = (
-        rare_values[:, point.rarity.boundary_indices] @ class_weights
-    ).tolist()
+    purity = measure_purity(task, mix, classifiers.free_weights)
+    noisy_rarity = rarity.rarity * description.classes.privacy_noise
+    rare_values = np.array([noisy_rarity, noisy_rarity * (1 - purity), rarity.absence])
+    noisy, impure, absence = (rare_values[:, rarity.boundary_indices] @ class_weights).tolist()
     pilots = filter(None, (profile.pilots.get_models().get(kind) for profile in mix.profiles))
-    return ErrorMeasurements(
-        stage=point.classifiers.stage,
+    measurements = Measurements(
+        kind=kind,
+        stage=classifiers.stage,
         metric=scorer.metric,
         task=task_measurements,
         sellers=SellerMeasurements(*sellers.tolist()),
-        score=point.score,
-        row_variance=point.row_variance,
-        transport_gain=point.transport_gain,
-        scores=point.scores,
-        covariates=point.description.covariates,
-        correction=sum(point.corrections),
+        transport_gain=transport_gain,
+        scores=scores,
+        covariates=description.covariates,
+        nonlinear_gain=nonlinear_gain,
+        outlier_loss=-outlier_change,
         purity=float(purity @ class_weights),
+        rarity=float(rarity.rarity[rarity.boundary_indices] @ class_weights),
         noisy_rarity=noisy,
         impure_rarity=impure,
         absence=absence,
         distinct_share=mix.distinct_share,
         seller_row_count=mix.seller_row_count,
         pilot_row_count=max((pilot.effective_row_count for pilot in pilots), default=0.0),
+        validation_row_count=len(scorer.labels),
     )
+    return measurements, rows._replace(accuracies=accuracies)
 
 
 def _measure_task(task: PreparedTask, cache: ResultCache) -> TaskMeasurements:
@@ -165,6 +209,7 @@ def _measure_task(task: PreparedTask, cache: ResultCache) -> TaskMeasurements:
         measure_validation_advantage(task) if task.model.kind == "mlp" else Advantage(0.0, 0.0),
         task.design_effect,
         task.scale_imbalance,
+        task.dropped_leverage,
         estimate_ignored_signal(task, cache, predicted_score=0.0),
         float(np.interp(clipping_factor, _VALIDATION_CLIPPING_FACTORS, (0, 1))),
         *_measure_threshold(task),
