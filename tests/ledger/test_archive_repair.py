@@ -7,6 +7,7 @@ import sqlite3
 from contextlib import closing, suppress
 
 import pytest
+from structlog.testing import capture_logs
 
 from lattice_exchange.ledger.recovery import archiver
 from lattice_exchange.store.archive.commits import build_commit_name
@@ -74,6 +75,21 @@ async def test_running_archiver_repairs_its_archive(
 
     assert (await restore_backup(spare_store, path)).problems == []
     assert await read_data(spare_store) == await read_data(store)
+
+
+@use_sqlite
+async def test_archiver_logs_damage_that_it_finds_before_its_scrub(store, tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "scrub_snapshot", lambda snapshot: iter(()))
+    for file in await create_archive(store, path := tmp_path / "archive"):
+        file.unlink()
+    await record_deposits(store, "third")
+
+    with capture_logs() as entries:
+        async with follow_stores({"": store}, open_objects(path)) as wait_for_entry:
+            await wait_for_entry(3)
+
+    assert [entry["event"] for entry in entries].count("archive_damaged") == 1
+    assert find_archived_data(path) == await read_data(store)
 
 
 @use_sqlite

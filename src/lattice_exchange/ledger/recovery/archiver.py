@@ -72,11 +72,14 @@ class Archiver:
         self._objects = objects
         self._accepts_data_loss = accepts_data_loss
         self._writer = ArchiveWriter(objects)
+        # Only `follow_stores` logs these, because a single update's output may be JSON.
+        self._unlogged_errors: list[DamagedArchiveError] = []
         try:
             self._head = read_saved_head(self._writer.snapshot)
         except DamagedArchiveError as error:
             self._head = decode_journal_end(None)
             self._writer.record_damage(Damage("", error))
+            self._unlogged_errors.append(error)
         # What has been read since the last commit, for each store whose latest read succeeded.
         self._captures: dict[str, StoreCapture] = {}
         self._marker_conditions: dict[str, dict[str, str | None]] = {}
@@ -150,6 +153,8 @@ class Archiver:
         while not scrub.done():
             start_time, sequence = time.monotonic(), self._head.journal_sequence
             errors = await self._capture_stores()
+            while self._unlogged_errors:
+                _logger.error("archive_damaged", error=str(self._unlogged_errors.pop()))
             names, has_changes = list(self._captures), self._has_changes()
             if has_changes or start_time >= commit_deadline:
                 await asyncio.to_thread(self._commit_captures)
@@ -244,6 +249,7 @@ class Archiver:
             if is_base:
                 raise
             await asyncio.to_thread(self._writer.record_damage, Damage(name, error))
+            self._unlogged_errors.append(error)
             return await self._scan_store(name)
         return capture
 
