@@ -11,7 +11,7 @@ from lattice_exchange.models.network import apply_layers
 from lattice_exchange.protocol.api_quotes import add_gain
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
-from lattice_exchange.valuation.pricing.requirements import Requirements
+from lattice_exchange.valuation.pricing.requirements import ReleasedFigures, Requirements
 from lattice_exchange.valuation.target_search import TargetSearch
 from lattice_exchange.valuation.types import CurrentModel, Tariff, TaskData, ValuationRequest
 from testing.in_process_market import GaussianClasses, InProcessMarket
@@ -254,3 +254,11 @@ def test_student_that_meets_the_requirements_is_preferred_to_a_better_one(market
     features = TASK.validation_features[np.argsort(TASK.validation_labels, kind="stable")]
     assert len(checked_logits) > 2
     np.testing.assert_allclose(apply_layers(model.layers, features), checked_logits[1], atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("target_score", "expected"),
+    [(100 * 0.673, True), (float(np.float32(67.3)), True), (67.301, False)],
+)
+def test_target_ignores_its_floating_point_error(target_score, expected):
+    assert Requirements(target_score).are_met_by(ReleasedFigures(67.3, {}, {})) is expected

@@ -10,6 +10,9 @@ from lattice_exchange.valuation.estimation.breakdown import Breakdown
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
+# In points. It covers the floating-point error of a minimum such as `100 * 0.673`, also in float32.
+_ROUNDING_TOLERANCE = 1e-4
+
 
 class ReleasedFigures(NamedTuple):
     """A model's score and its gains by index, as a quote rounds them. Withheld gains are absent."""
@@ -57,7 +60,7 @@ class Requirements:
     def are_met_by(self, figures: ReleasedFigures) -> bool:
         """Return whether no value of `figures` is below its minimum."""
         return all(
-            minimum is None or min(values, default=math.inf) >= minimum
+            minimum is None or min(values, default=math.inf) >= minimum - _ROUNDING_TOLERANCE
             for minimum, values in (
                 (self.target_score, [figures.score]),
                 (self.min_class_gain, figures.class_gains.values()),
