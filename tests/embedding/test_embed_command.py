@@ -173,3 +173,26 @@ def test_checkpoint_is_not_used_for_a_changed_image_or_encoder():
 def test_concurrent_run_with_the_same_output_is_refused():
     with open_checkpoint(Path("out.parquet.checkpoint"), "0"):
         assert "database is locked" in call_embed(SHEET).stderr
+
+
+def test_relative_paths_distinguish_files_with_one_name():
+    Path("images/c.png").write_bytes(encode_image(generate_pixels(9)))
+
+    process = call_embed("file,label\nc.png,mel\nvisit/c.png,nv\n")
+
+    assert process.returncode == 0
+    assert read_output("file", "label") == [["c.png", "mel"], ["visit/c.png", "nv"]]
+
+
+@pytest.mark.parametrize("is_absolute", [False, True])
+def test_path_of_another_existing_image_matches_no_file(is_absolute):
+    other_directory = (Path.cwd() if is_absolute else Path()) / "validation/images"
+    other_directory.mkdir(parents=True)
+    (other_directory / "007.png").write_bytes(encode_image(generate_pixels(9)))
+    (other_directory / "b.PNG").write_bytes(Path("images/b.PNG").read_bytes())
+    sheet = f"file,label\n{other_directory}/007.png,mel\n{other_directory}/b.PNG,nv\n"
+
+    process = call_embed(sheet, "--allow-partial")
+
+    assert read_output("file", "label") == [["b.PNG", "nv"]]
+    assert "007.png') matches no image file" in process.stderr

@@ -123,3 +123,25 @@ def test_pixel_count_is_limited(monkeypatch):
     for content in (encode_image(GREY), encode_dicom(GREY)):
         with pytest.raises(LatticeError, match="limit_exceeded"):
             decode_pixels(content)
+
+
+def test_negative_rescale_slope_reverses_the_windowed_values():
+    window = {"WindowCenter": 128, "WindowWidth": 256}
+
+    content = encode_dicom(255 - GREY, RescaleSlope=-1, RescaleIntercept=255, **window)
+
+    np.testing.assert_array_equal(decode_pixels(content)[..., 0], GREY)
+
+
+@pytest.mark.parametrize(
+    "attributes",
+    [
+        {"RescaleSlope": 1, "RescaleIntercept": 0},
+        {"RescaleSlope": None, "RescaleIntercept": None},
+        {"WindowCenter": 128, "WindowWidth": 256, "VOILUTFunction": ""},
+    ],
+)
+def test_identity_or_empty_dicom_transform_keeps_the_pixels(attributes):
+    content = encode_dicom(GREY // 2, **attributes)
+
+    np.testing.assert_array_equal(decode_pixels(content)[..., 0], GREY // 2)

@@ -1,5 +1,6 @@
 """Lists the images in a directory, and finds the one that a cell of a label sheet names."""
 
+import filecmp
 import os
 import unicodedata
 from collections import defaultdict
@@ -33,15 +34,25 @@ class ImageDirectory:
     def find_files(self, cell: str) -> list[str]:
         """Return the files whose path ends with `cell`, with or without their extension.
 
-        `cell` may start with other parents of `root`. Letter case is ignored.
+        `cell` may start with other parents of `root`, unless it is the path of a different file
+        on this machine. Letter case is ignored.
         """
         parts = _split_path(cell)
         root_key = unicodedata.normalize("NFC", self._root_name).casefold()
         for start in [0, *(i for i, part in enumerate(parts[:-1]) if part.casefold() == root_key)]:
             name = "/".join(parts[start:])
             if files := self._files_by_name.get(name.casefold()):
-                return files
+                return [x for x in files if not (start and self._names_other_file(cell, x))]
         return []
+
+    def _names_other_file(self, cell: str, file: str) -> bool:
+        """Return whether `cell`, absolute or below a parent of `root`, differs from `file`."""
+        parents = Path(os.path.abspath(self.root)).parents
+        path = next(filter(os.path.isfile, (x / cell.replace("\\", "/") for x in parents)), None)
+        try:
+            return path is not None and not filecmp.cmp(path, self.root / file, shallow=False)
+        except OSError:
+            return True
 
     def _list_names(self, file: str) -> list[str]:
         parts = _split_path(f"{self._root_name}/{file}")

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from pathlib import Path
+from pathlib import Path, PureWindowsPath
 from typing import NamedTuple
 
 import numpy as np
@@ -85,8 +85,12 @@ def match_rows(
     """
     row_numbers: dict[ImageRecord, int] = {}
     unlisted_files = set(directory.files)
-    for row_number, row in enumerate(rows, start=1):
-        files = directory.find_files(row.file)
+    matches = [directory.find_files(row.file) for row in rows]
+    named_files = {files[0] for files in matches if len(files) == 1}
+    for row_number, (row, candidates) in enumerate(zip(rows, matches, strict=True), start=1):
+        # A whole relative path can also be the end of longer paths, which other rows name.
+        path = PureWindowsPath(row.file).as_posix()
+        files = [path] if set(candidates) - named_files == {path} else candidates
         subject = f"data row {row_number} ({row.file!r})"
         if len(files) != 1:
             cause = f"matches {format_names(files)}" if files else "matches no image file"

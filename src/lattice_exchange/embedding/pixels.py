@@ -17,6 +17,7 @@ from lattice_exchange.protocol.errors import LatticeError
 Pixels = NDArray[np.uint8]
 
 MAX_PIXEL_COUNT = 80_000_000
+_IMAGE_ATTRIBUTE_GROUP = 0x0028
 
 
 def decode_pixels(content: bytes) -> Pixels:
@@ -45,6 +46,9 @@ def _decode_jpeg_or_png(content: bytes) -> Pixels:
 
 def _decode_dicom(content: bytes) -> Pixels:
     dataset = pydicom.dcmread(io.BytesIO(content))
+    for element in dataset.group_dataset(_IMAGE_ATTRIBUTE_GROUP):
+        if element.is_empty:  # pydicom applies its defaults only to absent attributes.
+            del dataset[element.tag]
     if "Rows" not in dataset:
         raise build_file_error("the DICOM file has no image")
     if (frame_count := int(dataset.get("NumberOfFrames") or 1)) != 1:
@@ -70,10 +74,11 @@ def _apply_grey_transforms(stored_values: NDArray[Any], dataset: pydicom.Dataset
         return _scale_to_bytes(apply_voi_lut(values.astype(np.int64), dataset), 0, 2**bit_count - 1)
     if dataset.get("WindowCenter") is not None and dataset.get("WindowWidth"):
         with np.errstate(over="ignore"):  # A sigmoid window saturates.
-            minimum, maximum = sorted(apply_voi_lut(np.array([-np.inf, np.inf]), dataset))
-            return _scale_to_bytes(apply_voi_lut(values, dataset), minimum, maximum)
-    if values.dtype == np.uint8:
-        return _scale_to_bytes(values, 0, 2**dataset.BitsStored - 1)
+            # A negative `RescaleSlope` reverses pydicom's output range.
+            black_level, white_level = apply_voi_lut(np.array([-np.inf, np.inf]), dataset)
+            return _scale_to_bytes(apply_voi_lut(values, dataset), black_level, white_level)
+    if stored_values.dtype == np.uint8 and np.array_equal(values, stored_values):
+        return _scale_to_bytes(stored_values, 0, 2**dataset.BitsStored - 1)
     return _scale_to_bytes(values, float(values.min()), float(values.max()))
 
 
