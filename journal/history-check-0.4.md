@@ -79,6 +79,7 @@ Another reviewer, who wrote none of the features since `54851a04`, repeated the 
 and 4 buyers ran on four cores of a saturated machine. Overlapping faults killed, stopped and paused replicas, nodes, sellers, workers and the
 archiver for 180 s. A seller was also killed when its database showed a mixture that was charged and not yet sent. Seed 303 had two sellers of
 100,000 rows, which can afford training jobs. Seed 404 had 44 small sellers and 3 buyers for 70 s, so that rankings were approximate.
+Seed 505 ran for 110 s, with the new score model and the fix below.
 
 The checker again imports nothing from this repository. It reports each of 39 deliberate corruptions of the first history, of which 29 are new.
 
@@ -94,25 +95,25 @@ The checker again imports nothing from this repository. It reports each of 39 de
 | Archive repair (seeds 101 and 202) | A quarter of the objects are deleted or changed. After the repair, every replica's and node's disk is deleted. The restore has the same payments, statements, credits, tasks, jobs and models |
 | Receipts (the same seeds) | Three buyers each lose a payment, and buy the same sellers again. After two imports, each has paid once |
 
-| Seed | 101 | 202 | 303 | 404 |
-| --- | ---: | ---: | ---: | ---: |
-| Commit | `8e0525f7` | `8e0525f7` | `7879f0a0` | `7879f0a0` |
-| Faults | 27 | 27 | 28 | 11 |
-| Calls | 3,982 | 3,555 | 4,283 | 1,082 |
-| Quotes, and simulated ones among them | 876, 63 | 1,010, 80 | 931, 57 | 192, 27 |
-| Simulations during which a node failed | 2 | 2 | 12 | 0 |
-| Cancelled jobs | 19 | 10 | 18 | 6 |
-| Tasks of 9,000 to 20,000 rows, in one to three training chunks | 20 | 19 | 20 | 5 |
-| Deliveries | 127 | 81 | 115 | 33 |
-| Those of simulated quotes, and of targets | 5, 20 | 9, 13 | 5, 19 | 3, 7 |
-| Refunds of a target quote | 1 | 0 | 0 | 0 |
-| Outcome audits | 0 | 5 | 6 | 0 |
-| Deliveries that ran a training job | 0 | 0 | 3 | 1 |
-| Sellers killed during a mixture | 0 | 3 | 4 | 0 |
-| Approximate rankings | 0 | 0 | 0 | 60 |
-| Losses and wrong answers | 0 | 0 | 0 | 0 |
+| Seed | 101 | 202 | 303 | 404 | 505 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Commit | `8e0525f7` | `8e0525f7` | `7879f0a0` | `7879f0a0` | `80dcd94a` |
+| Faults | 27 | 27 | 28 | 11 | 19 |
+| Calls | 3,982 | 3,555 | 4,283 | 1,082 | 2,449 |
+| Quotes, and simulated ones among them | 876, 63 | 1,010, 80 | 931, 57 | 192, 27 | 460, 31 |
+| Simulations during which a node failed | 2 | 2 | 12 | 0 | 2 |
+| Cancelled jobs | 19 | 10 | 18 | 6 | 4 |
+| Tasks of 9,000 to 20,000 rows, in one to three training chunks | 20 | 19 | 20 | 5 | 13 |
+| Deliveries | 127 | 81 | 115 | 33 | 50 |
+| Those of simulated quotes, and of targets | 5, 20 | 9, 13 | 5, 19 | 3, 7 | 1, 6 |
+| Refunds of a target quote | 1 | 0 | 0 | 0 | 0 |
+| Outcome audits | 0 | 5 | 6 | 0 | 1 |
+| Deliveries that ran a training job | 0 | 0 | 3 | 1 | 0 |
+| Sellers killed during a mixture | 0 | 3 | 4 | 0 | 3 |
+| Approximate rankings | 0 | 0 | 0 | 60 | 0 |
+| Losses and wrong answers | 0 | 0 | 0 | 0 | 0 |
 
-No history was run twice. The checker raised three alarms:
+No history was run twice. The checker raised four alarms:
 
 - **The archiver could repair damage without logging it (fixed).** With seed 101, `verify-backup` passed 3 s after 50 objects were damaged. The objects'
   times showed that the archiver had just reopened the archive and repaired it. It logged `archive_damaged` only for what its periodic scrub found, so
@@ -121,6 +122,7 @@ No history was run twice. The checker raised three alarms:
 - With seed 101, `add` refused all four appends. It was right: generated files repeat rows under new record IDs. Later runs pass `--distinct-ids`.
 - With seed 202, a `commitment_replaced` void overlapped no command. The clinic had erased records while its node was down, which is a documented cause.
   The checker now reads `is_erasure_pending`.
+- With seed 505, the nodes logged five tracebacks when their shutdown cancelled requests, as in the first check (open). No client saw an `internal_error`.
 
 Not checked: partitions (the machine had no nftables), wrong clocks, partial refunds, failed builds, failed outcome audits, simulated trees and
 deeper MLPs, price curves, tasks of over 20,000 rows, and the error of approximate gains. Repair and import ran without load.
