@@ -3,6 +3,7 @@
 import re
 from importlib import resources
 from pathlib import Path
+from types import ModuleType
 from typing import Annotated
 
 import msgspec
@@ -19,7 +20,7 @@ from calibration.requests import RequestBuilder
 from calibration.samples import Sample, list_samples
 from calibration.simulate import MarketSimulation
 from lattice_exchange.valuation import estimation
-from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME, Constants
+from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME
 from testing.caching import load_or_compute
 
 _VARIED_MARKETS = re.compile(r"\w+-((resnet18|dinov2)-lean[0-2]|lean([0-9]|1[01]))")
@@ -77,11 +78,11 @@ def calibrate_estimator(
     print(format_report(table))
 
 
-def write_constants(constants: Constants) -> None:
-    """Write the package's constants file as indented JSON in which each array has one line."""
+def write_constants(constants: msgspec.Struct, package: ModuleType = estimation) -> None:
+    """Write the constants file of `package` as indented JSON in which each array has one line."""
     text = msgspec.json.format(msgspec.json.encode(constants), indent=1).decode()
     text = re.sub(r"\[[^]]*]", lambda match: "".join(match[0].split()), text)
-    Path(str(resources.files(estimation) / CONSTANTS_FILE_NAME)).write_text(text + "\n")
+    Path(str(resources.files(package) / CONSTANTS_FILE_NAME)).write_text(text + "\n")
 
 
 if __name__ == "__main__":

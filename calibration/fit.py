@@ -7,6 +7,7 @@ from typing import NamedTuple
 from calibration.corpus.catalogue import get_layout, get_source, is_real
 from calibration.error_fit import ErrorSample, fit_error_model
 from calibration.parallel import map_in_parallel
+from calibration.requests import RequestKey
 from calibration.samples import Sample
 from calibration.score_fit import ScoreSample, fit_score_model
 from lattice_exchange.protocol.specs import ModelKind
@@ -44,7 +45,7 @@ class FitResult(NamedTuple):
 
 def fit_constants(samples: Sequence[Sample]) -> FitResult:
     """Fit every constant of the fast estimate."""
-    score_models, scores = fit_score_models(samples)
+    (score_models, scores), requests = fit_score_models(samples), [x.key for x in samples]
     error_samples = [
         ErrorSample(
             inputs=build_error_inputs(sample.measurements, score),
@@ -53,24 +54,23 @@ def fit_constants(samples: Sequence[Sample]) -> FitResult:
             source=get_source(sample.key.market_name),
             group=(sample.measurements.stage, sample.measurements.metric),
         )
-        for sample, score, weight in zip(samples, scores, _weight_samples(samples), strict=True)
+        for sample, score, weight in zip(samples, scores, weight_requests(requests), strict=True)
     ]
-    error_model, quantiles = fit_error_model(error_samples, _list_folds(samples))
-    names = {sample.key.market_name for sample in samples}
-    sources, layouts = (sorted(set(map(get_part, names))) for get_part in (get_source, get_layout))
-    markets = FittedMarkets(sources, layouts, len(names))
+    error_model, quantiles = fit_error_model(error_samples, list_folds(requests))
+    markets = describe_markets(requests)
     manifest = Manifest(METHOD_VERSION, markets, compute_digest(score_models, error_model))
     return FitResult(Constants(manifest, score_models, error_model), samples, scores, quantiles)
 
 
 def fit_score_models(samples: Sequence[Sample]) -> tuple[dict[ModelKind, ScoreModel], list[float]]:
     """Return the models, and each sample's score from a fit without its fold of sources."""
-    folds = _list_folds(samples)
+    requests = [sample.key for sample in samples]
+    folds = list_folds(requests)
     fold_by_source = {source: fold for fold in folds for source in fold}
     keys = [(x.measurements.kind, fold_by_source[get_source(x.key.market_name)]) for x in samples]
     pairs = [
         (key, ScoreSample(build_score_inputs(sample.measurements), sample.true_score, weight))
-        for key, sample, weight in zip(keys, samples, _weight_samples(samples), strict=True)
+        for key, sample, weight in zip(keys, samples, weight_requests(requests), strict=True)
     ]
 
     def fit_without_fold(job: tuple[ModelKind, tuple[str, ...]]) -> ScoreModel:
@@ -82,15 +82,23 @@ def fit_score_models(samples: Sequence[Sample]) -> tuple[dict[ModelKind, ScoreMo
     return {kind: models[kind, ()] for kind in FINAL_STAGES}, scores
 
 
-def _list_folds(samples: Sequence[Sample]) -> list[tuple[str, ...]]:
+def describe_markets(keys: Sequence[RequestKey]) -> FittedMarkets:
+    """Return the sources, the layouts and the number of the markets of `keys`."""
+    names = {key.market_name for key in keys}
+    sources, layouts = (sorted(set(map(get_part, names))) for get_part in (get_source, get_layout))
+    return FittedMarkets(sources, layouts, len(names))
+
+
+def list_folds(keys: Sequence[RequestKey]) -> list[tuple[str, ...]]:
     """Divide the sources, so that the folds have equal shares of the real ones."""
-    sources = sorted({get_source(x.key.market_name) for x in samples})
+    sources = sorted({get_source(key.market_name) for key in keys})
     sources.sort(key=is_real)
     return [tuple(sources[index::_FOLD_COUNT]) for index in range(_FOLD_COUNT)]
 
 
-def _weight_samples(samples: Sequence[Sample]) -> list[float]:
-    sample_counts = Counter(sample.key.market_name for sample in samples)
+def weight_requests(keys: Sequence[RequestKey]) -> list[float]:
+    """Return the weight of each of `keys` in a fit."""
+    sample_counts = Counter(key.market_name for key in keys)
     market_counts = Counter(map(get_source, sample_counts))
     weights = {
         name: count**_MARKET_EXPONENT
@@ -98,4 +106,4 @@ def _weight_samples(samples: Sequence[Sample]) -> list[float]:
         * _REAL_WEIGHT ** is_real(name)
         for name, count in sample_counts.items()
     }
-    return [weights[x.key.market_name] * _STANDARD_WEIGHT**x.key.is_standard for x in samples]
+    return [weights[key.market_name] * _STANDARD_WEIGHT**key.is_standard for key in keys]

@@ -20,6 +20,7 @@ from calibration.corpus.market import CorpusMarket
 from calibration.corpus.tasks import Training, list_tasks
 from calibration.parallel import map_in_parallel
 from calibration.simulate import MarketSimulation
+from calibration.simulated_runs import get_releases
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.specs import BoostingSpec, Metric, ModelKind, ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market
@@ -132,7 +133,7 @@ def simulate_training(
     truth = TrueGain(*(get_true_scores(simulation, x) for x in (baseline, training)))
 
     def load_releases(profile: SellerProfile) -> SellerReleases:
-        return SellerReleases(evidence[profile.seller_id][0])
+        return get_releases(simulation, profile.seller_id)
 
     outcomes = []
     for metric in metrics:

@@ -5,29 +5,45 @@ import pandas as pd
 from calibration.corpus.catalogue import get_layout, get_source, is_real
 from calibration.error_fit import MIN_COVERAGE
 from calibration.fit import FitResult
-from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES
+from calibration.requests import RequestKey
+from lattice_exchange.protocol.specs import Metric
+from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Stage
+from lattice_exchange.valuation.estimation.error_model import ErrorQuantiles
 
 _COLUMNS = ["coverage", "width", "mae", "bias"]
 
 
 def tabulate_errors(fit: FitResult) -> pd.DataFrame:
-    """Return a row for each sample. Errors and widths are in points."""
-    rows = []
-    for sample, score, errors in zip(fit.samples, fit.scores, fit.quantiles, strict=True):
-        name, (lower, upper) = sample.key.market_name, errors.compute_interval(score)
-        values = {
-            "source": get_source(name),
-            "layout": get_layout(name),
-            "is_real": is_real(name),
-            "stage": sample.measurements.stage,
-            "metric": sample.measurements.metric,
-            "coverage": 100.0 * (lower <= sample.true_score <= upper),
-            "width": 100 * (min(upper, 1) - max(lower, 0)),
-            "bias": 100 * (score - sample.true_score),
-            "mae": 100 * abs(score - sample.true_score),
-        }
-        rows.append(vars(sample.key) | values)
-    return pd.DataFrame(rows)
+    """Return the result of `describe_error` for each sample."""
+    return pd.DataFrame(
+        describe_error(x.key, x.measurements.stage, x.measurements.metric, x.true_score, *estimate)
+        for x, estimate in zip(
+            fit.samples, zip(fit.scores, fit.quantiles, strict=True), strict=True
+        )
+    )
+
+
+def describe_error(
+    key: RequestKey,
+    stage: Stage,
+    metric: Metric,
+    true_score: float,
+    score: float,
+    errors: ErrorQuantiles,
+) -> dict[str, object]:
+    """Return one row of a table of errors. Errors and widths are in points."""
+    lower, upper = errors.compute_interval(score)
+    return vars(key) | {
+        "source": get_source(key.market_name),
+        "layout": get_layout(key.market_name),
+        "is_real": is_real(key.market_name),
+        "stage": stage,
+        "metric": metric,
+        "coverage": 100.0 * (lower <= true_score <= upper),
+        "width": 100 * (min(upper, 1) - max(lower, 0)),
+        "bias": 100 * (score - true_score),
+        "mae": 100 * abs(score - true_score),
+    }
 
 
 def format_report(table: pd.DataFrame) -> str:

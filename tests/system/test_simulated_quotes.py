@@ -123,6 +123,7 @@ def test_simulation_changes_only_the_pooled_gains(cluster, client, request_optio
     assert (shares, shares[-1]) == (sorted(shares), 1)
     accuracy = measure_accuracy(cluster, task.model, [line.seller_id for line in quote.lines])
     assert_interval_is_near(quote, accuracy)
+    assert quote.baseline_score + quote.offered_gain == pytest.approx(accuracy, abs=3)
     assert client.simulate_quote(fast).price_cents == fast.price_cents
 
 

@@ -143,7 +143,9 @@ def _release_label_means(mechanism: Mechanism, sample: Sample, counts: FloatArra
     sums, deviation = mechanism.add_noise(_START_SHARE, sums, radius)
     mean = sums.sum(axis=0) / counts.sum()
     offsets = sums / counts[:, None] - mean
-    factors = np.maximum(1 - (deviation / counts) ** 2 / np.mean(offsets**2, axis=1), 0.05)
+    factors = np.maximum(
+        1 - (deviation / counts) ** 2 / (np.mean(offsets**2, axis=1) + 1e-12), 0.05
+    )
     return np.asarray(mean + offsets * factors[:, None])
 
 

@@ -88,6 +88,7 @@ class SimulatedValuator:
                 session,
                 profiles,
                 self.load_releases,
+                is_corrected=self.data.model.has_fast_estimate,
                 report_progress=lambda share: report_progress(start + share * (end - start)),
             )
 

@@ -24,8 +24,8 @@ from lattice_exchange.valuation.statistics.sketch import (
 )
 from lattice_exchange.valuation.types import ReleasedSketch
 
-# A typical linear pilot's clip norm over its rows' norm, and its cost.
-_PILOT_CLIP_RATIO, _PILOT_RHO = 0.4, 0.25
+# A typical linear pilot's clip norm, over its rows' norm. It also limits a row's displacement.
+_PILOT_CLIP_RATIO = 0.4
 
 
 def match_sums(public: PublicRows, table: DrawnTable, sketch: ReleasedSketch) -> None:
@@ -120,7 +120,7 @@ def _regress_covariance(public: PublicRows, released: FloatArray, source: FloatA
 
 
 def match_pilot(public: PublicRows, table: DrawnTable, pilot: PilotModel) -> None:
-    """Treat the linear `pilot` as a point at which the clipped gradient is zero, up to its noise.
+    """Treat the linear `pilot` as a point at which the clipped gradient is zero.
 
     The gradient is linear only in displacements that keep the pilot's logits, so these do.
     """
@@ -146,10 +146,11 @@ def match_pilot(public: PublicRows, table: DrawnTable, pilot: PilotModel) -> Non
     lift = np.linalg.pinv(logits.T @ logits, 1e-5, hermitian=True) @ (logits.T @ rows)
     differences = -errors.T @ seen
     differences -= differences @ np.diff(weights) @ lift
-    variance = (clip_norm * len(rows) / pilot.row_count) ** 2 / (2 * _PILOT_RHO)
-    variances = np.full(len(listed), variance)
+    # The gradient is that of centered rows, so a shift of the whole table does not change it.
+    errors -= errors.mean(axis=0)
+    variances = np.zeros(len(listed))
     left, right = _compute_displacements(table, errors, differences, variances, public.bands)
-    rows += left @ (right - right @ np.diff(weights) @ lift)
+    rows += clip_rows(left @ (right - right @ np.diff(weights) @ lift), clip_norm)
 
 
 def _compute_displacements(

@@ -13,7 +13,9 @@ from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.statistics.sketch import NoisyMoments, decode_sketch
 from lattice_exchange.valuation.types import ReleasedSketch
 
-MAX_DISAGREEMENT = 0.5
+_MAX_DISAGREEMENT = 0.5
+# A coordinate's variance within a class is about 1 in the reference set.
+_MIN_VARIANCE, _MAX_VARIANCE = 1e-3, 1e3
 # The sketch's rows are clipped, which contracts its means by at most about this factor.
 _MIN_CONTRACTION = 0.05
 
@@ -37,7 +39,7 @@ class SellerReleases:
             with contextlib.suppress(LatticeError):
                 mixtures.append(decode_mixture(payload, space, len(self.sketch.counts)))
         moments = decode_sketch(self.sketch)
-        consistent = (x for x in mixtures if measure_disagreement(x, moments) <= MAX_DISAGREEMENT)
+        consistent = (x for x in mixtures if _is_consistent(x, moments))
         return max(consistent, key=lambda x: float(np.sum(1 / x.label_deviations)), default=None)
 
 
@@ -49,7 +51,13 @@ class SellerEvidence(NamedTuple):
     mixture: Mixture | None
 
 
-def measure_disagreement(mixture: Mixture, sketch: NoisyMoments) -> float:
+def _is_consistent(mixture: Mixture, sketch: NoisyMoments) -> bool:
+    variance = np.average(mixture.variances, weights=mixture.counts) / mixture.centers.shape[1]
+    is_plausible = bool(_MIN_VARIANCE <= variance <= _MAX_VARIANCE)
+    return is_plausible and _measure_disagreement(mixture, sketch) <= _MAX_DISAGREEMENT
+
+
+def _measure_disagreement(mixture: Mixture, sketch: NoisyMoments) -> float:
     """Return the squared distance between both releases' label means, less that of their noise.
 
     It is relative to the variance between the sketch's label means, plus that of one model input.

@@ -97,5 +97,6 @@ class TableGenerator:
             match_sums(public, table, seller.sketch)
             if seller.mixture is None:
                 table.rows[:, dimension:] += (table.rows[:, :dimension] - start) @ regression
-            if (pilot := seller.profile.pilots.linear) is not None:
+            # Without dropped columns, the sketch determines a linear model better than a pilot.
+            if (pilot := seller.profile.pilots.linear) and len(pilot.residual_weights):
                 match_pilot(public, table, pilot)

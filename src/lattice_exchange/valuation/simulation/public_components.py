@@ -40,7 +40,7 @@ class PublicComponents:
         """Match the seller's mean, and infer its label errors from its means and histograms."""
         counts, label_means = moments.counts, moments.means / self._contraction
         histograms = [pilot.label_counts for pilot in pilots.get_models().values()]
-        error_rate = min((_estimate_error_rate(x) for x in histograms if x), default=None)
+        error_rate = min((estimate_error_rate(x) for x in histograms if x), default=None)
         joint_counts = np.diag(counts)
         for _ in range(2):
             class_shares = joint_counts.sum(axis=1) / counts.sum()
@@ -90,7 +90,7 @@ def _shrink_cluster_means(public: PublicRows, variances: FloatArray) -> FloatArr
     return means.astype(np.float32)
 
 
-def _estimate_error_rate(histogram: LabelCounts) -> float:
+def estimate_error_rate(histogram: LabelCounts) -> float:
     """Return the limit, for large margins, of the share of labels that a pilot gets wrong."""
     counts, deviation = histogram.decode_counts(), histogram.noise_deviation
     totals, wrong_counts = counts.sum(axis=1), counts[:, 1:].sum(axis=1)

@@ -2,12 +2,21 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.simulation.components import DrawnTable
+from lattice_exchange.valuation.simulation.coordinates import Coordinates
+from lattice_exchange.valuation.simulation.evidence import SellerEvidence
 from lattice_exchange.valuation.simulation.generator import ReleaseLoader, TableGenerator
+from lattice_exchange.valuation.simulation.pilot_labels import (
+    compute_pilot_logits,
+    draw_pilot_labels,
+    read_accuracy,
+)
 from lattice_exchange.valuation.simulation.task_rows import FeatureDecoder, sample_public_rows
 from lattice_exchange.valuation.simulation.training import get_row_limit
 from lattice_exchange.valuation.simulation.training_set import TrainingSet
@@ -19,8 +28,26 @@ from lattice_exchange.valuation.types import TaskData
 ProgressReporter = Callable[[float], None]
 """Receives the finished share of the work. It may raise an exception to cancel the work."""
 
+PARTIAL_SHARE = 0.25
 _MIN_BUYER_ROW_COUNT = 2_000
-_PARTIAL_SHARE = 0.25
+
+
+class TableChecks(NamedTuple):
+    """Properties of a drawn table, or their means over a mix. Without a pilot, its fields are 0.
+
+    Attributes:
+        error_rate: The share of the rows whose label is not their class.
+        linear_accuracy: The linear pilot's, on the real table.
+        linear_deficit: That, minus its accuracy on the drawn table.
+    """
+
+    has_mixture: float
+    has_histograms: float
+    error_rate: float
+    linear_accuracy: float
+    linear_deficit: float
+    mlp_accuracy: float
+    mlp_deficit: float
 
 
 @dataclass(frozen=True)
@@ -28,10 +55,16 @@ class TrainingRuns:
     """Probabilities of shape (class_count, row_count), on the validation rows sorted by label.
 
     Attributes:
-        probabilities: By the share of the sellers' rows, in increasing order up to 1.
+        whole: After training on `sample_share` of the mix's rows, weighted as all of them.
+        partial: The same for `PARTIAL_SHARE` of the sellers' rows.
+        relabelled: With the MLP pilots' labels. For other models than an MLP, it is `whole`.
     """
 
-    probabilities: dict[float, FloatArray]
+    whole: FloatArray
+    partial: FloatArray
+    relabelled: FloatArray
+    sample_share: float
+    checks: TableChecks
 
 
 def build_buyer_set(context: MarketContext, data: TaskData) -> TrainingSet:
@@ -53,35 +86,58 @@ def run_trainings(
     mix: Mix,
     load_releases: ReleaseLoader,
     *,
-    seed: int,
-    report_progress: ProgressReporter,
+    seed: int = 0,
+    report_progress: ProgressReporter = lambda _: None,
 ) -> TrainingRuns:
-    """Draw a bounded sample of `mix`, and train `data.model` on it and on a part of it."""
-    rng, buyer = np.random.default_rng(seed), build_buyer_set(context, data)
+    """Draw a bounded sample of `mix`, and train `data.model` on it."""
+    rng, buyer, model = np.random.default_rng(seed), build_buyer_set(context, data), data.model
     public, public_features = sample_public_rows(context, data, rng)
     decoder = FeatureDecoder(public, public_features, Scaler.from_features(data.train_features))
-    row_limit = get_row_limit(data.model, context.transform.input_width, buyer.class_count)
+    row_limit = get_row_limit(model, context.transform.input_width, buyer.class_count)
     share = min(row_limit / (mix.seller_row_count + mix.buyer_row_count), 1)
     buyer_count = max(round(share * mix.buyer_row_count), _MIN_BUYER_ROW_COUNT)
-    indices = rng.permutation(mix.buyer_row_count)[:buyer_count]
-    features, labels = [buyer.features[indices]], [buyer.labels[indices]]
-    for _, table in TableGenerator(public, rng).draw_tables(mix.profiles, load_releases, share):
+    buyer = buyer.select_rows(rng.permutation(mix.buyer_row_count)[:buyer_count])
+    features, labels, checks = [buyer.features], [np.stack([buyer.labels] * 2)], []
+    for seller, table in TableGenerator(public, rng).draw_tables(
+        mix.profiles, load_releases, share
+    ):
+        table_checks, pilot_labels = _apply_pilots(public.coordinates, seller, table, rng)
         features.append(decoder.decode_table(table, rng))
-        labels.append(get_class_groups(context, data)[table.labels])
-        report_progress(0.4 * (len(labels) - 1) / len(mix.profiles))
-    sizes = [len(part) for part in labels]
+        labels.append(get_class_groups(context, data)[np.stack([table.labels, pilot_labels])])
+        checks.append(table_checks)
+        report_progress(0.4 * len(checks) / len(mix.profiles))
+    sizes, (drawn_labels, pilot_labels) = list(map(len, features)), np.hstack(labels)
     masses = np.repeat(np.append(mix.buyer_mass, mix.seller_masses) / np.maximum(sizes, 1), sizes)
-    whole = replace(buyer, features=np.vstack(features), labels=np.hstack(labels), masses=masses)
+    rows = replace(buyer, features=np.vstack(features), labels=drawn_labels, masses=masses)
     del features
-    is_kept = (rng.random(len(masses)) < _PARTIAL_SHARE) | (np.arange(len(masses)) < sizes[0])
-    part = replace(
-        whole,
-        features=whole.features[is_kept],
-        labels=whole.labels[is_kept],
-        masses=masses[is_kept],
-    )
-    probabilities = {_PARTIAL_SHARE: part.predict(data.model, rng)}
-    report_progress(0.6)
-    probabilities[1.0] = whole.predict(data.model, rng)
+    is_partial = (rng.random(len(masses)) < PARTIAL_SHARE) | (np.arange(len(masses)) < sizes[0])
+    partial = rows.select_rows(np.flatnonzero(is_partial)).predict(model, rng)
+    report_progress(0.55)
+    whole = relabelled = rows.predict(model, rng)
+    mean_checks = TableChecks(*np.average(checks, axis=0, weights=mix.seller_masses).tolist())
+    if model.kind == "mlp" and model.has_fast_estimate:
+        report_progress(0.8)
+        relabelled = replace(rows, labels=pilot_labels).predict(model, rng)
     report_progress(1.0)
-    return TrainingRuns(probabilities)
+    return TrainingRuns(whole, partial, relabelled, share, mean_checks)
+
+
+def _apply_pilots(
+    coordinates: Coordinates, seller: SellerEvidence, table: DrawnTable, rng: np.random.Generator
+) -> tuple[TableChecks, IntArray]:
+    """Return the checks of `table`, and the MLP pilot's labels, or without one the table's."""
+    pilots, labels, values, histogram_count = seller.profile.pilots, table.labels, [], 0
+    for pilot in (pilots.linear, pilots.mlp):
+        if pilot is None or pilot.label_counts is None or not len(labels):
+            values += [0.0, 0.0]
+            continue
+        logits = compute_pilot_logits(coordinates, pilot, table.rows)
+        accuracy = read_accuracy(pilot.label_counts)
+        values += [accuracy, accuracy - float(np.mean(logits.argmax(axis=0) == table.labels))]
+        histogram_count += 1
+        if pilot is pilots.mlp:
+            labels = draw_pilot_labels(logits, pilot.label_counts, labels, rng)
+    error_rate = np.count_nonzero(table.labels != table.classes) / max(len(labels), 1)
+    return TableChecks(
+        bool(seller.mixture), histogram_count / 2, float(error_rate), *values
+    ), labels

@@ -3,11 +3,20 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
-from lattice_exchange.valuation.estimation.estimator import Estimate
+import numpy as np
+
+from lattice_exchange.protocol.specs import RANKING_METRICS
+from lattice_exchange.valuation.estimation.estimator import Estimate, adjust_row_values
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.simulation.constants import load_simulation_constants
 from lattice_exchange.valuation.simulation.generator import ReleaseLoader
-from lattice_exchange.valuation.simulation.runs import ProgressReporter, run_trainings
+from lattice_exchange.valuation.simulation.measurements import measure_runs
+from lattice_exchange.valuation.simulation.runs import (
+    PARTIAL_SHARE,
+    ProgressReporter,
+    run_trainings,
+)
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.types import TaskData
 
@@ -19,6 +28,7 @@ def simulate_mix(
     profiles: Sequence[SellerProfile],
     load_releases: ReleaseLoader,
     *,
+    is_corrected: bool = True,
     seed: int = 0,
     report_progress: ProgressReporter = lambda _: None,
 ) -> Estimate:
@@ -28,23 +38,34 @@ def simulate_mix(
 
     Args:
         session: That of `data`, or of the nearest model with a fast estimate. It gives the weights.
+        is_corrected: If not, the gain is that of the drawn tables, and its interval has no width.
     """
     fast, task = session.estimate_mix(profiles, is_final=True), session.task
     mix = session.include_stored_rows(fast.mix)
     runs = run_trainings(
         context, data, mix, load_releases, seed=seed, report_progress=report_progress
     )
-    curve = tuple(
-        (int(share * mix.seller_row_count), task.scorer.compute_score(x) - task.baseline_score)
-        for share, x in runs.probabilities.items()
-    )
-    gain, (lower, upper) = curve[-1][1], fast.estimate.gain_interval
-    difference = gain - fast.estimate.predicted_gain
+    scorer, baseline = task.scorer, task.baseline_score
+    partial, whole = map(scorer.compute_score, (runs.partial, runs.whole))
+    score = lower = upper = whole / 100
+    if is_corrected:
+        bounds = np.clip(np.add(fast.estimate.gain_interval, baseline), 0, 100)
+        measurements = measure_runs(task, mix, runs).add_fast_estimate(
+            (baseline + fast.estimate.predicted_gain) / 100, float(np.ptp(bounds)) / 100
+        )
+        score, (lower, upper) = load_simulation_constants().correct_score(measurements)
+    gain, models = 100 * score - baseline, (runs.whole, runs.relabelled)
+    values = np.mean([*map(scorer.score_rows, models)], axis=0)
+    values = adjust_row_values(values, scorer.row_weights, score)
+    accuracies = np.mean([*map(scorer.find_correct_rows, models)], axis=0)
     return replace(
         fast.estimate,
         predicted_gain=gain,
-        gain_interval=(lower + min(difference, 0), upper + max(difference, 0)),
-        row_values=task.scorer.score_rows(runs.probabilities[1]),
-        row_accuracies=task.scorer.find_correct_rows(runs.probabilities[1]).astype(float),
-        learning_curve=curve,
+        gain_interval=(100 * lower - baseline, 100 * upper - baseline),
+        row_values=values,
+        row_accuracies=accuracies if scorer.metric in RANKING_METRICS else values,
+        learning_curve=(
+            (int(PARTIAL_SHARE * mix.seller_row_count), gain + partial - whole),
+            (int(mix.seller_row_count), gain),
+        ),
     )

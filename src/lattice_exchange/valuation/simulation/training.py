@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from lattice_exchange.models.bounded_logistic import train_bounded_logistic
+from lattice_exchange.models.logistic import LogisticTrainer
 from lattice_exchange.models.mlp import train_mlp
 from lattice_exchange.models.network import Architecture, compute_softmax
 from lattice_exchange.models.scikit_learn_training import fit_estimator
@@ -12,6 +12,7 @@ from lattice_exchange.valuation.simulation import other_models
 from lattice_exchange.valuation.tasks.baseline import evaluate_network
 
 _MAX_VALUE_COUNT = 40_000_000
+_LOSS_TOLERANCE = 1e-5
 
 
 def get_row_limit(model: ModelSpec, feature_count: int, class_count: int) -> int:
@@ -46,10 +47,15 @@ def predict_validation_rows(
     class_count, l2_penalty = int(labels.max()) + 1, model.l2_penalty * sample_share
     if model.kind == "logistic_regression":
         architecture = Architecture(features.shape[1], 0, class_count)
-        row_weights = np.ones(len(labels)) if row_weights is None else row_weights
-        parameters = train_bounded_logistic(
-            features, labels, row_weights, l2_penalty=l2_penalty
-        ).T.ravel()
+        trainer = LogisticTrainer(features, labels, class_count)
+        # A strong penalty needs the exact fit, which is then fast.
+        if l2_penalty > len(labels):
+            weights = trainer.fit_weights(l2_penalty, row_weights)
+        else:
+            weights = trainer.approach_minimum(
+                l2_penalty, row_weights, loss_tolerance=_LOSS_TOLERANCE
+            )
+        parameters = weights.T.ravel()
     else:
         architecture = Architecture(features.shape[1], model.hidden_units, class_count)
         parameters = train_mlp(

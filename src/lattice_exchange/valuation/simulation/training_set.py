@@ -1,6 +1,7 @@
 """The buyer's rows and a sample of each seller's, weighted as in the whole mix."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import Self
 
 import numpy as np
 
@@ -22,6 +23,15 @@ class TrainingSet:
     masses: FloatArray
     validation_features: FloatArray
     class_count: int
+
+    def select_rows(self, indices: IntArray) -> Self:
+        """Return the training rows at `indices`, with their masses."""
+        return replace(
+            self,
+            features=self.features[indices],
+            labels=self.labels[indices],
+            masses=self.masses[indices],
+        )
 
     def predict(self, model: ModelSpec, rng: np.random.Generator) -> FloatArray:
         """Train `model`. Return its probabilities, of shape (class_count, validation_row_count)."""

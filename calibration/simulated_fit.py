@@ -1,0 +1,149 @@
+"""Fit the simulated estimate's constants, and report its errors on left-out sources."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, NamedTuple
+
+import pandas as pd
+import typer
+from threadpoolctl import threadpool_limits
+
+from calibration.__main__ import write_constants
+from calibration.corpus.catalogue import get_layout, get_source, is_available, list_market_names
+from calibration.corpus.layouts import RANDOM_LAYOUTS
+from calibration.corpus.truth import TrueScores
+from calibration.error_fit import ErrorSample, fit_error_model
+from calibration.fit import describe_markets, list_folds, weight_requests
+from calibration.parallel import map_in_parallel
+from calibration.report import describe_error, format_report
+from calibration.requests import RequestBuilder, RequestKey
+from calibration.score_fit import ScoreSample, fit_score_model
+from calibration.simulate import MarketSimulation
+from calibration.simulated_runs import get_training_runs
+from lattice_exchange.protocol.specs import Metric
+from lattice_exchange.valuation import simulation as simulation_package
+from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Stage
+from lattice_exchange.valuation.simulation.constants import SimulationConstants
+from lattice_exchange.valuation.simulation.measurements import Measurements, measure_runs
+from testing.caching import load_or_compute
+
+
+class SimulatedSample(NamedTuple):
+    """One request under one metric. `true_score` adds the true gain to the exchange's baseline."""
+
+    key: RequestKey
+    stage: Stage
+    metric: Metric
+    measurements: Measurements
+    true_score: float
+
+
+def list_samples(simulation: MarketSimulation, true_scores: TrueScores) -> list[SimulatedSample]:
+    """Simulate the requests of one market."""
+    samples = []
+    for request in RequestBuilder(simulation, true_scores).iterate_requests():
+        if (stage := request.classifiers.stage) in FINAL_STAGES.values():
+            runs = get_training_runs(simulation, request)
+            for metric, (score, baseline) in request.true_scores.items():
+                task = request.sessions[metric].task
+                true_score = score - baseline + task.baseline_score / 100
+                measurements = measure_runs(task, request.mix, runs)
+                samples.append(
+                    SimulatedSample(request.key, stage, metric, measurements, true_score)
+                )
+    return samples
+
+
+def add_fast_estimates(
+    samples: Sequence[SimulatedSample], fast_errors: pd.DataFrame
+) -> list[SimulatedSample]:
+    """Add the fast estimates that left out each source. A sample without one is dropped."""
+    columns = [*vars(samples[0].key), "stage", "metric"]
+    keys = fast_errors.assign(seller_ids=fast_errors.seller_ids.map(tuple))[columns]
+    values = (fast_errors[["bias", "width"]] / 100).to_numpy().tolist()
+    errors = dict(zip(keys.itertuples(index=False, name=None), values, strict=True))
+    return [
+        x._replace(measurements=x.measurements.add_fast_estimate(x.true_score + fast[0], fast[1]))
+        for x in samples
+        if (fast := errors.get((*vars(x.key).values(), x.stage, x.metric)))
+    ]
+
+
+def fit_constants(samples: Sequence[SimulatedSample]) -> tuple[SimulationConstants, pd.DataFrame]:
+    """Return the constants, and each sample's error under a fit without its source."""
+    keys = [sample.key for sample in samples]
+    folds, sources = list_folds(keys), [get_source(key.market_name) for key in keys]
+    rows = list(zip(samples, sources, weight_requests(keys), strict=True))
+    score_samples = [
+        (source, ScoreSample(x.measurements.build_score_inputs(), x.true_score, weight))
+        for x, source, weight in rows
+    ]
+    *models, score_model = map_in_parallel(
+        lambda fold: fit_score_model([x for source, x in score_samples if source not in fold]),
+        [*folds, ()],
+    )
+    left_out = {source: model for fold, model in zip(folds, models, strict=True) for source in fold}
+    scores = [left_out[source].predict_score(x.inputs) for source, x in score_samples]
+    error_samples = [
+        ErrorSample(
+            x.measurements.build_error_inputs(score),
+            x.true_score - score,
+            weight,
+            source,
+            (x.stage, x.metric),
+        )
+        for (x, source, weight), score in zip(rows, scores, strict=True)
+    ]
+    error_model, quantiles = fit_error_model(error_samples, folds)
+    table = pd.DataFrame(
+        describe_error(x.key, x.stage, x.metric, x.true_score, score, errors)
+        | {
+            "has_mixture": x.measurements.covariates["no_mixture"] < 0.5,
+            "uncorrected_bias": 100 * (x.measurements.score - x.true_score),
+            "fast_bias": 100
+            * (x.measurements.score + x.measurements.differences["fast_gap"] - x.true_score),
+        }
+        for x, score, errors in zip(samples, scores, quantiles, strict=True)
+    )
+    return SimulationConstants(describe_markets(keys), score_model, error_model), table
+
+
+def calibrate_simulation(
+    corpus_directory: Path,
+    cache_directory: Annotated[Path, typer.Argument(help="That of `python -m calibration fit`.")],
+    *,
+    cached_only: Annotated[bool, typer.Option(help="Skip markets without samples.")] = False,
+    dry_run: Annotated[bool, typer.Option(help="Change no constant.")] = False,
+) -> None:
+    """Refit on the unsealed markets of the randomized layouts, after each fit of the fast estimate.
+
+    Delete CACHE_DIRECTORY/simulated_samples after a change to the measurements, and
+    CACHE_DIRECTORY/evidence/*/runs too after a change to the generator or the trainers.
+    """
+    true_scores, fast_errors = TrueScores(), pd.read_parquet(cache_directory / "errors.parquet")
+
+    def get_samples(name: str) -> list[SimulatedSample]:
+        simulation = MarketSimulation(corpus_directory, cache_directory / "evidence", name)
+        path = cache_directory / "simulated_samples" / f"{name}.pickle"
+        if cached_only and not path.exists():
+            return []
+        # Plain tuples can be read whether or not this module is the main one.
+        rows = load_or_compute(path, lambda: [x[:] for x in list_samples(simulation, true_scores)])
+        return list(map(SimulatedSample._make, rows))
+
+    names = [
+        name
+        for name in list_market_names()
+        if get_layout(name) in RANDOM_LAYOUTS and is_available(corpus_directory, name)
+    ]
+    samples = [sample for market in map_in_parallel(get_samples, names) for sample in market]
+    constants, table = fit_constants(add_fast_estimates(samples, fast_errors))
+    if not dry_run:
+        write_constants(constants, simulation_package)
+    table.to_parquet(cache_directory / "simulated_errors.parquet")
+    print(format_report(table))
+
+
+if __name__ == "__main__":
+    with threadpool_limits(1):
+        typer.run(calibrate_simulation)
