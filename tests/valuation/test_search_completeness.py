@@ -52,7 +52,6 @@ def test_complementary_sellers_beyond_the_budget_are_over_budget(request_quote):
     assert request_quote(budget_cents=quote.cheapest_price_cents).lines
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the search is not exhaustive")
 def test_budget_search_is_as_good_as_an_affordable_named_mix():
     tables = [
         (20_000, range(12)),

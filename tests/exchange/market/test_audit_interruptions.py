@@ -141,7 +141,7 @@ async def test_search_names_a_stalled_seller_that_it_does_not_sell(market, monke
         # The search sells `best_id`, whatever the sketches' noise.
         result = SearchResult({best_id: 1.0}, 100, 0.0, {})
         lines = (ValuationLine(best_id, "", 1.0, 1.0, 100, 0),)
-        monkeypatch.setattr(Valuator, "_search_by_distance", lambda *_: result)
+        monkeypatch.setattr(Valuator, "_search_pages", lambda *_: result)
         monkeypatch.setattr(OfferBuilder, "build_offer", lambda *_, **__: None)
         monkeypatch.setattr(
             Valuator,

@@ -27,10 +27,10 @@ from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
 from lattice_exchange.valuation.market.seller_index import SellerIndex
 from lattice_exchange.valuation.statistics.distance import compute_distances
 
-POOLED_SCORE, AVERAGED_SCORE, FUSED_SCORE, LOG_ROW_COUNT, DISTANCE, OPERATOR_GAIN = range(6)
-"""The columns of `SellerFeatures.values`. Each score is that of the free model, moved towards the
-seller's teacher: all the way with the pooled class shares, half way with the mean of both parties'
-shares, and half way with the validation set's."""
+POOLED_SCORE, AVERAGED_SCORE, FUSED_SCORE, LOG_ROW_COUNT, DISTANCE = range(5)
+"""The first columns of `SellerFeatures.values`. Each score is that of the free model, moved towards
+the seller's teacher: all the way with the pooled class shares, half way with the mean of both
+parties' shares, and half way with the validation set's."""
 
 _TEACHER_SHARES = (1.0, 0.5, 0.5)
 _SAMPLE_ROW_COUNT = 1_024
@@ -94,12 +94,16 @@ class FeatureBuilder:
         step = max(_OUTPUTS_PER_PRODUCT // len(task.class_groups), 1)
         parts = (slice(start, start + step) for start in range(0, len(block.seller_ids), step))
         target = task.validation_embedding, task.validation_moments.shares
+        pooled_counts = task.merge_classes(index.class_row_counts.T).T + task.train_class_counts
+        class_weights = np.bincount(task.scorer.labels, task.scorer.row_weights, task.class_count)
         values = np.column_stack(
             [
                 np.concatenate([self._score_sellers(index, sellers) for sellers in parts]),
                 np.log1p(index.class_row_counts.sum(axis=1)),
                 compute_distances(block.embeddings, *target),
                 index.operator_gains,
+                index.sketch_error_rates,
+                np.log1p(pooled_counts) @ class_weights,
             ]
         )
         if not np.isfinite(values).all():

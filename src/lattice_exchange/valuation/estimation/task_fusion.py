@@ -167,15 +167,16 @@ class TaskFusion:
 
     def has_mostly_unsketched_gain(self, profile: SellerProfile) -> bool:
         """See `fusion.has_mostly_unsketched_gain`."""
-        if profile.class_row_counts.all():
-            return False
         source = ModelSource.from_profile(profile)
+        class_counts = self.task.merge_classes(source.class_counts).astype(np.float32)
+        if not fusion.find_unsketched_rare_classes(self.ensemble.fit, class_counts).any():
+            return False
         return self._get_or_compute(
             ("unsketched_gain", source.key),
             lambda: fusion.has_mostly_unsketched_gain(
                 self.ensemble.fit,
                 self.ensemble.logits,
-                _evaluate_models(self.task, self.adapt_models(source)),
+                lambda: _evaluate_models(self.task, self.adapt_models(source)),
                 self.get_source_fit(source),
                 self.task.scorer.labels,
             ),

@@ -23,6 +23,7 @@ class SellerIndex:
         weight_steps: The value of one unit of `weight_codes`.
         class_row_counts: Audited, and discounted by the duplicate allowance.
         operator_gains: Shape (seller_count,). See `SellerProfile.get_sold_operator_gain`.
+        sketch_error_rates: Shape (seller_count,). See `SellerProfile`.
     """
 
     weight_codes: NDArray[np.int8]
@@ -30,6 +31,7 @@ class SellerIndex:
     biases: FloatArray
     class_row_counts: FloatArray
     operator_gains: FloatArray
+    sketch_error_rates: FloatArray
 
     @classmethod
     def from_profiles(cls, profiles: Sequence[SellerProfile]) -> Self:
@@ -52,6 +54,7 @@ class SellerIndex:
             biases=layers[:, dimension].copy(),
             class_row_counts=np.array([x.row_count * x.moments.shares for x in profiles]),
             operator_gains=np.array([x.get_sold_operator_gain() for x in profiles]),
+            sketch_error_rates=np.array([x.sketch_error_rate for x in profiles]),
         )
 
     def compute_logits(self, sellers: slice, rows: FloatArray) -> FloatArray:

@@ -5,7 +5,7 @@ for a mix, which weights its sellers' corrections. Each is affine in the models'
 fusion is itself a network with at most one hidden layer. journal/fusion.md has the alternatives.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -76,7 +76,7 @@ class SellerFit:
         counts = self.class_counts
         if not counts.all():
             expected_counts = np.minimum(_compute_expected_counts(free, counts), _UNSKETCHED_COUNT)
-            counts = counts + expected_counts * _find_unsketched_rare_classes(free, counts)
+            counts = counts + expected_counts * find_unsketched_rare_classes(free, counts)
         precisions = (row_count / counts.sum() * counts)[:, None]
         correction = self.stack.combine_sources(sources)
         correction *= precisions + free.class_counts
@@ -125,7 +125,7 @@ def _compute_expected_counts(free: FreeFit, class_counts: FloatArray) -> FloatAr
     return np.asarray(free.class_counts[:, 0] * (class_counts.sum() / free.class_counts.sum()))
 
 
-def _find_unsketched_rare_classes(free: FreeFit, class_counts: FloatArray) -> BoolArray:
+def find_unsketched_rare_classes(free: FreeFit, class_counts: FloatArray) -> BoolArray:
     """Return the classes that a sketch lacks, but of which the seller may have a few records."""
     expected_counts = _compute_expected_counts(free, class_counts)
     return np.asarray((class_counts == 0) & (expected_counts < _MAX_EXPECTED_COUNT))
@@ -134,16 +134,18 @@ def _find_unsketched_rare_classes(free: FreeFit, class_counts: FloatArray) -> Bo
 def has_mostly_unsketched_gain(
     free: FreeFit,
     free_logits: FloatArray,
-    logits: Sequence[FloatArray],
+    compute_logits: Callable[[], Sequence[FloatArray]],
     fit: SellerFit,
     labels: IntArray,
 ) -> bool:
     """Return whether `fit` clearly owes most of its gain to classes that the sketch lacks."""
+    if not (fit.stack.weights[-1] > 0 and fit.stack.loss_reduction > _MIN_LOSS_REDUCTION):
+        return False
+    logits = compute_logits()
     sources = _build_seller_sources(free, free_logits, logits, fit.class_counts)
     sketched = fit_stack(free_logits + free.log_priors, sources[: 2 + len(logits)], labels)
     reduction = fit.stack.loss_reduction - sketched.loss_reduction
-    is_clear = reduction > max(sketched.loss_reduction, _MIN_LOSS_REDUCTION)
-    return is_clear and bool(fit.stack.weights[-1] > 0)
+    return reduction > max(sketched.loss_reduction, _MIN_LOSS_REDUCTION)
 
 
 def fit_mix(
@@ -225,7 +227,7 @@ def _build_seller_sources(
     sources[2:] -= _compute_log_priors(class_counts)
     _center_logits(sources[1:], class_counts)
     sources[1:] *= class_counts[:, None] / (class_counts[:, None] + free.class_counts)
-    if len(logits) > 1 and (is_rare := _find_unsketched_rare_classes(free, class_counts)).any():
+    if len(logits) > 1 and (is_rare := find_unsketched_rare_classes(free, class_counts)).any():
         # No proof shows whether the seller has these classes, so they get weights of their own.
         rare_sources = np.array([free_logits, logits[1] - _compute_log_priors(class_counts)])
         _center_logits(rare_sources, class_counts)

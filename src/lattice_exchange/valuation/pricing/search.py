@@ -22,10 +22,13 @@ from lattice_exchange.valuation.types import ValuationRequest
 _SHORTLIST_COUNT = 8
 # Of a screened market, the shortlist also has this many sellers with the highest screening gains.
 _SCREENED_COUNT = 4
-_BEAM_WIDTH = 3
+# Under a binding budget the best mix can consist of weak sellers, which a narrow beam drops.
+_BEAM_WIDTH, _BUDGET_BEAM_WIDTH = 3, 10
 # Finalists of several sellers. Single ones are estimated for the beam search anyway.
 _FINALIST_COUNT = 3
 _MAX_ATTEMPT_COUNT = 8
+# A binding budget multiplies both counts by this.
+_BUDGET_COUNT_FACTOR = 2
 # Under a tight budget the first proposals may all cost too much. The search goes on while the next
 # one is well ahead of every finalist.
 _MAX_PROMISING_ATTEMPT_COUNT = 28
@@ -246,6 +249,7 @@ class _FinalistSelection:
     def add_proposals(self, proposals: Iterable[tuple[float, list[SellerProfile]]]) -> None:
         """Take `proposals` with their objectives by the proxy, best first."""
         attempt_count = 0
+        factor = _BUDGET_COUNT_FACTOR if self._budget_cents < math.inf else 1
         for proxy_objective, profiles in proposals:
             best_objective = max((x.objective for x in self.finalists.values()), default=-math.inf)
             if proxy_objective < best_objective - _MAX_PROPOSAL_DEFICIT:
@@ -256,7 +260,8 @@ class _FinalistSelection:
             if len(profiles) == 1 or (
                 attempt_count <= _MAX_PROMISING_ATTEMPT_COUNT
                 if is_promising
-                else mix_count < _FINALIST_COUNT and attempt_count <= _MAX_ATTEMPT_COUNT
+                else mix_count < factor * _FINALIST_COUNT
+                and attempt_count <= factor * _MAX_ATTEMPT_COUNT
             ):
                 self.add_mix(profiles)
 
@@ -294,6 +299,10 @@ class _BeamSearch:
         self._terms = list(map(builder.session.fusion.get_terms, shortlist))
         self._credit_gains = [credit_gains.get(profile.seller_id, 0.0) for profile in shortlist]
         self._sizes = np.array([profile.row_count for profile in shortlist])
+        task = builder.session.task
+        self._is_missing = np.array(
+            [task.merge_classes(x.class_row_counts) == 0 for x in shortlist]
+        )
         # A mix inherits the proxy's errors for its members, in proportion to their sizes.
         self._proxy_errors = np.array(
             [
@@ -306,6 +315,7 @@ class _BeamSearch:
         """Return every mix that the search visits with its objective, best first."""
         objectives: dict[_Members, float] = {}
         beam: dict[_Members, FloatArray] = {(): self._builder.session.fusion.free_terms}
+        width = _BUDGET_BEAM_WIDTH if self._max_gain < 100 else _BEAM_WIDTH
         for size in range(1, len(self._shortlist) + 1):
             best_objective = max(objectives.values(), default=-math.inf)
             level = {
@@ -315,15 +325,22 @@ class _BeamSearch:
                 if index not in members
             }
             objectives |= {key: self._compute_objective(key, level[key]) for key in level}
-            leaders = sorted(level, key=objectives.__getitem__, reverse=True)[:_BEAM_WIDTH]
+            leaders = sorted(level, key=objectives.__getitem__, reverse=True)[:width]
             if size > 2 and objectives[leaders[0]] <= best_objective:
                 break
             beam = {members: level[members] for members in leaders}
         return sorted(objectives.items(), key=lambda item: item[1], reverse=True)
 
     def _compute_objective(self, members: _Members, mix_terms: FloatArray) -> float:
-        sizes = self._sizes[list(members)]
-        errors = sizes @ self._proxy_errors[list(members)] / sizes.sum()
+        indices = list(members)
+        sizes, member_errors = self._sizes[indices], self._proxy_errors[indices]
+        if (is_missing := self._is_missing[indices]).any():
+            # A seller's loss from its missing classes ends as far as the others supply them.
+            missing_counts = is_missing.sum(axis=1)
+            supplied_counts = missing_counts - is_missing.all(axis=0).sum()
+            losses = np.minimum(member_errors[:, 0], 0)
+            member_errors[:, 0] -= losses * supplied_counts / (missing_counts + 1)
+        errors = sizes @ member_errors / sizes.sum()
         supported_gain, deliverable_gain = (
             self._builder.session.fusion.score_terms(mix_terms) + errors
         )
