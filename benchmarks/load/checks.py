@@ -6,9 +6,10 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Set
 from typing import Self
 
+from lattice_exchange.protocol import api_quotes
 from lattice_exchange.protocol.api import CatalogueEntry
 from lattice_exchange.protocol.api_payments import Payment
-from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT, Quote, QuoteRequest, Ranking
+from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, Ranking
 
 
 class AnswerChecker:
@@ -49,16 +50,8 @@ class AnswerChecker:
         sellers = ranking.sellers
         gains = [seller.predicted_gain for seller in sellers]
         reported_ids = [seller.seller_id for seller in (*sellers, *ranking.omitted)]
-        flags = [seller.is_approximate for seller in sellers]
         conditions = {
-            "too_few_exact": not any(flags[: None if seller_ids else DEFAULT_EXACT_COUNT]),
-            "approximate_before_exact": flags == sorted(flags),
-            "wrong_price": all(
-                x.price_cents is None
-                if x.is_approximate
-                else 0 <= x.price_cents <= x.list_price_cents
-                for x in sellers
-            ),
+            **_check_exact_entries(ranking, seller_ids),
             "wrong_owner": ranking.task_id == task_id,
             "wrong_order": gains == sorted(gains, reverse=True),
             "wrong_sellers": sorted(reported_ids) == sorted(seller_ids or self._current_ids),
@@ -121,3 +114,18 @@ class AnswerChecker:
             or self._offline_seller_ids.isdisjoint(request.seller_ids or ()),
         }
         return (kind for kind, is_met in conditions.items() if not is_met)
+
+
+def _check_exact_entries(ranking: Ranking, seller_ids: Iterable[str] | None) -> dict[str, bool]:
+    if not hasattr(api_quotes, "DEFAULT_EXACT_COUNT"):  # Up to 0.3.0, every entry is exact.
+        return {}
+    sellers = ranking.sellers
+    flags = [seller.is_approximate for seller in sellers]
+    return {
+        "too_few_exact": not any(flags[: None if seller_ids else api_quotes.DEFAULT_EXACT_COUNT]),
+        "approximate_before_exact": flags == sorted(flags),
+        "wrong_price": all(
+            x.price_cents is None if x.is_approximate else 0 <= x.price_cents <= x.list_price_cents
+            for x in sellers
+        ),
+    }
