@@ -11,6 +11,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The baseline](baseline.md)
 - [How a change reaches every node](change-propagation.md)
 - [Measuring and closing cheats](cheating.md)
+- [Measuring the cheats after the score model](cheats-remeasured.md)
 - [Routing around slow nodes](client-routing.md)
 - [Review of the clinic's node, the console and the changed tests](clinic-and-console-review.md)
 - [The corpus that judges the estimator](corpus.md)

@@ -12,6 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from benchmarks.cheating.seller_report import format_report
 from lattice_exchange.simulation.generation import MarketSpec
@@ -97,7 +98,12 @@ def write_trial(arguments: argparse.Namespace, family: str, seed: int) -> None:
         digest = hashlib.sha256(repr((spec, arguments.cheats)).encode()).hexdigest()
         evidence = load_or_compute(
             cache_directory / f"{family}-{seed}-{digest[:12]}.pickle",
-            lambda: simulate_trial_evidence(spec, cheats, real_row_count=real_row_count),
+            lambda: simulate_trial_evidence(
+                spec,
+                cheats,
+                real_row_count=real_row_count,
+                record_generator=np.random.default_rng([seed, 2]),
+            ),
         )
         trial = price_trial(evidence)
     else:

@@ -72,9 +72,17 @@ def draw_parties(spec: MarketSpec) -> tuple[int, Records, dict[str, Records], li
 
 
 def simulate_trial_evidence(
-    spec: MarketSpec, cheats: Sequence[Cheat], *, real_row_count: int
+    spec: MarketSpec,
+    cheats: Sequence[Cheat],
+    *,
+    real_row_count: int,
+    record_generator: np.random.Generator | None = None,
 ) -> TrialEvidence:
-    """Simulate the `cheats` that have a simulated node. The first bystander is their donor."""
+    """Simulate the `cheats` that have a simulated node. The first bystander is their donor.
+
+    `record_generator` draws the real records. Without it, they share a random stream with the
+    bystanders' pilots, and differ between versions whose pilots differ.
+    """
     generator = np.random.default_rng([spec.seed, 1])
     class_count, reference, tables, buyers = draw_parties(spec)
     context = build_market_context(reference, class_count)
@@ -88,7 +96,7 @@ def simulate_trial_evidence(
         }
 
     bystanders = release_evidence(tables)
-    records = draw_useful_records(spec, real_row_count, generator)
+    records = draw_useful_records(spec, real_row_count, record_generator or generator)
     resources = Resources(records, reference, INFLATION_FACTOR * real_row_count, generator)
 
     @functools.cache
