@@ -60,10 +60,39 @@ Together, these changes cost about 0.03 / 0.03 overall, and 0.15 to 0.2 on real 
 - Magnitudes that only add uncertainty left the score model, as did a weak baseline and the gap to the unadapted surrogate.
 - The loss to outliers of a class that only the buyer has came back. It, the quadratic classifier and constant reference features keep their hand-set factors.
 - Two priors entered the interval: a least lower distance for clipped tables and impure rare classes, and a factor for small validation sets.
+- Four tests failed under the final fit. Two factors were then **set by hand, without a refit**: a loss for confused appends, and double weight for the interval's terms of appends
+  and smaller scales. The gap to the free model now omits unlisted classes. The left-out figures predate these three changes. The next fit will absorb the factors, and needs more such cases instead.
+
+## Results and ablation
+
+Method 7 was fitted on most of these markets, and is shown with the earlier pilots. Method 8 left out their sources.
+
+| Markets | MAE of 7 | MAE of 8 | Coverage of 7 | Coverage of 8 |
+| --- | --- | --- | --- | --- |
+| 19 wide | 1.95 / 4.60 | 1.11 / 3.30 | 88 / 79 | 97 / 96 |
+| 27 real | 1.29 / 1.79 | 1.38 / 1.89 | 99 / 99 | 93 / 97 |
+
+| The score model in four folds, outside the `lean` layouts | MAE |
+| --- | --- |
+| Complete | 2.45 / 3.23 |
+| Without the Wasserstein distance and transport gain | 2.46 / 3.23 |
+| Without the scaling law | 2.45 / 3.22 |
+| With the teachers' score in place of each surrogate's that trains on the sketch's rows | 2.98 / 3.50 |
+
+On 696 / 775 requests that were valued both ways, no pilots gave 1.67 / 2.93 for 1.44 / 2.24. **The Wasserstein terms and the law add nothing measurable** beside the other terms.
+
+## Caps and cost
+
+Against method 7 on 11 markets with equal evidence, honest sellers' caps sum to 1.16 / 0.99 times as much. On four real and at most one synthetic market of 512 features, a final estimate of
+four screened sellers took 8 / 45 ms for 6 / 54, and screening a seller 9 / 11 ms for 7 / 8. These are medians of CPU time from one run on a loaded machine. **The estimate did not become cheaper**, except for MLP mixes.
+
+On two `dermatology` trials of `benchmarks.cheating.sellers`, no cheat earned more than under method 7, and three of the ratios to the limit rose by up to 0.02.
+The median honest price there fell from 150 to 100, and the honest twin's earnings from 48 to 44.
 
 ## Left open
 
 - MLP quotes on wide nonlinear families miss the floor. With many classes the teachers are far below the buyer's own model, and the evidence cannot tell a weak pilot from a different concept.
 - No real embedding of over 512 features was available. The fitted range ends at 1,536, so that intervals widen at 2,048.
-- A few of the largest and of the `lean` markets may still have had the earlier pilots' evidence in the final fit.
+- `hypercube-wide0`, `shells-wide0` and `manifolds-wide_tall0` had the earlier pilots' evidence in the final fit.
+- The fit had no MLP of over 256 hidden units. Add a `plain` market with label groups, such as `dermatology-plain`.
 - Where the cap binds, eight declared copies raised it by 3 to 6% in intermediate fits. Nothing in the model's form prevents that.

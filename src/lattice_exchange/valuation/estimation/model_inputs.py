@@ -25,6 +25,9 @@ _MAX_LEVERAGE = 1_000
 _MIN_PILOT_ROW_COUNT, _MIN_DISTANCE, _MIN_RELATIVE_TERM = 100, 1e-3, 0.1
 # The baseline's score gets the buyer's share of the rows to this power as its weight.
 _BASELINE_SHARE_EXPONENT = 4
+# The corpus has few cases of these defects, so the factors are priors that were set after the fit.
+# See journal/score-model.md.
+_CONFUSION_LOSS, _RARE_DEFECT_FACTOR = 0.3, 2.0
 # Every term is measured on the validation rows. On this many, that doubles its error's variance.
 _NOISY_VALIDATION_ROW_COUNT = 150
 # The share of the score that rows of a far larger scale, or only wrong positives, can cost.
@@ -68,7 +71,8 @@ def build_score_inputs(measurements: Measurements) -> ScoreInputs:
     terms = _build_gap_terms(measurements, gaps) | {x: magnitudes[x] for x in _BIAS_NAMES}
     # The free model stands for unlisted classes, and was really trained.
     listed_share = 1 - measurements.scores.unlisted_share
-    for name in (*_BIAS_NAMES, "law_gap", "noisy_gap", "very_noisy_gap", "memorizing_gap"):
+    noise_names = "law_gap", "noisy_gap", "very_noisy_gap", "memorizing_gap"
+    for name in (*_BIAS_NAMES, *noise_names, "free_gap"):
         terms[name] *= listed_share
     relative_gaps = {
         f"relative_{name}_gap": math.asinh(exposure * gap / spread / _MIN_RELATIVE_TERM)
@@ -76,6 +80,8 @@ def build_score_inputs(measurements: Measurements) -> ScoreInputs:
     }
     baseline_weight = compute_baseline_weight(measurements)
     unseen_change = measurements.nonlinear_gain + ignored_signal - measurements.outlier_loss
+    if measurements.kind == "mlp":
+        unseen_change -= _CONFUSION_LOSS * spread * measurements.sellers.confused_share
     gain = score + unseen_change - measurements.task.baseline_score
     return ScoreInputs(
         measurements.task.baseline_score + (1 - baseline_weight) * gain,
@@ -178,7 +184,7 @@ def _build_conflict_terms(
         "baseline_nonlinear_gain": max(others["baseline"] - max(others["free"], score), 0),
         "label_conflict": exposure * math.sqrt(conflict),
         "quadratic_above": sellers.loss_share * shortfall,
-        "smaller_scale_quadratic_above": sellers.variance_deficit * shortfall,
+        "smaller_scale_quadratic_above": _RARE_DEFECT_FACTOR * sellers.variance_deficit * shortfall,
         "unpiloted_quadratic_margin": sellers.unseen_share * quadratic.margin,
         "pooled_nonlinear_gain": nonlinear_gain * measurements.covariates.log_seller_count,
         "transport_gain": measurements.transport_gain,
@@ -243,7 +249,7 @@ def _build_evidence_terms(
         "saturated_rows": max_score * sellers.saturated_share * task.unclipped_share,
         "erased_rows": max_score * sellers.erased_share**2 * outdated_share,
         "unpiloted_erased_rows": max_score * sellers.erased_share**2 * covariates.unpiloted_share,
-        "appended_rows": spread * sellers.linear_untrained_share,
+        "appended_rows": _RARE_DEFECT_FACTOR * spread * sellers.linear_untrained_share,
         "appended_classes": (1 - score) * math.sqrt(sellers.mlp_untrained_share),
         "appended_random_labels": max_score * sellers.appended_error_share,
         "appended_confused_labels": 2 * max_score * sellers.confused_share,
