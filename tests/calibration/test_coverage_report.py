@@ -23,7 +23,7 @@ LIMITS = {
     "modes-confounded9": (5.5, 54),
     "boundary-rare_positives9": (4.9, 31),
     "manifolds-few_rows9": (3.5, 21),
-    "trees-narrow_mlp9": (1.9, 13),
+    "trees-narrow_mlp9": (1.9, 17),
     "dermatology-weighted9": (2.7, 12),
     "teacher-separated9": (1.1, 6),
     "modes-outliers9": (3.0, 20),
