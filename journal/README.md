@@ -96,3 +96,4 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Counting and selling the records that no sketch reads](stored-counts.md)
 - [Releasing the mixture from a seller's node](mixture-release.md)
 - [From image files to features](image-embedding.md)
+- [Review of uploads, solvers, searches and image embedding](buyer-review.md)
