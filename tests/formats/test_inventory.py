@@ -83,6 +83,7 @@ RAW_DECODER_COUNTS = {
     "seller.worker_main": 1,
     "simulation.truth_cache": 3,
     "valuation.estimation.constants": 1,
+    "valuation.simulation.constants": 1,
     # No version: temporary files that only their own process reads.
     "ledger.payment_verification": 2,
     "store.external_sort": 1,
