@@ -39,6 +39,9 @@ ChunkHashes = Annotated[
 ]
 FeatureType = Literal["float16", "float32"]
 Role = Literal["buyer", "seller", "operator"]
+KeyScope = Literal[
+    "read", "quote", "pay", "monitor", "administer", "transfer", "approve", "manage_keys"
+]
 ItemT = TypeVar("ItemT")
 
 

@@ -195,7 +195,7 @@ def test_route_refuses_every_other_role_and_unknown_keys(api, valid_bodies, name
 
     for caller in (None, "lxk_unknown"):
         assert get_error(api.send_request(route, caller, body)) == (401, "unauthenticated")
-    for role in set(api_routes.ANY_ROLE) - set(route.roles):
+    for role in set(api_routes.ANY_KEY.roles) - set(route.roles):
         assert get_error(api.send_request(route, role, body)) == (403, "forbidden")
 
 
