@@ -23,6 +23,7 @@ from lattice_exchange.exchange.gateway import consent_feed, liveness, rosters
 from lattice_exchange.exchange.gateway.gateway import Gateway
 from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.peer_cache import PeerCache
+from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.gateway.router import DIAL_INTERVAL_SECONDS, SellerRouter
@@ -190,6 +191,7 @@ class ExchangeNode:
         )
         self.tls_files = TlsFiles(config.ca_file, config.certificate_file, config.key_file)
         self.router = SellerRouter(store, self.presence, self.tls_files)
+        self.peer_transfers = PeerTransfers(self.router)
         self.peer_cache = PeerCache(self.presence, self.router, compute_code_fingerprint())
 
     def _build_training(self) -> None:

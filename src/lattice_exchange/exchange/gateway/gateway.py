@@ -424,6 +424,11 @@ class Gateway:
                 return await self.audit_locally(request)
             case relay_messages.CacheRequest(cache_version=self.presence.cache_version):
                 return relay_messages.CacheReply(await self.answer_cache_query(request.query))
+            case relay_messages.TransferRequest() if (
+                request.service in self.router.transfer_handlers
+            ):
+                handler = self.router.transfer_handlers[request.service]
+                return relay_messages.TransferReply(await handler(request.query, request.content))
             case relay_messages.RelayedRequest():
                 channel = self.router.get_session(request.seller_id).channel
                 return await send_request(

@@ -101,6 +101,7 @@ class Announcements(msgspec.Struct, frozen=True):
             connection which this node has recently closed. A new node has not seen that one.
         redialing_seller_ids: The sellers that have just left the node, and probably still run.
         has_recent_outage: Whether the node has just refused all sellers for lack of the store.
+        chunk_holder: Its node ID and failure domain, if it keeps copies of tasks' chunks.
     """
 
     refusals: dict[str, str] = {}
@@ -111,6 +112,7 @@ class Announcements(msgspec.Struct, frozen=True):
     outdated_reports: frozenset[tuple[str, int]] = frozenset()
     redialing_seller_ids: frozenset[str] = frozenset()
     has_recent_outage: bool = False
+    chunk_holder: tuple[str, str] | None = None
 
 
 class PresenceView:
@@ -125,6 +127,7 @@ class PresenceView:
             started. Until then, a seller's absence says nothing about it.
         cache_version: Identifies the code of the profiles that this node offers, once it has all.
         has_recent_outage: See `Announcements`.
+        chunk_holder: Likewise.
     """
 
     def __init__(self, node_id: str, gateway_url: str) -> None:
@@ -138,6 +141,7 @@ class PresenceView:
         self.is_initialized = False
         self.cache_version: str | None = None
         self.has_recent_outage = False
+        self.chunk_holder: tuple[str, str] | None = None
         self._policies: dict[str, tuple[Policy, ...]] = {}
         self._redialing_ids: TTLCache[str, None] = TTLCache(math.inf, GRACE_SECONDS)
         self._reports: dict[str, dict[str, Presence]] = {}  # By seller ID and process ID.
@@ -223,6 +227,7 @@ class PresenceView:
             frozenset(self._outdated_reports),
             frozenset(self._redialing_ids),
             self.has_recent_outage,
+            self.chunk_holder,
         )
 
     def set_announcements(self, process_id: str, announcements: Announcements) -> None:

@@ -58,8 +58,29 @@ class CacheReply(Message, frozen=True):
     content: bytes | None
 
 
+class TransferRequest(Message, frozen=True):
+    """Call the handler of `service` in `PeerTransfers`. Reply: `TransferReply`."""
+
+    service: str
+    query: bytes
+    content: bytes
+
+
+class TransferReply(Message, frozen=True):
+    """`content` is the handler's result."""
+
+    content: bytes | None
+
+
 _DECODER = msgspec.msgpack.Decoder(
-    AnyMessage | RelayedRequest | AuditRequest | AuditVerdict | CacheRequest | CacheReply
+    AnyMessage
+    | RelayedRequest
+    | AuditRequest
+    | AuditVerdict
+    | CacheRequest
+    | CacheReply
+    | TransferRequest
+    | TransferReply
 )
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import structlog
@@ -71,6 +72,7 @@ class SellerRouter:
         self._peer_channels: dict[str, asyncio.Future[Channel | None]] = {}
         self._peer_tasks: KeyedTasks[None] = KeyedTasks("peer connection")
         self.sessions: dict[str, SellerSession] = {}
+        self.transfer_handlers: dict[str, Callable[[bytes, bytes], Awaitable[bytes | None]]] = {}
 
     def find_remote_presence(self, seller_id: str) -> Presence | None:
         """Return the presence of `seller_id` if another node holds its connection."""
