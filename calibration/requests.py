@@ -8,12 +8,12 @@ from typing import get_args
 
 import numpy as np
 
-from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, SPLITS, CorpusMarket, Split
+from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket, Split
 from calibration.corpus.tasks import CorpusTask, Training, list_tasks
 from calibration.corpus.truth import (
-    METRICS,
     TrueScores,
     run_training,
+    select_scores,
 )
 from calibration.histories import History, HistoryKind, get_history
 from calibration.simulate import EvidenceLevel, MarketSimulation
@@ -190,7 +190,8 @@ class RequestBuilder:
             if training.buyer_share is not None:
                 mix = mix.reweight_sources(mix.row_counts, training.buyer_share)
             scores = self._get_true_scores(market, training, split)
-            true_scores = {x: (scores[x], baseline_scores[x]) for x in sessions}
+            scored = {x: session for x, session in sessions.items() if np.isfinite(scores[x])}
+            true_scores = {x: (scores[x], baseline_scores[x]) for x in scored}
             min_row_count = min(len(market.sellers[key].labels) for key in seller_ids)
             is_large = min_row_count >= LARGE_SELLER_ROW_COUNT
             key = RequestKey(
@@ -198,7 +199,7 @@ class RequestBuilder:
             )
             for stages in (SCREENING_STAGES, FINAL_STAGES):
                 classifiers = builder.build_classifiers(mix, stages[task.model.kind])
-                yield Request(key, sessions, mix, classifiers, true_scores)
+                yield Request(key, scored, mix, classifiers, true_scores)
 
     def _select_state(self, seller_id: str, state: EvidenceState) -> EvidenceState:
         is_unchanged = state == self._history_kind and seller_id != self._history_seller_id
@@ -215,12 +216,12 @@ class RequestBuilder:
         self, market: CorpusMarket, training: Training, split: Split
     ) -> dict[str, float]:
         if self._truth.has_scores(market, training):
-            return {x: self._truth.get_score(market, training, x, split) / 100 for x in METRICS}
-        row = self._simulation.get_or_compute(
-            f"truth-{training.compute_key(market)}", lambda: run_training(market, training)
-        )
-        scores = np.reshape(row, (len(SPLITS), -1))[SPLITS.index(split)] / 100
-        return dict(zip(METRICS, scores.tolist(), strict=True))
+            row = self._truth.get_row(market, training)
+        else:
+            row = self._simulation.get_or_compute(
+                f"truth-{training.compute_key(market)}", lambda: run_training(market, training)
+            )
+        return {metric: score / 100 for metric, score in select_scores(row, split).items()}
 
     def _build_profile(self, seller_id: str, state: EvidenceState) -> SellerProfile | None:
         """Return None if the seller's sketch lists no class."""

@@ -12,7 +12,9 @@ from lattice_exchange.simulation.ground_truth import LabelledRows, fit_models
 
 SCORES_PATH = Path(__file__).with_name("true_scores.csv")
 METRICS = ("accuracy", "balanced_accuracy", "auroc", "sensitivity")
-_COLUMNS = list(itertools.product(SPLITS, METRICS))
+# Only some trainings have these scores. They are NaN for the others.
+SPARSE_METRICS = ("partial_auroc", "average_precision")
+_COLUMNS = [*itertools.product(SPLITS, METRICS), *itertools.product(SPLITS, SPARSE_METRICS)]
 
 
 def run_training(market: CorpusMarket, training: Training) -> list[float]:
@@ -37,6 +39,12 @@ def run_training(market: CorpusMarket, training: Training) -> list[float]:
     return list(values.tolist())
 
 
+def select_scores(row: list[float], split: Split) -> dict[str, float]:
+    """Return each metric's score on `split` from one row of the score table."""
+    pairs = itertools.zip_longest(_COLUMNS, row, fillvalue=np.nan)
+    return {metric: score for (row_split, metric), score in pairs if row_split == split}
+
+
 def append_scores(path: Path, key: str, scores: list[float]) -> None:
     """Add the result of `run_training` to the table at `path`, creating it if necessary."""
     with path.open("a") as file:
@@ -58,11 +66,15 @@ class TrueScores:
         """Return whether `training` has been run."""
         return training.compute_key(market) in self._rows
 
+    def get_row(self, market: CorpusMarket, training: Training) -> list[float]:
+        """Return the result of `run_training`."""
+        return self._rows[training.compute_key(market)]
+
     def get_score(
         self, market: CorpusMarket, training: Training, metric: str, split: Split = "validation"
     ) -> float:
         """Return the score of `training`."""
-        return self._rows[training.compute_key(market)][_COLUMNS.index((split, metric))]
+        return select_scores(self.get_row(market, training), split)[metric]
 
     def get_gain(
         self,

@@ -154,4 +154,4 @@ def test_committed_scores_are_complete_and_match_a_new_training(tmp_path, name):
     assert all(scores.has_scores(market, each) for task in tasks for each in task.list_trainings())
     expected = [scores.get_score(market, training, x, split) for split in SPLITS for x in METRICS]
     # Another BLAS kernel stops L-BFGS at a slightly different point.
-    assert np.abs(np.subtract(measured, expected)).mean() < 0.3
+    assert np.abs(np.subtract(measured[: len(expected)], expected)).mean() < 0.3

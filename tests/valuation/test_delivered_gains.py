@@ -18,7 +18,8 @@ from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.models.network import apply_layers, compute_softmax
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
-from lattice_exchange.protocol.specs import Metric, ModelSpec, OperatingPoint
+from lattice_exchange.protocol.specs import DETECTION_METRICS, Metric, ModelSpec, OperatingPoint
+from lattice_exchange.simulation.ground_truth import score_probabilities
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.types import CurrentModel, TaskData
 from testing.in_process_market import GaussianClasses, InProcessMarket
@@ -76,6 +77,11 @@ def measure_score(metric, probabilities, labels, rows):
     if metric == "sensitivity":
         threshold = np.quantile(probabilities[labels != 1, 1], 0.9, method="inverted_cdf")
         return 100 * np.mean(probabilities[rows & (labels == 1), 1] > threshold)
+    if metric in DETECTION_METRICS:
+        scores = score_probabilities(
+            probabilities[rows], np.arange(4), labels[rows], OperatingPoint(1)
+        )
+        return scores.get_score(metric)
     if metric == "auroc":
         return 100 * metrics.roc_auc_score(labels[rows], probabilities[rows], multi_class="ovr")
     return 100 * getattr(metrics, f"{metric}_score")(

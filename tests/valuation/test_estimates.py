@@ -2,15 +2,15 @@
 
 import dataclasses
 import functools
-from typing import get_args
 
 import msgspec
 import numpy as np
 import pytest
 
+from calibration.corpus.truth import METRICS, SPARSE_METRICS
 from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.protocol.specs import Metric, ModelSpec, OperatingPoint
+from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import fit_models
 from lattice_exchange.simulation.tables import build_table
@@ -101,11 +101,12 @@ def get_half_width(estimate):
     return np.ptp(estimate.gain_interval) / 2
 
 
-def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market):
+@pytest.mark.parametrize(("metrics", "max_width"), [(METRICS, 9), (SPARSE_METRICS, 12)])
+def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market, metrics, max_width):
     errors, misses, half_widths, is_large = [], [], [], []
     for name in TASKS:
         for seller_id in TABLES:
-            for metric in get_args(Metric):
+            for metric in metrics:
                 estimate = estimate_seller(get_task(name), market.profiles[seller_id], metric)
                 true_gain = measure_true_gain(name, seller_id, metric)
                 errors.append(abs(estimate.predicted_gain - true_gain))
@@ -117,7 +118,7 @@ def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market):
     assert max(misses) < 0.5
     assert np.mean(errors) < 1.5
     assert np.mean(errors, where=is_large) < 1.5
-    assert 2 * np.mean(half_widths) <= 6 * 1.5
+    assert 2 * np.mean(half_widths) <= max_width
 
 
 def test_full_width_pilots_recover_the_gain_that_the_projection_hides(market):

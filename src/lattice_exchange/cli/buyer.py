@@ -131,7 +131,7 @@ def create_task(
         typer.Option("--label-group", help="GROUP=CLASS,CLASS or GROUP=* for the rest. Repeat it."),
     ] = None,
     metric: Metric = "accuracy",
-    positive_label: Annotated[str | None, typer.Option(help="What sensitivity detects.")] = None,
+    positive_label: Annotated[str | None, typer.Option(help="The label to detect.")] = None,
     specificity: Annotated[float | None, typer.Option(help="For sensitivity, such as 0.9.")] = None,
     current_scores: Annotated[
         Path | None,

@@ -97,7 +97,8 @@ class Client(AccountHolderClient):
             excluded_columns: Numeric columns that are not features, such as an age.
             label_groups: The labels to predict, each with the schema's classes that it stands
                 for: `{"malignant": ["melanoma", "bcc"], "benign": "*"}`. `*` is all other classes.
-            positive_label: For the metric `sensitivity`, the label to detect.
+            positive_label: The label to detect, for the metrics `sensitivity`, `partial_auroc`
+                and `average_precision`.
             specificity: For that metric, the share of the other rows to reject, such as 0.9.
             current_scores: The model that you have now, as a fitted estimator or as its predictions
                 for the validation rows: an array, columns by label, or a CSV or NPY file. Defaults

@@ -9,7 +9,12 @@ import numpy as np
 from lattice_exchange.models.compilation import MutableVector, Vector, compile_kernel, pack_floats
 from lattice_exchange.models.kernels import find_top_classes
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
-from lattice_exchange.protocol.specs import Metric, OperatingPoint
+from lattice_exchange.protocol.specs import (
+    DETECTION_METRICS,
+    PARTIAL_AUROC_SENSITIVITY,
+    Metric,
+    OperatingPoint,
+)
 
 
 @dataclass(frozen=True)
@@ -24,7 +29,8 @@ class Scorer:
         labels: Class indices in increasing order.
         class_slices: The rows of each class that occurs.
         row_weights: Each row's share of the metric; they sum to 1.
-        operating_point: Where sensitivity is measured. Its negative rows have no weight.
+        operating_point: Where sensitivity is measured.
+        positive_class: That of a detection metric. The other classes' rows have no weight.
     """
 
     metric: Metric
@@ -32,6 +38,7 @@ class Scorer:
     class_slices: dict[int, slice]
     row_weights: FloatArray
     operating_point: OperatingPoint | None = None
+    positive_class: int | None = None
 
     @classmethod
     def from_sorted_labels(
@@ -40,20 +47,22 @@ class Scorer:
         """Build a scorer for `labels`, which must be in increasing order."""
         if np.any(labels[1:] < labels[:-1]):
             raise ValueError("labels must be in increasing order")
-        if metric != "sensitivity":
-            operating_point = None
-        elif operating_point is None:
-            raise ValueError("the metric 'sensitivity' needs an operating_point")
+        positive_class = None
+        if metric in DETECTION_METRICS:
+            if operating_point is None:
+                raise ValueError(f"the metric {metric!r} needs an operating_point")
+            positive_class = operating_point.positive_class
         classes, starts, counts = np.unique(labels, return_index=True, return_counts=True)
         class_slices = {
             int(label): slice(int(start), int(start + count))
             for label, start, count in zip(classes, starts, counts, strict=True)
         }
         weights = np.ones(len(labels)) if metric == "accuracy" else np.repeat(1 / counts, counts)
-        if operating_point is not None:
-            weights *= labels == operating_point.positive_class
+        if positive_class is not None:
+            weights *= labels == positive_class
         row_weights = (weights / weights.sum()).astype(np.float32)
-        return cls(metric, labels, class_slices, row_weights, operating_point)
+        point = operating_point if metric == "sensitivity" else None
+        return cls(metric, labels, class_slices, row_weights, point, positive_class)
 
     def compute_score(self, likelihoods: FloatArray, *, is_normalized: bool = False) -> float:
         """Return the metric. AUROC is the mean of the one-against-rest areas."""
@@ -61,11 +70,16 @@ class Scorer:
         return 100 * float(values @ self.row_weights)
 
     def score_rows(self, likelihoods: FloatArray, *, is_normalized: bool = False) -> FloatArray:
-        """Return each row's value in [0, 1]; their mean under `row_weights` is the metric."""
-        if (point := self.operating_point) is not None:
-            label = point.positive_class
+        """Return a value for each row; their mean under `row_weights` is the metric.
+
+        They are in [0, 1], except for `partial_auroc` and `average_precision`. Those are no means
+        over rows, so a value is the metric plus the row's influence on it.
+        """
+        if (label := self.positive_class) is not None:
             scores = likelihoods[label] if is_normalized else _compute_odds(likelihoods, label)
-            return self._find_detected_rows(scores, point).astype(np.float32)
+            if self.operating_point is not None:
+                return self._find_detected_rows(scores, self.operating_point).astype(np.float32)
+            return self._score_positive_rows(scores, self.class_slices[label])
         if self.metric != "auroc":
             return self.find_correct_rows(likelihoods).astype(np.float32)
         probabilities = pack_floats(likelihoods / (1 if is_normalized else likelihoods.sum(axis=0)))
@@ -84,6 +98,15 @@ class Scorer:
         """
         return np.asarray(find_top_classes(pack_floats(likelihoods)) == self.labels)
 
+    def _score_positive_rows(self, scores: FloatArray, rows: slice) -> FloatArray:
+        order = rows.start + np.argsort(scores[rows], kind="stable")
+        compute_values = (
+            _compute_area_values if self.metric == "partial_auroc" else _compute_precisions
+        )
+        values = np.zeros(len(scores), np.float32)
+        values[order] = compute_values(scores[order], np.sort(np.delete(scores, rows)))
+        return values
+
     def _find_detected_rows(self, scores: FloatArray, point: OperatingPoint) -> BoolArray:
         """Return whether each row is a true positive at the threshold of `point`."""
         is_positive = self.labels == point.positive_class
@@ -96,6 +119,30 @@ def _compute_odds(likelihoods: FloatArray, label: int) -> FloatArray:
     """Odds keep the order of confident rows, whose float32 probabilities all round to 1."""
     others = np.delete(likelihoods, label, axis=0).sum(axis=0, dtype=np.float64)
     return np.asarray(likelihoods[label] / np.maximum(others, 1e-100))
+
+
+def _compute_area_values(positives: FloatArray, negatives: FloatArray) -> FloatArray:
+    """Return the positive rows' values of `partial_auroc`. Both arrays are sorted scores."""
+    lower, upper = (np.searchsorted(negatives, positives, x) for x in ("left", "right"))
+    first, last = (np.searchsorted(positives, positives, x) for x in ("left", "right"))
+    # Each positive row is one segment of the ROC curve, which is diagonal where scores are tied.
+    ranks, slopes = np.arange(len(positives)), (upper - lower) / (last - first) / len(negatives)
+    specificities = lower / len(negatives) + (ranks - first) * slopes
+    tail_share = 1 - PARTIAL_AUROC_SENSITIVITY
+    heights = np.clip(tail_share * len(positives) - ranks, 0, 1)
+    boundary = specificities[np.count_nonzero(heights) - 1]
+    deficits = heights * (boundary - specificities - slopes * heights / 2)
+    return np.asarray(boundary - deficits / tail_share)
+
+
+def _compute_precisions(positives: FloatArray, negatives: FloatArray) -> FloatArray:
+    """Return the positive rows' values of `average_precision`. Both arrays are sorted scores."""
+    true_counts = len(positives) - np.searchsorted(positives, positives)
+    false_counts = len(negatives) - np.searchsorted(negatives, positives)
+    totals = true_counts + false_counts
+    # A positive row also raises the precision at each lower threshold.
+    influences = np.cumsum(false_counts / totals**2)
+    return np.asarray(true_counts / totals + influences - influences.mean())
 
 
 @compile_kernel

@@ -63,7 +63,7 @@ class CurrentScores(RequestBody, frozen=True):
 
     Attributes:
         labels: The label of each column. A label without a column has the probability 0.
-        probabilities: Little-endian float64 values in row-major order, which AUROC and sensitivity
+        probabilities: Little-endian float64 values in row-major order, which ranking metrics
             require. Each column ranks the rows as it is given.
         predictions: Each row's index in `labels`. Defaults to its first largest probability.
     """
@@ -79,7 +79,7 @@ class TaskRequest(RequestBody, frozen=True):
     Attributes:
         label_groups: The task's labels, each with the schema's classes that it stands for. `*`
             stands for all unlisted classes. A row's label may be a group or a class.
-        positive_label: For the metric `sensitivity`, the label to detect.
+        positive_label: For one of `DETECTION_METRICS`, the label to detect.
         specificity: For that metric, the share of the other rows that must be rejected.
         current_scores: They give a quote's `current_score`, and have no effect on its price.
     """

@@ -23,7 +23,7 @@ _WITHHELD_CAUSES: dict[WithheldReason, str] = {
     "few_positive_rows": "{count} positive validation rows, {min_count} are required",
     "repeated_rows": "{count} validation rows without near copies, {min_count} are required",
     "too_many_groups": f"not among the {MAX_REPORTED_GROUP_COUNT} largest subgroups",
-    "single_class": "AUROC needs rows of 2 classes",
+    "single_class": "the metric needs rows of 2 classes",
 }
 
 
@@ -37,7 +37,7 @@ class Figure(NamedTuple):
 
 def list_main_figures(quote: Quote) -> list[Figure]:
     """Return the three scores and the price."""
-    metric = "AUROC" if quote.metric == "auroc" else quote.metric.replace("_", " ")
+    metric = quote.metric.replace("_", " ").replace("auroc", "AUROC")
     origin = (
         "from its own predictions" if quote.has_current_scores else "as trained on your rows alone"
     )

@@ -12,13 +12,19 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ModelKind = Literal["logistic_regression", "mlp", "gradient_boosting"]
 EstimateKind = Literal["fast", "simulated"]
-Metric = Literal["accuracy", "balanced_accuracy", "auroc", "sensitivity"]
+Metric = Literal[
+    "accuracy", "balanced_accuracy", "auroc", "sensitivity", "partial_auroc", "average_precision"
+]
 ClassWeight = Literal["balanced"]
 Weighting = Literal["pooled", "optimized"]
 ValidationDefect = Literal["few_rows", "noisy_labels", "easy_rows"]
 
+# These rank one positive class against all others.
+DETECTION_METRICS: tuple[Metric, ...] = ("sensitivity", "partial_auroc", "average_precision")
 # These need a score for each class, and the others only the predicted class.
-RANKING_METRICS: tuple[Metric, ...] = ("auroc", "sensitivity")
+RANKING_METRICS: tuple[Metric, ...] = ("auroc", *DETECTION_METRICS)
+# `partial_auroc` is the share of the area above this sensitivity that is under the ROC curve.
+PARTIAL_AUROC_SENSITIVITY = 0.8
 MIN_HIDDEN_UNITS = 16
 MAX_HIDDEN_UNITS = 1_024
 MAX_HIDDEN_LAYER_COUNT = 3
@@ -143,7 +149,8 @@ class OperatingPoint(msgspec.Struct, frozen=True):
     """Where sensitivity is measured on the ROC curve of `positive_class` against all others.
 
     The threshold is the lowest one that rejects at least `specificity` of the negative rows.
+    The other `DETECTION_METRICS` read only `positive_class`.
     """
 
     positive_class: int
-    specificity: float
+    specificity: float = 0.9

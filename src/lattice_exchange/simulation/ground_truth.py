@@ -13,13 +13,13 @@ import numpy as np
 from sklearn.ensemble import HistGradientBoostingClassifier
 from sklearn.exceptions import ConvergenceWarning
 from sklearn.linear_model import LogisticRegression
-from sklearn.metrics import roc_auc_score, roc_curve
+from sklearn.metrics import average_precision_score, roc_auc_score, roc_curve
 from sklearn.neural_network import MLPClassifier
 from sklearn.preprocessing import StandardScaler
 from sklearn.utils.class_weight import compute_class_weight
 
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.specs import Metric, ModelSpec, OperatingPoint
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.protocol.specs import DETECTION_METRICS, Metric, ModelSpec, OperatingPoint
 
 LabelledRows = tuple[FloatArray, IntArray]
 """Original features of shape (row_count, input_width), and class indices."""
@@ -42,6 +42,8 @@ class Scores(msgspec.Struct, frozen=True):
         auroc: Mean one-against-rest area under the ROC curve.
         class_recalls: Recall by class index.
         sensitivity: Recall at the operating point, if one was given.
+        partial_auroc: For its positive class, the share of the area above 80% sensitivity.
+        average_precision: For its positive class.
     """
 
     accuracy: float
@@ -49,6 +51,8 @@ class Scores(msgspec.Struct, frozen=True):
     auroc: float
     class_recalls: dict[int, float]
     sensitivity: float | None = None
+    partial_auroc: float | None = None
+    average_precision: float | None = None
 
     def get_score(self, metric: Metric) -> float:
         """Return the score named `metric`."""
@@ -219,27 +223,39 @@ def score_probabilities(
     predictions = classes[probabilities.argmax(axis=1)]
     recalls = {}
     areas = []
-    sensitivity = None
+    detection_scores = {}
     for label in np.unique(labels):
         is_positive = labels == label
         recalls[int(label)] = 100 * float(np.mean(predictions[is_positive] == label))
         values = probabilities[:, classes == label].sum(axis=1)
         areas.append(roc_auc_score(is_positive, values))
         if operating_point is not None and label == operating_point.positive_class:
-            false_rates, true_rates, _ = roc_curve(is_positive, values, drop_intermediate=False)
-            is_specific = 1 - false_rates >= operating_point.specificity - 1e-12
-            sensitivity = 100 * float(true_rates[is_specific].max())
+            detection_scores = _score_detection(is_positive, values, operating_point.specificity)
     return Scores(
         accuracy=100 * float(np.mean(predictions == labels)),
         balanced_accuracy=float(np.mean(list(recalls.values()))),
         auroc=100 * float(np.mean(areas)),
         class_recalls=recalls,
-        sensitivity=sensitivity,
+        **detection_scores,
     )
 
 
+def _score_detection(
+    is_positive: BoolArray, values: FloatArray, specificity: float
+) -> dict[str, float]:
+    false_rates, true_rates, _ = roc_curve(is_positive, values, drop_intermediate=False)
+    # With the classes swapped, the area above 80% sensitivity is that under 20% false positives.
+    # scikit-learn maps that area's range of 0.02 to 0.2 onto 0.5 to 1.
+    standardized_area = roc_auc_score(~is_positive, -values, max_fpr=0.2)
+    return {
+        "sensitivity": 100 * float(true_rates[1 - false_rates >= specificity - 1e-12].max()),
+        "partial_auroc": 100 * float(np.clip(0.1 + 1.8 * (standardized_area - 0.5), 0, 1)),
+        "average_precision": 100 * float(average_precision_score(is_positive, values)),
+    }
+
+
 def _average_scores(scores: Sequence[Scores]) -> Scores:
-    sensitivities = [score.sensitivity for score in scores if score.sensitivity is not None]
+    metrics = () if scores[0].sensitivity is None else DETECTION_METRICS
     return Scores(
         accuracy=float(np.mean([score.accuracy for score in scores])),
         balanced_accuracy=float(np.mean([score.balanced_accuracy for score in scores])),
@@ -248,5 +264,5 @@ def _average_scores(scores: Sequence[Scores]) -> Scores:
             label: float(np.mean([score.class_recalls[label] for score in scores]))
             for label in scores[0].class_recalls
         },
-        sensitivity=float(np.mean(sensitivities)) if sensitivities else None,
+        **{x: float(np.mean([score.get_score(x) for score in scores])) for x in metrics},
     )

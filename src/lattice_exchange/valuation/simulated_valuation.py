@@ -126,8 +126,8 @@ class SimulatedValuator:
 
     def _add_prediction(self, valuation: Valuation, estimate: Estimate) -> Valuation:
         breakdown = self.valuator.breakdown
-        scores = np.mean([*map(breakdown.scorer.compute_scores, self._baseline_probabilities)], 0)
-        breakdown = replace(breakdown, baseline_scores=scores)
+        means = np.mean([*map(breakdown.scorer.compute_row_means, self._baseline_probabilities)], 0)
+        breakdown = replace(breakdown, baseline_row_means=means)
         class_gains, group_gains = breakdown.compute_pooled_gains(estimate)
         return replace(
             valuation,

@@ -16,7 +16,12 @@ from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.chunks import ChunkReader
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec, OperatingPoint
+from lattice_exchange.protocol.specs import (
+    DETECTION_METRICS,
+    BoostingSpec,
+    ModelSpec,
+    OperatingPoint,
+)
 from lattice_exchange.valuation.types import TaskData
 
 MAX_GROUP_COUNT = 64
@@ -113,14 +118,18 @@ def _validate_boosting_size(data: TaskData, boosting: BoostingSpec, class_count:
 def _decode_operating_point(
     request: TaskRequest, label_names: Sequence[str], validation_labels: IntArray
 ) -> OperatingPoint | None:
-    for name in ("positive_label", "specificity"):
-        if (getattr(request, name) is None) == (request.metric == "sensitivity"):
+    for name, metrics in {
+        "positive_label": DETECTION_METRICS,
+        "specificity": ("sensitivity",),
+    }.items():
+        if (getattr(request, name) is None) == (request.metric in metrics):
+            expected = " or ".join(map(repr, metrics))
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST,
-                f"{name} must be set if and only if metric is 'sensitivity', got "
+                f"{name} must be set if and only if metric is {expected}, got "
                 f"{name}={getattr(request, name)!r} and metric={request.metric!r}",
             )
-    if request.specificity is None:
+    if request.positive_label is None:
         return None
     keys = list(map(normalize_label, label_names))
     if (key := normalize_label(request.positive_label)) not in keys:
@@ -134,8 +143,10 @@ def _decode_operating_point(
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"validation has {counts[1]} rows with positive_label and {counts[0]} others; "
-            f"sensitivity needs at least {MIN_OUTCOME_ROW_COUNT} of each",
+            f"{request.metric} needs at least {MIN_OUTCOME_ROW_COUNT} of each",
         )
+    if request.specificity is None:
+        return OperatingPoint(keys.index(key))
     return OperatingPoint(keys.index(key), request.specificity)
 
 

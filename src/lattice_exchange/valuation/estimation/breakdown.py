@@ -30,6 +30,8 @@ _NORMAL_QUANTILE = 1.645
 _ERROR_CORRELATION = 0.3
 # The variance of a row's rank, over that of a proportion with the same mean (Hanley, McNeil, 1982).
 _RANK_VARIANCE_RATIO = 0.3
+# The same for a partial AUROC, which the lowest fifth of the positive rows decides.
+_TAIL_VARIANCE_RATIO = 2.0
 
 DeliveredGains = tuple[dict[int, DeliveredGain], dict[int, DeliveredGain]]
 """By class index, and by subgroup index."""
@@ -40,15 +42,17 @@ class Breakdown:
     """What the gains of all models on one task share. An array has a value for each subset.
 
     Attributes:
+        baseline_row_means: The baseline's values in the form that an `Estimate` predicts: a
+            subgroup's rows are ranked among all validation rows.
         current_score: The metric of the task's `current_model`, if it has one.
-        current_scores: Those of the same predictions, or else `baseline_scores`.
+        current_scores: Those of the same predictions, or else the baseline's.
         effective_row_counts: A proportion of this many rows varies as much as the difference
             between the subset's score on the validation rows and on new rows.
         variance_factor: That of `compute_variance_factor`.
     """
 
     scorer: SubsetScorer
-    baseline_scores: FloatArray
+    baseline_row_means: FloatArray
     current_score: float | None
     current_scores: FloatArray
     effective_row_counts: FloatArray
@@ -60,11 +64,12 @@ class Breakdown:
         scorer = SubsetScorer.from_rows(
             task.scorer, task.class_count, task.validation_groups, is_distinct
         )
-        baseline = np.mean([*map(scorer.compute_scores, task.baseline_probabilities)], axis=0)
+        row_means = np.mean([*map(scorer.compute_row_means, task.baseline_probabilities)], axis=0)
         variance_factor = compute_variance_factor(task)
         row_counts = _compute_effective_row_counts(scorer) / variance_factor
         if (current := task.current_model) is None:
-            return cls(scorer, baseline, None, baseline, row_counts, variance_factor)
+            baseline = np.mean([*map(scorer.compute_scores, task.baseline_probabilities)], axis=0)
+            return cls(scorer, row_means, None, baseline, row_counts, variance_factor)
         one_hot = np.eye(task.class_count, dtype=np.float32)[:, current.predictions]
         values = current.scores.T if task.scorer.metric in RANKING_METRICS else one_hot
         score = task.scorer.compute_score(values, is_normalized=True)
@@ -73,12 +78,12 @@ class Breakdown:
             scorer.compute_scores(values, is_normalized=True),
             scorer.compute_scores(one_hot),
         )
-        return cls(scorer, baseline, score, subset_scores, row_counts, variance_factor)
+        return cls(scorer, row_means, score, subset_scores, row_counts, variance_factor)
 
     def compute_pooled_gains(self, estimate: Estimate) -> tuple[dict[int, float], dict[int, float]]:
         """Return the gains of pooled training over the baseline, by class and by subgroup."""
         scores = self.scorer.average_rows(estimate.row_accuracies, estimate.row_values)
-        gains = _list_whole_points(scores - self.baseline_scores)
+        gains = _list_whole_points(scores - self.baseline_row_means)
         return split_by_kind(zip(self.scorer.subsets, gains, strict=True))
 
     def measure_gains(self, logits: FloatArray, expected_loss: float = 0.0) -> FloatArray:
@@ -152,6 +157,8 @@ def _compute_effective_row_counts(subset_scorer: SubsetScorer) -> FloatArray:
         variance = float(scorer.row_weights @ scorer.row_weights)
         if scorer.metric == "auroc":  # A row also moves the ranks of the other classes' rows.
             variance *= _RANK_VARIANCE_RATIO / (1 - 1 / len(scorer.class_slices)) ** 2
+        elif scorer.metric == "partial_auroc":
+            variance *= _TAIL_VARIANCE_RATIO
         variances.append(variance)
     return np.asarray(1 / np.array(variances))
 

@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from lattice_exchange.protocol.specs import RANKING_METRICS
+from lattice_exchange.protocol.specs import DETECTION_METRICS, RANKING_METRICS
 from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES
 from lattice_exchange.valuation.estimation.covariates import compute_log_odds
 from lattice_exchange.valuation.estimation.error_model import ErrorInputs
@@ -285,5 +285,5 @@ def _build_covariates(measurements: Measurements, score: float) -> dict[str, flo
         "has_mlp_surrogate": stage == "mlp",
         "is_balanced_accuracy": metric == "balanced_accuracy",
         "is_auroc": metric == "auroc",
-        "is_sensitivity": metric == "sensitivity",
+        "is_sensitivity": metric in DETECTION_METRICS,
     }

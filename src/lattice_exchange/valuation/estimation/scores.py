@@ -19,7 +19,6 @@ from lattice_exchange.models.kernels import compute_exp, compute_sum
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import RANKING_METRICS as RANKING_METRICS
-from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import (
     BASELINE,
     FREE,
@@ -31,8 +30,6 @@ from lattice_exchange.valuation.estimation.classifiers import (
 )
 from lattice_exchange.valuation.estimation.covariates import MixDescription
 
-# The value of a row whose class gets the probability 0 everywhere.
-ABSENT_CLASS_VALUES: dict[Metric, float] = {"auroc": 0.5, "sensitivity": 0.0}
 _TRUE_SEED_COUNT = 3
 _BIN_COUNT = 2_048
 _BASELINE_BLEND_SHARE, _CANCELLED_WEIGHT_EXPONENT = 0.3, 0.5
@@ -88,7 +85,7 @@ def score_classifiers(
     models, presence = classifiers.log_probabilities | variants, classes.presence[labels]
     if scorer.metric in RANKING_METRICS:
         values = np.array([_score_ranking(scorer, model) for model in models.values()])
-        absent_value, pooled_counts = ABSENT_CLASS_VALUES[scorer.metric], classifiers.counts.pooled
+        absent_value, pooled_counts = get_absent_class_value(scorer), classifiers.counts.pooled
         _blend_unlisted_values(values, labels, pooled_counts, classes.unlisted_share, absent_value)
     else:
         voter_outcomes = outcomes[: len(classifiers.log_probabilities)]
@@ -111,6 +108,13 @@ def score_classifiers(
         *_average_classes(labels, weights, *classes),
     )
     return summary, RowPredictions(values[SURROGATE], (noisy + presence * outcomes[SURROGATE]) / 2)
+
+
+def get_absent_class_value(scorer: Scorer) -> float:
+    """Return the value of a row whose class gets the probability 0 everywhere."""
+    if scorer.metric == "average_precision":
+        return np.count_nonzero(scorer.row_weights) / len(scorer.labels)
+    return {"auroc": 0.5, "partial_auroc": 0.1}.get(scorer.metric, 0.0)
 
 
 def _build_variants(classifiers: Classifiers, unadapted: FloatArray) -> dict[str, FloatArray]:

@@ -40,6 +40,8 @@ _OUTPUTS_PER_PRODUCT = 256
 _PRIOR_ROW_COUNT = 20
 # A row's accuracy is smoothed to the probability of its label under logits of this many times.
 _ACCURACY_SHARPNESS = 3.0
+# A row's rank to this power approximates its value. Precision depends on the highest ranks.
+_RANK_EXPONENTS = {"auroc": 1.0, "partial_auroc": 1.0, "average_precision": 7.0}
 
 
 class SellerFeatures(NamedTuple):
@@ -141,7 +143,7 @@ class FeatureBuilder:
             log_priors[POOLED_SCORE] = np.log1p(counts + buyer_counts)
             log_priors[AVERAGED_SCORE] = np.log(shares + buyer_counts / buyer_counts.sum() + 1e-4)
         log_priors[FUSED_SCORE] = self._session.fusion.ensemble.decision_offsets.T
-        rank_exponent = float(task.scorer.metric == "auroc")
+        rank_exponent = _RANK_EXPONENTS.get(task.scorer.metric, 0.0)
         if (point := task.scorer.operating_point) is not None:
             rank_exponent = math.log(0.5) / math.log(point.specificity)
         return _score_teachers(

@@ -95,7 +95,7 @@ def _estimate_standard_error(scorer: Scorer, differences: FloatArray, class_coun
         / ((len(values) - 1 + _PRIOR_ROW_COUNT) * len(values))
         for values in groups
     )
-    if scorer.metric == "sensitivity":
+    if scorer.positive_class is not None:
         return 100 * math.sqrt(variance)
     variance += (
         class_count - len(groups)

@@ -1,12 +1,11 @@
 """What predicts the error of a simulated score."""
 
 import math
-from typing import NamedTuple, get_args
+from typing import NamedTuple
 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.error_model import ErrorInputs
 from lattice_exchange.valuation.estimation.model_inputs import ScoreInputs
 from lattice_exchange.valuation.market.mix import Mix
@@ -132,7 +131,12 @@ def _measure_evidence_shares(task: PreparedTask, mix: Mix) -> dict[str, float]:
 def _describe_task(task: PreparedTask, mix: Mix) -> dict[str, float]:
     """Sizes saturate: real training handles them, so they need no extrapolation."""
     row_count = mix.seller_row_count + mix.buyer_row_count
-    return {f"is_{x}": float(task.scorer.metric == x) for x in get_args(Metric)} | {
+    return {
+        **{
+            f"is_{x}": float(task.scorer.metric == x)
+            for x in ("accuracy", "balanced_accuracy", "auroc")
+        },
+        "is_sensitivity": float(task.scorer.positive_class is not None),
         "is_mlp": float(task.model.kind == "mlp"),
         "is_balanced": float(task.model.class_weight is not None),
         "is_projected": float(task.validation_residuals.width > 0),

@@ -18,6 +18,7 @@ from lattice_exchange.protocol.api_quotes import (
     WithheldReason,
 )
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.protocol.specs import RANKING_METRICS, OperatingPoint
 
 ValueT = TypeVar("ValueT")
 
@@ -60,8 +61,11 @@ class SubsetScorer:
             items += _iterate_groups(scorer, groups, is_distinct)
         subsets = [subset for subset, reason in items if reason is None]
         metric = "accuracy" if scorer.metric == "sensitivity" else scorer.metric
+        point = None if scorer.positive_class is None else OperatingPoint(scorer.positive_class)
         scorers = [
-            Scorer.from_sorted_labels(scorer.labels[x.rows], metric if x.is_group else "accuracy")
+            Scorer.from_sorted_labels(
+                scorer.labels[x.rows], metric if x.is_group else "accuracy", point
+            )
             for x in subsets
         ]
         return cls(scorer, subsets, scorers, [(x, reason) for x, reason in items if reason])
@@ -74,17 +78,23 @@ class SubsetScorer:
     def compute_scores(self, likelihoods: FloatArray, *, is_normalized: bool = False) -> FloatArray:
         """Return a model's score on each subset, in points. See `Scorer` for `likelihoods`.
 
-        A subgroup's sensitivity is at the threshold of the whole set. Its AUROC is its rows' own.
+        A subgroup's sensitivity is at the threshold of the whole set. Other ranking metrics
+        compare only its own rows.
         """
         values = is_correct = self.scorer.find_correct_rows(likelihoods).astype(np.float32)
         if self.scorer.metric == "sensitivity" and self.has_groups:
             values = self.scorer.score_rows(likelihoods, is_normalized=is_normalized)
         scores = self.average_rows(is_correct, values)
         for index, scorer in enumerate(self.scorers):
-            if scorer.metric == "auroc":
+            if scorer.metric in RANKING_METRICS:
                 columns = likelihoods[:, self.subsets[index].rows]
                 scores[index] = scorer.compute_score(columns, is_normalized=is_normalized)
         return scores
+
+    def compute_row_means(self, likelihoods: FloatArray) -> FloatArray:
+        """Return `average_rows` of a model's values, for which all validation rows are ranked."""
+        is_correct = self.scorer.find_correct_rows(likelihoods).astype(np.float32)
+        return self.average_rows(is_correct, self.scorer.score_rows(likelihoods))
 
     def average_rows(self, class_values: FloatArray, group_values: FloatArray) -> FloatArray:
         """Return each subset's weighted mean, in points, of values for all validation rows."""
@@ -111,28 +121,34 @@ def _iterate_classes(
     for label in range(class_count):
         members = np.flatnonzero(scorer.labels == label)
         subset = Subset(False, label, members[is_distinct[members]])
-        yield subset, _check_row_count(subset, len(members), MIN_CLASS_ROW_COUNT)
+        yield subset, _check_row_count(len(subset.rows), len(members), MIN_CLASS_ROW_COUNT)
 
 
 def _iterate_groups(
     scorer: Scorer, groups: IntArray, is_distinct: BoolArray
 ) -> Iterator[tuple[Subset, WithheldReason | None]]:
     has_weight = scorer.row_weights > 0
+    is_scored = has_weight | (scorer.metric != "sensitivity")
     counts = np.bincount(groups[has_weight & is_distinct], minlength=groups.max() + 1)
     for rank, group in enumerate(np.argsort(-counts, kind="stable").tolist()):
-        members = np.flatnonzero(has_weight & (groups == group))
+        members = np.flatnonzero(is_scored & (groups == group))
         subset = Subset(True, group, members[is_distinct[members]])
-        reason = _check_row_count(subset, len(members), MIN_GROUP_ROW_COUNT)
-        if reason == "few_rows" and scorer.metric == "sensitivity":
+        reason = _check_row_count(
+            int(counts[group]), int(has_weight[members].sum()), MIN_GROUP_ROW_COUNT
+        )
+        is_ranked = scorer.metric in RANKING_METRICS and scorer.metric != "sensitivity"
+        if reason == "few_rows" and scorer.positive_class is not None:
             reason = "few_positive_rows"
         elif reason is None and rank >= MAX_REPORTED_GROUP_COUNT:
             reason = "too_many_groups"
-        elif reason is None and scorer.metric == "auroc" and not np.ptp(scorer.labels[subset.rows]):
+        elif reason is None and is_ranked and not np.ptp(scorer.labels[subset.rows]):
             reason = "single_class"
         yield subset, reason
 
 
-def _check_row_count(subset: Subset, member_count: int, min_count: int) -> WithheldReason | None:
-    if len(subset.rows) >= min_count:
+def _check_row_count(
+    distinct_count: int, member_count: int, min_count: int
+) -> WithheldReason | None:
+    if distinct_count >= min_count:
         return None
     return "few_rows" if member_count < min_count else "repeated_rows"
