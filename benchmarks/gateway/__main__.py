@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import multiprocessing
 import os
 import resource
 import signal
@@ -10,19 +9,17 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
 import psutil
 
-from benchmarks.gateway.sessions import run_sessions
+from benchmarks.gateway.sessions import start_sessions
 from lattice_exchange.exchange.provisioning import MarketKeys
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 
-CLIENT_PROCESS_COUNT = 3
 TIMEOUT_SECONDS = 300.0
 
 
@@ -37,25 +34,6 @@ def admit_sellers(cluster: LocalCluster, seller_count: int) -> list[TlsFiles]:
             return authority.issue_files(cluster.state_directory / seller_id, "seller", seller_id)
 
         return list(pool.map(admit_seller, range(seller_count)))
-
-
-@contextmanager
-def start_sessions(urls: list[str], tls_files: list[TlsFiles]) -> Iterator[None]:
-    """Run the sessions in other processes while the context is open. All of them dial at once."""
-    context, count = multiprocessing.get_context("spawn"), CLIENT_PROCESS_COUNT
-    barrier = context.Barrier(count + 1)
-    clients = [
-        context.Process(target=run_sessions, args=(urls, tls_files[index::count], barrier))
-        for index in range(count)
-    ]
-    for client in clients:
-        client.start()
-    try:
-        barrier.wait()
-        yield
-    finally:
-        for client in clients:
-            client.kill()
 
 
 def measure_delay(is_done: Callable[[], bool], interval_seconds: float) -> float | None:

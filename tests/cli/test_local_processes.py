@@ -42,6 +42,16 @@ def test_stop_also_ends_the_orphan_of_a_killed_process(record):
     assert not orphan.is_running() or orphan.status() == "zombie"
 
 
+def test_process_in_a_symbolically_linked_directory_is_running(record, tmp_path):
+    (tmp_path / "target").mkdir()
+    (tmp_path / "link").symlink_to(tmp_path / "target")
+    record.config_file = str(tmp_path / "link" / "config.toml")
+
+    processes.start_process(record, ["-c", SLEEP], {})
+
+    assert processes.is_running(record)
+
+
 def test_unrelated_process_that_reuses_the_pid_is_not_signalled(record):
     with subprocess.Popen([sys.executable, "-c", SLEEP], start_new_session=True) as unrelated:
         try:

@@ -79,7 +79,7 @@ class ListingWriter:
         return commitment_id
 
     def _draw_sketch(self, seller_id: str, segment_id: str) -> Sketch:
-        features, labels = _draw_table(self._random)
+        features, labels = draw_table(self._random)
         rows = quantize_rows(self._schema.transform.project_rows(features)).astype(float)
         classes = np.stack([rows[labels == label] for label in range(_CLASS_COUNT)])
         class_size = _ROW_COUNT // _CLASS_COUNT
@@ -140,7 +140,7 @@ class ChangeDriver:
 
 async def list_sellers(host: Host) -> None:
     """Publish the schema, and admit and list all sellers. Run it on one host."""
-    features, labels = _draw_table(np.random.default_rng(0))
+    features, labels = draw_table(np.random.default_rng(0))
     np.savez(host.directory / "reference.npz", features=features, labels=labels)
     with create_operator_client(read_state(host.directory)) as operator:
         await asyncio.to_thread(operator.publish_schema, host.directory / "reference.npz")
@@ -196,7 +196,7 @@ async def _create_driver(host: Host, state: ClusterState, stack: AsyncExitStack)
         stack.enter_context(Client(url, api_key=api_key, ca_file=state.ca_file))
         for url in state.api_urls
     ]
-    features, labels = _draw_table(np.random.default_rng(1))
+    features, labels = draw_table(np.random.default_rng(1))
     task = await asyncio.to_thread(
         clients[0].create_task,
         train=(features[:100], labels[:100]),
@@ -230,7 +230,7 @@ def _issue_key(host: Host, index: int) -> TlsFiles:
     return keys.authority.issue_files(host.directory / "sellers" / seller_id, "seller", seller_id)
 
 
-def _draw_table(random: np.random.Generator) -> tuple[np.ndarray, np.ndarray]:
+def draw_table(random: np.random.Generator) -> tuple[np.ndarray, np.ndarray]:
     """Draw the rows of one site, whose class means are displaced from the market's."""
     means = 2 * np.eye(_CLASS_COUNT, _WIDTH) + random.normal(0, 0.3, (_CLASS_COUNT, _WIDTH))
     labels = np.arange(_CLASS_COUNT * _SAMPLED_CLASS_ROW_COUNT) % _CLASS_COUNT

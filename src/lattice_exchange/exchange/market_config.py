@@ -28,7 +28,8 @@ class MarketConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             above the surrogate's.
         hold_seconds: Time after which a payment that is still held is voided.
         round_timeout_seconds: Deadline of one round of a pilot or training job.
-        max_concurrent_pilots: Solo pilots that this node coordinates at once.
+        max_concurrent_pilots: Solo pilots that this node coordinates at once while the store has
+            spare capacity. It bounds enrollments and training jobs likewise.
         pilot_requests_per_day: A setting of release 0.1.0. It only causes a warning.
     """
 

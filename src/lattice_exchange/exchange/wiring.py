@@ -19,7 +19,7 @@ from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
 from lattice_exchange.exchange.enrollment.listings import ListingService
 from lattice_exchange.exchange.enrollment.requests import SellerRequestHandler
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
-from lattice_exchange.exchange.gateway import consent_feed, liveness, rosters
+from lattice_exchange.exchange.gateway import balancing, consent_feed, liveness, rosters
 from lattice_exchange.exchange.gateway.gateway import Gateway
 from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.peer_cache import PeerCache
@@ -59,7 +59,7 @@ from lattice_exchange.exchange.settlement.training_jobs import TrainingJobServic
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_service import TaskService
-from lattice_exchange.exchange.training import reservations, solo_pilots
+from lattice_exchange.exchange.training import reservations, slots, solo_pilots
 from lattice_exchange.exchange.training.mixtures import MixtureCollector
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
@@ -195,6 +195,11 @@ class ExchangeNode:
         self.peer_cache = PeerCache(self.presence, self.router, compute_code_fingerprint())
 
     def _build_training(self) -> None:
+        self.pacer = slots.Pacer(
+            self.config.market.max_concurrent_pilots,
+            lambda: 1 + len(self.presence.peer_announcements),
+            self.roster_publisher.is_store_congested,
+        )
         self.runner = PilotRunner(
             config=self.config.market,
             store=self.store,
@@ -213,6 +218,7 @@ class ExchangeNode:
             router=self.router,
             runner=self.runner,
             mixtures=MixtureCollector(self.mixtures, self.leases, self.schemas),
+            pacer=self.pacer,
             signer=self.signer,
         )
 
@@ -254,6 +260,7 @@ class ExchangeNode:
             authority=CertificateAuthority.load_files(Path(self.config.ca_key_file).parent),
         )
         self.enrollments = EnrollmentService(
+            slots=self.pacer.enrollments,
             clock=self.clock,
             config=self.config.market,
             store=self.store,
@@ -493,6 +500,12 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
         "Sellers connected to this node.",
         registry=node.metrics.registry,
     ).set_function(lambda: len(router.sessions))
+    Gauge(
+        "lattice_pilot_slots",
+        "Sellers whose pilots this node may run at once, given the store's health.",
+        registry=node.metrics.registry,
+    ).set_function(lambda: node.pacer.pilots.limit)
+    balancer = balancing.GatewayBalancer(node.store, node.presence, router)
     stalled = stalled_pilots.StalledPilotScheduler(
         evidence=node.evidence, router=router, runner=node.runner
     )
@@ -521,6 +534,8 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(router.connect_to_next_peer, DIAL_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(auditor.poll_stored_seeds, possession.SEED_POLL_INTERVAL_SECONDS),
+            run_periodically(balancer.balance_sessions, balancing.BALANCE_INTERVAL_SECONDS),
+            run_periodically(node.pacer.adjust_limits, slots.ADJUSTMENT_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(stalled.schedule_pilots, stalled_pilots.SCHEDULE_INTERVAL_SECONDS),
             _run_on_one_node(node, "payments", node.run_payment_sweeps),

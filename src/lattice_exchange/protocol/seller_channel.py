@@ -153,6 +153,10 @@ class Channel:
             raise ConnectionError("the connection closed before the reply")
         return require_reply(self._decode(frame.body), reply_type)
 
+    def has_open_requests(self) -> bool:
+        """Return whether either end is waiting for a reply."""
+        return bool(self._replies or self._handler_tasks)
+
     async def send_notification(self, message: Message) -> None:
         """Send a message that has no reply."""
         await self.send_frame("notification", 0, message)

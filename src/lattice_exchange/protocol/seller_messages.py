@@ -373,10 +373,13 @@ class GatewayNotice(Message, frozen=True, forbid_unknown_fields=False):
     Attributes:
         is_isolated: The gateway cannot write to its store, so the seller should try another.
         has_second_node: Another process is connected with the seller's key.
+        suggested_url: A gateway with fewer sellers. The seller dials it only if its own
+            configuration lists it, and stays if that fails.
     """
 
     is_isolated: bool = False
     has_second_node: bool = False
+    suggested_url: str = ""
 
 
 class EnrollmentChallenge(Message, frozen=True):

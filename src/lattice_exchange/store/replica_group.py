@@ -13,7 +13,11 @@ from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT, MongoClient
-from lattice_exchange.store.replica_health import PROBE_INTERVAL_SECONDS, find_suspected_address
+from lattice_exchange.store.replica_health import (
+    PROBE_INTERVAL_SECONDS,
+    HealthReport,
+    find_suspected_address,
+)
 from lattice_exchange.store.replica_link import ReplicaLink, ServerProcess, VoterView
 
 T = TypeVar("T")
@@ -181,6 +185,8 @@ class ReplicaGroup:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             links = self.rank_links()
             histories = {address: link.probe_history for address, link in links.items()}
-            suspected_address = find_suspected_address(histories, time.monotonic())
+            address = find_suspected_address(histories, now := time.monotonic())
+            is_unreachable = address is not None and histories[address].is_unreachable(now)
+            report = HealthReport(suspected_address=address, is_unreachable=is_unreachable)
             for link in links.values():
-                link.start_probe(client_id, suspected_address)
+                link.start_probe(client_id, report)

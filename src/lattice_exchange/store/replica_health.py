@@ -8,15 +8,25 @@ import math
 import statistics
 from collections import deque
 from collections.abc import Mapping
+from typing import TypedDict
 
 PROBE_INTERVAL_SECONDS = 0.5
 
 _SAMPLE_COUNT = 4
 # Just under three probe intervals.
 _MIN_SILENCE_SECONDS = 1.4
+# A busy server answers sooner than this.
+_MIN_UNREACHABLE_SECONDS = 2.4
 # The margin exceeds the round trip between two sites on one continent.
 _LATENCY_MARGIN_SECONDS = 0.1
 _LATENCY_RATIO = 2.0
+
+
+class HealthReport(TypedDict):
+    """What a client leaves on each replica. `is_unreachable` describes the suspected one."""
+
+    suspected_address: str | None
+    is_unreachable: bool
 
 
 class ProbeHistory:
@@ -44,6 +54,10 @@ class ProbeHistory:
     def measure_silence(self, now: float) -> float:
         """Return the seconds since the first probe after the latest reply."""
         return 0.0 if self._silence_start_time is None else now - self._silence_start_time
+
+    def is_unreachable(self, now: float) -> bool:
+        """Return whether the replica has been silent for longer than load can explain."""
+        return self.measure_silence(now) >= _MIN_UNREACHABLE_SECONDS
 
     def compute_latency_bounds(self, now: float) -> tuple[float, float]:
         """Return a low and a high estimate of the replica's latency, in seconds."""

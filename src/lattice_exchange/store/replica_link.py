@@ -27,7 +27,7 @@ from lattice_exchange.store.mongodb_client import (
     create_direct_client,
     run_driver_call,
 )
-from lattice_exchange.store.replica_health import ProbeHistory
+from lattice_exchange.store.replica_health import HealthReport, ProbeHistory
 
 T = TypeVar("T")
 
@@ -170,10 +170,10 @@ class ReplicaLink:
             await asyncio.sleep(2 * JOURNAL_FLUSH_INTERVAL_MILLISECONDS / 1000)
             flush_count = await self._count_journal_flushes()
 
-    def start_probe(self, client_id: str, suspected_address: str | None) -> None:
+    def start_probe(self, client_id: str, report: HealthReport) -> None:
         """Store this client's health report, unless the previous one is still in progress."""
         if self._probe_task is None or self._probe_task.done():
-            self._probe_task = asyncio.create_task(self._send_probe(client_id, suspected_address))
+            self._probe_task = asyncio.create_task(self._send_probe(client_id, report))
 
     async def close(self) -> None:
         """Close the connections."""
@@ -190,11 +190,8 @@ class ReplicaLink:
                 return int(log_statistics["log flush operations"])
             await asyncio.sleep(JOURNAL_FLUSH_INTERVAL_MILLISECONDS / 1000)
 
-    async def _send_probe(self, client_id: str, suspected_address: str | None) -> None:
-        update = {
-            "$set": {"suspected_address": suspected_address},
-            "$currentDate": {"reported_at": True},
-        }
+    async def _send_probe(self, client_id: str, report: HealthReport) -> None:
+        update = {"$set": report, "$currentDate": {"reported_at": True}}
         self.probe_history.record_request(start_time := time.monotonic())
         with contextlib.suppress(PyMongoError, StoreError):
             write = self._health_reports.update_one({"_id": client_id}, update, upsert=True)

@@ -14,7 +14,7 @@ import pytest
 from websockets.exceptions import InvalidStatus
 
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.exchange.gateway import gateway, outages, router
+from lattice_exchange.exchange.gateway import balancing, gateway, outages, router
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
@@ -268,6 +268,45 @@ async def test_seller_leaves_an_isolated_gateway_without_being_omitted(market, s
 
         assert list(healthy.router.sessions) == [SELLER_ID]
         assert reasons == {None}
+
+
+@pytest.fixture
+def eager_balancing(monkeypatch):
+    monkeypatch.setattr(balancing, "BALANCE_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr(balancing, "_MIN_UPTIME_SECONDS", 0.0)
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+@run_with_market(node_count=2)
+async def test_seller_follows_a_suggestion_only_to_a_gateway_that_it_lists(
+    market, monkeypatch, eager_balancing, is_listed
+):
+    config = await join_clinic(market)
+    if not is_listed:
+        config = msgspec.structs.replace(config, gateway_urls=config.gateway_urls[:1])
+    async with run_dialer(config) as record:
+        await market.wait_for_reason(SimpleNamespace(seller_id=SELLER_ID, commitment_id=None), None)
+        empty, crowded = sorted(market.nodes, key=lambda node: len(node.router.sessions))
+        reasons = set()
+
+        def has_left():
+            reasons.update(x.presence.get_unavailable_reason(SELLER_ID, None) for x in market.nodes)
+            return not crowded.router.sessions
+
+        def plan_moves(own_url, counts):
+            return [x for x in counts if x != own_url == crowded.config.gateway_url]
+
+        monkeypatch.setattr(balancing, "is_balanced", lambda _: False)
+        monkeypatch.setattr(balancing, "plan_moves", plan_moves)
+        await wait_until(lambda: any(notice.suggested_url for notice in record.notices))
+        if is_listed:
+            await wait_until(has_left)
+            assert reasons == {None}
+        else:
+            await asyncio.sleep(0.5)
+
+        assert list(empty.router.sessions) == [SELLER_ID] * is_listed
+        assert len(record.channels) == 1 + is_listed
 
 
 @run_with_market(node_count=2)

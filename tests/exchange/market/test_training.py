@@ -19,7 +19,6 @@ from lattice_exchange.protocol.training_messages import (
     TrainingUpdate,
 )
 from lattice_exchange.valuation.pilots.coordinator import Participant, PilotPlan, decode_parameters
-from testing.waiting import await_with_timeout
 from tests.exchange.market.harness import BUDGET, DIMENSION, reply_with, run_with_market, wait_until
 
 ROUND_COUNT = 8
@@ -142,17 +141,18 @@ async def test_stalled_seller_loses_its_slot_and_keeps_its_pilots(market, monkey
     assert sum(stalled.computed_rounds.values()) == sum(healthy.computed_rounds.values())
 
 
-def test_slot_is_released_once_whether_or_not_it_expires(monkeypatch):
-    async def hold_twice():
-        semaphore = asyncio.BoundedSemaphore(1)
-        async with slots.limit_hold_time(semaphore):
-            assert semaphore.locked()
-        monkeypatch.setattr(slots, "MAX_HOLD_SECONDS", 0)
-        async with slots.limit_hold_time(semaphore):
-            await semaphore.acquire()
-        assert semaphore.locked()
+@run_with_market(max_concurrent_pilots=1, round_timeout_seconds=1e6)
+async def test_enrollment_does_not_wait_for_the_slots_of_pilots(market, monkeypatch):
+    monkeypatch.setattr(slots, "MAX_HOLD_SECONDS", 1e6)
+    stalled = await market.add_listed_seller()
+    stalled.block_requests(TrainingRound)
+    stalled.policy = messages.Policy()
+    await wait_until(lambda: stalled.list_requests(TrainingRound))
 
-    asyncio.run(await_with_timeout(hold_twice()))
+    waiting = await market.add_listed_seller(policy=messages.Policy())
+
+    await wait_until(lambda: market.nodes[0].runner.list_jobs("solo", waiting.seller_id))
+    assert not waiting.list_requests(OpenTraining)
 
 
 @run_with_market(round_timeout_seconds=0.5)

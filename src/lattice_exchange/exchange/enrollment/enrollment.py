@@ -28,6 +28,7 @@ from lattice_exchange.exchange.gateway.session import (
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.training.slots import PacedSlots
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReport
@@ -83,6 +84,7 @@ class EnrollmentService:
     schemas: SchemaRegistry
     signer: DocumentSigner
     clock: MarketClock
+    slots: PacedSlots
 
     async def accept_offer(
         self, session: SellerSession, offer: messages.ManifestOffer, schema_hash: str
@@ -186,13 +188,14 @@ class EnrollmentService:
     ) -> Enrollment:
         challenge = messages.EnrollmentChallenge(enrollment.manifest_hash, enrollment.seed)
         timeout_seconds = self.config.enrollment_timeout_seconds
+        # An answer has megabytes, so none is requested while earlier ones wait for a slot.
+        await self.slots.wait_for_queue()
         try:
             reply = await send_request(
                 session.channel, challenge, messages.EnrollmentAnswer, timeout_seconds
             )
-            sketch = await self.workers.run_job(
-                _verify_answer, offer.manifest, enrollment.seed, reply.answer
-            )
+            async with self.slots.hold_slot():
+                return await self._record_answer(offer, enrollment, reply.answer)
         except RefusedError as error:
             # `CONFLICT`: the seller has answered a random seed of release 0.2.0, which is lost.
             if error.code in (RefusalCode.UNKNOWN_COMMITMENT, RefusalCode.CONFLICT):
@@ -202,6 +205,11 @@ class EnrollmentService:
             if error.code not in INVALID_PROOF_CODES:
                 raise
             return _mark_failed(enrollment, error.message)
+
+    async def _record_answer(
+        self, offer: messages.ManifestOffer, enrollment: Enrollment, answer: bytes
+    ) -> Enrollment:
+        sketch = await self.workers.run_job(_verify_answer, offer.manifest, enrollment.seed, answer)
         sequence = find_sequence(self.signer, enrollment.manifest_hash, offer.receipt)
         await self.evidence.record_segment(offer.manifest, sketch, sequence)
         return msgspec.structs.replace(

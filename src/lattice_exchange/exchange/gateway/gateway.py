@@ -194,7 +194,7 @@ class Gateway:
                     is_responsive=False, may_be_failing_over=session.silent_seconds < GRACE_SECONDS
                 )
             has_second_node = self._track_second_node(session, interval_seconds)
-            session.send_notice(GatewayNotice(is_isolated, has_second_node))
+            session.send_notice(GatewayNotice(is_isolated, has_second_node, session.suggested_url))
 
     def _update_grace_period(self, session: SellerSession, interval_seconds: float) -> None:
         """Start the period in an outage, and end it once the seller is heard here or elsewhere."""

@@ -9,7 +9,7 @@ import bisect
 import math
 import time
 import zlib
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 import msgspec
@@ -103,7 +103,7 @@ class LivenessMonitor:
             or observation.silent_seconds
             or max_silent_seconds >= _SUSPICION_SECONDS
         }
-        heartbeats = await self._read_heartbeats([self._process_id, *watched])
+        heartbeats = await _read_heartbeats(self._store, [self._process_id, *watched])
         interval_seconds = self._measure_interval(heartbeats.get(self._process_id))
         for peer_id, observation in watched.items():
             observation.silent_seconds += interval_seconds
@@ -121,13 +121,6 @@ class LivenessMonitor:
             x for x, item in watched.items() if item.silent_seconds >= self._node_timeout_seconds
         ]
 
-    async def _read_heartbeats(self, process_ids: list[str]) -> dict[str, _NodeHeartbeat]:
-        keys = [_HEARTBEAT_PREFIX + process_id for process_id in process_ids]
-        return {
-            key.removeprefix(_HEARTBEAT_PREFIX): document.decode(_NodeHeartbeat)
-            for key, document in (await self._store.get_many(keys, allow_stale=True)).items()
-        }
-
     def _measure_interval(self, own_heartbeat: _NodeHeartbeat | None) -> float:
         """Return 0 while the store takes no writes, or the replica that answers lags."""
         interval_seconds = self._poll_timer.measure_interval()
@@ -143,6 +136,21 @@ def build_heartbeat(process_id: str, number: int, published_at: float) -> Put:
     heartbeat = _NodeHeartbeat(number, published_at)
     key, value = _HEARTBEAT_PREFIX + process_id, msgspec.msgpack.encode(heartbeat)
     return Put(key, value, heartbeat.published_at + RETENTION_SECONDS)
+
+
+async def list_running_processes(store: Store, process_ids: Iterable[str]) -> list[str]:
+    """Return those of `process_ids` whose latest heartbeat is not overdue."""
+    heartbeats = await _read_heartbeats(store, process_ids)
+    min_time = store.read_time() - _MAX_UNCHANGED_SECONDS
+    return [key for key, heartbeat in heartbeats.items() if heartbeat.published_at > min_time]
+
+
+async def _read_heartbeats(store: Store, process_ids: Iterable[str]) -> dict[str, _NodeHeartbeat]:
+    keys = [_HEARTBEAT_PREFIX + process_id for process_id in process_ids]
+    return {
+        key.removeprefix(_HEARTBEAT_PREFIX): document.decode(_NodeHeartbeat)
+        for key, document in (await store.get_many(keys, allow_stale=True)).items()
+    }
 
 
 def _compute_ring_position(process_id: str) -> int:

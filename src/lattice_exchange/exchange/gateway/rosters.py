@@ -19,6 +19,7 @@ from lattice_exchange.exchange.gateway.liveness import (
 )
 from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.presence import Announcements, Presence, PresenceView
+from lattice_exchange.exchange.gateway.store_load import StoreLoad
 from lattice_exchange.store.base import Put, Store
 from lattice_exchange.store.events import EventBus
 
@@ -77,6 +78,7 @@ class RosterPublisher:
         self._events = events
         self._view = view
         self.outages = outages
+        self._store_load = StoreLoad()
         self.process_id = f"{view.node_id}/{secrets.token_hex(4)}"
         self._roster = Roster(view.node_id, {})
         self._changes: dict[str, Presence | None] = {}
@@ -90,6 +92,10 @@ class RosterPublisher:
     def count_sellers(self) -> int:
         """Return the number of connections in the published roster."""
         return len(self._roster.change_numbers)
+
+    def is_store_congested(self) -> bool:
+        """Return whether this node's writes are overdue, or slower than usual."""
+        return self.outages.is_ongoing() or self._store_load.is_congested()
 
     def request_announcement(self) -> None:
         """Announce the roster again, because a peer has removed it from the feed."""
@@ -158,9 +164,10 @@ class RosterPublisher:
         self._roster, self._changes, self._is_announced = roster, {}, True
 
     async def _write_with_heartbeat(self, number: int, puts: list[Put]) -> None:
-        published_at = self._store.read_time()
+        published_at, start_time = self._store.read_time(), time.monotonic()
         self._heartbeat_tick = published_at // HEARTBEAT_INTERVAL_SECONDS
         await self._store.put_many([build_heartbeat(self.process_id, number, published_at), *puts])
+        self._store_load.record_latency(time.monotonic() - start_time)
         self.outages.record_write()
 
 

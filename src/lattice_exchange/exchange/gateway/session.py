@@ -1,6 +1,7 @@
 """One seller's connection to this node."""
 
 import asyncio
+import math
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
@@ -77,6 +78,8 @@ class SellerSession:
         overlap_seconds: Time for which another process of the seller has also been connected.
         policy_change_count: The heartbeats that had another policy than the previous one.
         has_missing_pilots: It lacks a solo pilot or a mixture, so a new policy retries them.
+        suggested_url: See `GatewayNotice`.
+        suggested_at: The monotonic time of that suggestion.
         listing_lock: Orders the verdict on an audit answer before a later change of the listing.
         tasks: Work that ends with the connection.
     """
@@ -106,6 +109,7 @@ class SellerSession:
         self.is_audit_overdue = self.has_pending_audit = False
         self.is_disconnected = self.is_closed = self.is_redial_expected = False
         self.policy_change_count, self.has_missing_pilots = 0, False
+        self.suggested_url, self.suggested_at = "", -math.inf
         self._encoded_heartbeat = b""
         self.listing_lock = asyncio.Lock()
         self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
@@ -188,6 +192,14 @@ class SellerSession:
     def has_new_heartbeat(self) -> bool:
         """Return whether the connection is open, and a heartbeat has reset `silent_seconds`."""
         return bool(self._encoded_heartbeat) and not (self.silent_seconds or self.is_disconnected)
+
+    def is_idle(self) -> bool:
+        """Return whether the seller sends heartbeats, and a move would interrupt no work."""
+        presence = self.presence
+        if presence is None or not presence.is_responsive or presence.heartbeat.is_enrolling:
+            return False
+        is_busy = self.tasks or self.has_pending_audit or self.channel.has_open_requests()
+        return not (is_busy or self.grace_seconds or presence.second_node_policy)
 
     def set_audit_overdue(self, is_overdue: bool) -> None:
         """Withhold the seller from quotes, or offer it again."""

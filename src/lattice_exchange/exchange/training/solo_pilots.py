@@ -4,6 +4,7 @@ They run at the node that holds the seller's connection. Smaller changes start n
 """
 
 import asyncio
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.gateway.router import SellerRouter
@@ -15,9 +16,10 @@ from lattice_exchange.exchange.training.mixtures import MixtureCollector
 from lattice_exchange.exchange.training.pilot_copies import PilotCopies
 from lattice_exchange.exchange.training.pilot_credit import plan_mixture_rho, subtract_costs
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
-from lattice_exchange.exchange.training.slots import limit_hold_time
+from lattice_exchange.exchange.training.slots import Pacer
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.signatures import DocumentSigner
+from lattice_exchange.valuation.pilots.coordinator import PilotPlan
 from lattice_exchange.valuation.pilots.planning import (
     GENERATION_GROWTH,
     build_architecture,
@@ -41,9 +43,7 @@ class SoloPilotScheduler:
     runner: PilotRunner
     mixtures: MixtureCollector
     signer: DocumentSigner
-
-    def __post_init__(self) -> None:
-        self._slots = asyncio.Semaphore(self.config.max_concurrent_pilots)
+    pacer: Pacer
 
     async def schedule_pilots(self) -> None:
         """Match the running pilots to the sessions. Call it every `SCHEDULE_INTERVAL_SECONDS`."""
@@ -64,12 +64,35 @@ class SoloPilotScheduler:
                 session.tasks.start_task(_TASK_KEY, self._run_pilots, session, commitment_id)
 
     async def _run_pilots(self, session: SellerSession, commitment_id: str) -> None:
-        schema, policy_change_count = self.schemas.get_schema(), session.policy_change_count
+        policy_change_count = session.policy_change_count
         copies = PilotCopies(self.evidence, self.signer, session, self.config.round_timeout_seconds)
-        await copies.restore_results()
-        await self._run_stored_jobs(copies, commitment_id)
+        async with self.pacer.plans.hold_slot():
+            await copies.restore_results()
+            jobs = await self.runner.list_jobs("solo", session.seller_id)
+        await self._run_jobs(jobs, copies, commitment_id)
+        async with self.pacer.plans.hold_slot():
+            plans = await self._submit_jobs(session.seller_id, commitment_id)
+            jobs = await self.runner.list_jobs("solo", session.seller_id)
+        failed_ids = await self._run_jobs(jobs, copies, commitment_id)
+        await copies.send_results(commitment_id)
+        if any(x.is_interrupted for x in await self.evidence.get_pilot_results(failed_ids)):
+            return  # The pilots are still due, and their next attempt has a new ID.
+        is_mixture_refused = not await self._collect_mixtures(session, commitment_id)
+        session.has_missing_pilots = (
+            is_mixture_refused
+            or not plans
+            or any(
+                self._is_pilot_due(commitment_id, plan.architecture.hidden_units) for plan in plans
+            )
+        )
+        if not session.has_missing_pilots or session.policy_change_count == policy_change_count:
+            session.update_presence(piloted_commitment_id=commitment_id)
+
+    async def _submit_jobs(self, seller_id: str, commitment_id: str) -> Sequence[PilotPlan]:
+        """Store a job for each pilot that is due, and return all that the seller can afford."""
         await self.evidence.refresh_index()
-        candidate = self.runner.build_candidate(session.seller_id, commitment_id, "pilot")
+        schema = self.schemas.get_schema()
+        candidate = self.runner.build_candidate(seller_id, commitment_id, "pilot")
         architecture = build_architecture(schema.transform, schema.class_count)
         # All plans are stored before the first is charged, because each is sized by the budget.
         plans = await asyncio.to_thread(plan_solo_pilots, candidate, architecture)
@@ -86,26 +109,15 @@ class SoloPilotScheduler:
                         mixture_rho=plan_mixture_rho(candidate),
                     )
                 )
-        failed_ids = await self._run_stored_jobs(copies, commitment_id)
-        await copies.send_results(commitment_id)
-        if any(x.is_interrupted for x in await self.evidence.get_pilot_results(failed_ids)):
-            return  # The pilots are still due, and their next attempt has a new ID.
-        is_mixture_refused = not await self._collect_mixtures(session, commitment_id)
-        session.has_missing_pilots = (
-            is_mixture_refused
-            or not plans
-            or any(
-                self._is_pilot_due(commitment_id, plan.architecture.hidden_units) for plan in plans
-            )
-        )
-        if not session.has_missing_pilots or session.policy_change_count == policy_change_count:
-            session.update_presence(piloted_commitment_id=commitment_id)
+        return plans
 
-    async def _run_stored_jobs(self, copies: PilotCopies, commitment_id: str) -> list[str]:
+    async def _run_jobs(
+        self, jobs: list[PilotJob], copies: PilotCopies, commitment_id: str
+    ) -> list[str]:
         """Return the IDs of the pilots that have ended without a model."""
         entries = []
-        if jobs := await self.runner.list_jobs("solo", copies.session.seller_id):
-            async with limit_hold_time(self._slots):
+        if jobs:
+            async with self.pacer.pilots.hold_slot():
                 for job in sorted(jobs, key=lambda job: job.plan.architecture.hidden_units):
                     entries.append(await self.runner.run_job(job))
                     # Without its copy, a restored store would end this pilot at an earlier round.
@@ -120,7 +132,7 @@ class SoloPilotScheduler:
         requests = await self.mixtures.plan_requests(commitment_id, candidate.remaining_rho)
         if not requests:
             return True
-        async with limit_hold_time(self._slots):
+        async with self.pacer.pilots.hold_slot():
             return all([await self.mixtures.collect_mixture(session, x) for x in requests])
 
     def _is_pilot_due(self, commitment_id: str, hidden_units: int) -> bool:

@@ -35,7 +35,8 @@ class Dialer:
     """Dials the gateways in a random order, backing off after all of them have failed.
 
     A gateway that has lost its store is left only for one that has not. If the store itself is
-    down, the node therefore stays connected, and can be quoted as soon as the store returns.
+    down, the node therefore stays connected, and can be quoted as soon as the store returns. A
+    gateway with too many sellers is left in the same way, for the one that it suggests.
 
     Args:
         run_session: Serves a connection, and raises when it ends.
@@ -52,7 +53,8 @@ class Dialer:
         self._run_session = run_session
         self._urls = random.sample(urls := list(set(config.gateway_urls)), len(urls))
         self._delays = iterate_backoff_delays(_MIN_RECONNECT_SECONDS, _MAX_RECONNECT_SECONDS)
-        self._is_gateway_isolated = asyncio.Event()
+        self._notice = GatewayNotice()
+        self._has_new_notice = asyncio.Event()
         self._status: ConnectionStatus | None = None
         self._dial_problems: dict[str, str] = {}
 
@@ -69,10 +71,8 @@ class Dialer:
 
     def apply_notice(self, outbox: Outbox, notice: GatewayNotice) -> None:
         """Act on what the gateway of `outbox` reports."""
-        if notice.is_isolated and len(self._urls) > 1:
-            self._is_gateway_isolated.set()
-        else:
-            self._is_gateway_isolated.clear()
+        self._notice = notice
+        self._has_new_notice.set()
         problem = diagnosis.find_clock_problem(outbox.get_gateway_time())
         if notice.has_second_node:
             problem = SECOND_NODE_MESSAGE
@@ -110,12 +110,17 @@ class Dialer:
         return successor
 
     async def _find_successor(self) -> Outbox:
-        """Return a connection to another gateway, opened while the current one is isolated."""
+        """Return a connection to another gateway, opened on the current one's advice."""
         while True:
-            await self._is_gateway_isolated.wait()
-            if outbox := await self._dial_any_gateway(self._urls[:-1]):
+            self._has_new_notice.clear()
+            notice = self._notice
+            urls = [x for x in self._urls[:-1] if notice.is_isolated or x == notice.suggested_url]
+            if outbox := await self._dial_any_gateway(urls):
                 return outbox
-            await asyncio.sleep(next(self._delays))
+            if notice.is_isolated and urls:
+                await asyncio.sleep(next(self._delays))
+            else:
+                await self._has_new_notice.wait()
 
     async def _dial_any_gateway(self, urls: list[str]) -> Outbox | None:
         """Dial `urls` in order, and return the first connection that opens."""

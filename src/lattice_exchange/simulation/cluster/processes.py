@@ -142,7 +142,7 @@ def _find_leader(record: ProcessRecord) -> psutil.Process | None:
 
 def _is_in_directory(pid: int, record: ProcessRecord) -> bool:
     try:
-        return psutil.Process(pid).cwd() == str(Path(record.config_file).parent)
+        return psutil.Process(pid).cwd() == str(Path(record.config_file).parent.resolve())
     except psutil.Error:
         return False
 

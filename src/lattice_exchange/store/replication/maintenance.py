@@ -147,6 +147,8 @@ class ReplicaMaintenance:
         if state in ("PRIMARY", "SECONDARY") and not self.is_caught_up:
             await self._publish_readiness_if_caught_up(position)
         if self.is_primary:
+            address = members[self._config.index]["name"]
+            self._replacement.observe_own_verdict(address, self.client_verdict)
             await self._append_keepalive_entry(status)
             await self._update_settings(set_config["settings"], voters)
             await self._run_primary_step(members, voter_indexes)

@@ -110,15 +110,21 @@ class ClientVerdict(msgspec.Struct, frozen=True):
 
     Attributes:
         suspicion_counts: By `host:port`, the clients that find that replica silent or slow.
+        unreachable_counts: Those among them that get no answer from it at all.
     """
 
     client_count: int = 0
     suspicion_counts: dict[str, int] = {}
+    unreachable_counts: dict[str, int] = {}
 
     def is_suspected(self, address: str) -> bool:
         """Return whether more than half of the clients suspect the replica at `address`."""
         # The clients' driver converts host names to lowercase.
         return 2 * self.suspicion_counts.get(address.lower(), 0) > self.client_count
+
+    def is_unreachable(self, address: str) -> bool:
+        """Return whether more than half of the clients get no answer from `address`."""
+        return 2 * self.unreachable_counts.get(address.lower(), 0) > self.client_count
 
 
 class SupervisorStatus(msgspec.Struct, frozen=True):

@@ -2,11 +2,16 @@
 
 MongoDB's own elections consider only the heartbeats between replicas. Both commands here lead to
 an ordinary election, so a wrong verdict costs time and never a write.
+
+Load moves with the role, and a fault stays with the machine. So each successor that is as slow as
+its predecessor keeps its term for longer, unless the clients cannot reach it at all.
 """
 
 import contextlib
+import math
 import time
 
+import msgspec
 import structlog
 
 from lattice_exchange.store.mongodb_client import QUORUM_SIZE, BsonDocument
@@ -22,6 +27,10 @@ from lattice_exchange.store.replication.transport import SupervisorClient
 
 # Bounds the rate of elections, whatever the clients report.
 _MIN_TERM_SECONDS = 5.0
+# A slow primary's least term, by the number of its immediate predecessors that were suspected.
+_SLOW_TERM_SECONDS = (_MIN_TERM_SECONDS, 20.0, 80.0, 320.0)
+# A primary that nobody suspects for this long has shown that load was not the cause.
+_HEALTHY_SECONDS = 10.0
 _CANDIDATE_STAGGER_SECONDS = 0.5
 _MIN_LAGGING_STEP_COUNT = 6
 
@@ -48,6 +57,34 @@ class JournalLagDetector:
         return self._lagging_step_count >= _MIN_LAGGING_STEP_COUNT
 
 
+class SlowTermHistory:
+    """Counts the consecutive primaries that were suspected. Every replica keeps its own count."""
+
+    def __init__(self) -> None:
+        self._predecessor_count = 0
+        self._term_start_time = self._suspicion_time = -math.inf
+
+    def record_term(self, now: float) -> None:
+        """Record an election. One that follows a term without suspicion is not counted."""
+        self._forget_old_suspicion(now)
+        self._predecessor_count += self._suspicion_time > self._term_start_time
+        self._term_start_time = now
+
+    def record_suspicion(self, now: float) -> None:
+        """Record that the primary is suspected."""
+        self._forget_old_suspicion(now)
+        self._suspicion_time = now
+
+    def is_replacement_due(self, now: float) -> bool:
+        """Return whether a slow primary has had its least term."""
+        index = min(self._predecessor_count, len(_SLOW_TERM_SECONDS) - 1)
+        return now - self._term_start_time >= _SLOW_TERM_SECONDS[index]
+
+    def _forget_old_suspicion(self, now: float) -> None:
+        if now - self._suspicion_time > _HEALTHY_SECONDS:
+            self._predecessor_count, self._suspicion_time = 0, -math.inf
+
+
 class PrimaryReplacement:
     """Runs on each voting secondary, because the clients' reports may not reach the primary."""
 
@@ -59,6 +96,7 @@ class PrimaryReplacement:
         self._membership = membership
         self._server = server
         self._journal_lag = JournalLagDetector()
+        self._slow_terms = SlowTermHistory()
         self._term: int | None = None
         self._next_attempt_time = 0.0
         self._has_requested_step_down = False
@@ -68,6 +106,12 @@ class PrimaryReplacement:
         if term != self._term:
             self._term, self._has_requested_step_down = term, False
             self._next_attempt_time = time.monotonic() + _MIN_TERM_SECONDS
+            self._slow_terms.record_term(time.monotonic())
+
+    def observe_own_verdict(self, address: str, verdict: ClientVerdict) -> None:
+        """Record the reports on the primary itself, which will judge its successor."""
+        if verdict.is_suspected(address):
+            self._slow_terms.record_suspicion(time.monotonic())
 
     async def replace_if_suspected(
         self, voters: list[BsonDocument], durable_position: Position, verdict: ClientVerdict
@@ -92,7 +136,9 @@ class PrimaryReplacement:
         if not (has_slow_disk or verdict.is_suspected(address)):
             self._has_requested_step_down = False
             return
-        if time.monotonic() < self._next_attempt_time:
+        self._slow_terms.record_suspicion(now := time.monotonic())
+        is_due = self._slow_terms.is_replacement_due(now) or verdict.is_unreachable(address)
+        if now < self._next_attempt_time or not is_due:
             return
         if not has_slow_disk:
             verdict = await self._count_other_clients(voters, verdict)
@@ -122,4 +168,4 @@ class PrimaryReplacement:
                 with contextlib.suppress(ReplicationError):
                     status = await self._peers.send_request(voter["_id"], GetStatus())
                     client_count = max(client_count, status.client_verdict.client_count)
-        return ClientVerdict(client_count, verdict.suspicion_counts)
+        return msgspec.structs.replace(verdict, client_count=client_count)

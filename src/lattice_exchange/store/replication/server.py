@@ -131,14 +131,18 @@ class MongodServer:
         collection = self._get_client().local[HEALTH_COLLECTION_NAME]
         reports = await run_driver_call(collection.find().to_list(), _COMMAND_TIMEOUT_SECONDS)
         start, end = now - _MAX_HEALTH_REPORT_AGE, now + _MAX_HEALTH_REPORT_AGE
-        addresses = [x["suspected_address"] for x in reports if start <= x["reported_at"] <= end]
-        if len(addresses) < len(reports):
+        recent = [report for report in reports if start <= report["reported_at"] <= end]
+        if len(recent) < len(reports):
             deletion = delete_local_rows(
                 collection.with_options(write_concern=WriteConcern(1)),
                 {"reported_at": {"$not": {"$gte": start, "$lte": end}}},
             )
             await run_driver_call(deletion, _COMMAND_TIMEOUT_SECONDS)
-        return ClientVerdict(len(addresses), dict(Counter(filter(None, addresses))))
+        return ClientVerdict(
+            len(recent),
+            dict(Counter(x["suspected_address"] for x in recent if x["suspected_address"])),
+            dict(Counter(x["suspected_address"] for x in recent if x.get("is_unreachable"))),
+        )
 
     async def inspect_disk(self) -> DiskReport:
         """Run crash recovery where no peer can connect, and report the result.
