@@ -7,6 +7,8 @@ from unittest.mock import AsyncMock
 import pytest
 
 from lattice_exchange.exchange.http.requests import authorize_request
+from lattice_exchange.protocol.api import Identity
+from lattice_exchange.protocol.api_routes import OPERATOR_READ
 from lattice_exchange.protocol.errors import LatticeError
 
 
@@ -14,9 +16,9 @@ def authorize_header(header):
     """Return the caller's role, from a directory that takes every key for the operator's."""
     scope = {"headers": [(b"authorization", header)]}
     connection = SimpleNamespace(scope=scope, state=SimpleNamespace())
-    identity = SimpleNamespace(role="operator")
+    identity = Identity("operator", "operator")
     directory = SimpleNamespace(authenticate_key=AsyncMock(return_value=identity))
-    asyncio.run(authorize_request(connection, directory, ["operator"], None))
+    asyncio.run(authorize_request(connection, directory, OPERATOR_READ, None))
     return scope["user"].role
 
 

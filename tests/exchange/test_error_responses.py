@@ -10,7 +10,7 @@ import pytest
 from lattice_exchange.exchange.console.context import PageContext
 from lattice_exchange.exchange.http.endpoints import ApiCall
 from lattice_exchange.exchange.http.responses import build_error_response
-from lattice_exchange.exchange.parties.directory import OPERATOR_IDENTITY
+from lattice_exchange.exchange.parties.approvals import OPERATOR_IDENTITY
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_operator import PartyUpdate
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError

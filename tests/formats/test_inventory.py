@@ -102,6 +102,7 @@ ENCLOSED_TYPES = {
     "SellerPolicy": "the ledger's head",
     "Payment": "the ledger's head",
     "StatementLine": "the ledger's head",
+    "WithdrawalWindow": "the ledger's head",
     "SignedDocument": "its payload",
     "_FileDigest": "its key, which has the fingerprint of the code",
 }

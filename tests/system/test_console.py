@@ -1,24 +1,26 @@
 """The web console in headless Chromium, against a real cluster."""
 
-import os
 import re
-import shutil
 from concurrent import futures
 from pathlib import Path
 
-import httpx
 import pandas as pd
 import psutil
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from lattice_exchange.client import load_estimator
 from lattice_exchange.exchange.console.context import SESSION_COOKIE_NAME
-from lattice_exchange.exchange.console.sessions import derive_csrf_token
 from lattice_exchange.protocol.api_operator import Quota, SettingsUpdate
 from lattice_exchange.protocol.formatting import format_cents
-from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.tampering import change_committed_record
+from testing.browsers import (
+    browser,
+    get_csrf_field,
+    open_http_session,
+    page,
+    sign_in,
+)
 from testing.clusters import (
     admit_new_buyer,
     create_buyer_task,
@@ -27,13 +29,15 @@ from testing.clusters import (
     write_buyer_files,
 )
 
+__all__ = ["browser", "page"]
+
 MARKUP = '<img src="x" id="injected">'
-BROWSER_TIMEOUT_MILLISECONDS = 300_000
 OPERATOR_PATHS = [
     "/sellers",
     "/audits",
     "/ledger",
     "/actions",
+    "/approvals",
     "/parties/s0000",
     "/search?text=s00",
 ]
@@ -47,55 +51,12 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def browser():
-    expect.set_options(timeout=BROWSER_TIMEOUT_MILLISECONDS)
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"), env=os.environ)
-
-
-@pytest.fixture
-def page(cluster, browser):
-    """A browser tab. The test fails if it requests anything outside the console."""
-    base_url = cluster.state.api_urls[0]
-    context = browser.new_context(base_url=base_url, ignore_https_errors=True)
-    context.set_default_timeout(BROWSER_TIMEOUT_MILLISECONDS)
-    requested_urls = []
-    context.on("request", lambda request: requested_urls.append(request.url))
-    yield context.new_page()
-    context.close()
-    assert [url for url in requested_urls if not url.startswith(f"{base_url}/console")] == []
-
-
-@pytest.fixture(scope="module")
 def purchase(cluster):
     with cluster.create_client("b0000") as client:
         task = create_buyer_task(cluster, client, name="Purchased")
         payment = client.settle_quote(client.request_quote(task, ["s0000"]))
         client.wait_for_delivery(payment)
     return task, payment
-
-
-def sign_in(page, api_key):
-    page.goto("/console")
-    page.get_by_label("API key").fill(api_key)
-    page.get_by_role("button", name="Sign in").click()
-
-
-def open_http_session(cluster, api_key):
-    """Return an HTTP client that is signed in, and sends the Origin of the console."""
-    api_url = cluster.state.api_urls[0]
-    session = httpx.Client(
-        base_url=f"{api_url}/console",
-        headers={"Origin": api_url},
-        verify=create_anonymous_context(cluster.state.ca_file),
-        timeout=300,
-    )
-    assert session.post("/sign-in", data={"api_key": api_key}).status_code == 303
-    return session
-
-
-def get_csrf_field(session):
-    return {"csrf_token": derive_csrf_token(session.cookies[SESSION_COOKIE_NAME])}
 
 
 def read_hidden_fields(session, path):
@@ -214,7 +175,7 @@ def test_invalid_upload_shows_its_cause_and_keeps_the_form(cluster, page, tmp_pa
 
     page.get_by_label("Name").fill(MARKUP)
     page.get_by_label("L2 penalty").fill(".5")
-    page.get_by_label("Metric").select_option("auroc")
+    page.get_by_role("combobox", name="Metric").select_option("auroc")
     page.get_by_label("Training set").set_input_files(tmp_path / "narrow.csv")
     page.get_by_label("Validation set").set_input_files(tmp_path / "validation.npz")
     page.get_by_role("button", name="Create task").click()

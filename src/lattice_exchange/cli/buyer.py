@@ -88,7 +88,7 @@ _HISTORY_FIELDS = {
         "delivered_score",
         "price_cents",
     ),
-    "payments": ("payment_id", "quote_id", "status", "amount_cents", "refunded_cents"),
+    "payments": ("payment_id", "quote_id", "status", "amount_cents", "refunded_cents", "key_name"),
 }
 
 

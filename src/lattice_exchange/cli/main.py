@@ -26,6 +26,7 @@ COMMAND_GROUPS = {
     "embed": CommandGroup("Compute the features of image files.", "images", is_single_command=True),
     "encoder": CommandGroup("Download the encoder, or check your own pipeline.", "files"),
     "operator": CommandGroup("Manage buyers, sellers, funds and tariffs.", "buyer"),
+    "api-keys": CommandGroup("Create, list and revoke named API keys.", "buyer"),
     "exchange": CommandGroup("Configure and run an exchange node.", "exchange"),
     "replica": CommandGroup("Run a store replica.", "replica"),
     "ledger": CommandGroup("Verify, archive, back up and restore the ledger.", "exchange"),
@@ -45,7 +46,8 @@ def build_app(invoked_group_name: str | None) -> typer.Typer:
     )
     for name, group in COMMAND_GROUPS.items():
         is_invoked = name == invoked_group_name
-        commands = import_module(f"{__package__}.{name}").app if is_invoked else typer.Typer()
+        module_name = f"{__package__}.{name.replace('-', '_')}"
+        commands = import_module(module_name).app if is_invoked else typer.Typer()
         for command in commands.registered_commands:
             command.cls = CheckedCommand
         if is_invoked and group.is_single_command:

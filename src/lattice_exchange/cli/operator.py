@@ -196,6 +196,9 @@ def update_settings(
     settlement_paused: Annotated[
         bool | None, typer.Option("--pause-settlement/--resume-settlement")
     ] = None,
+    approval_threshold_cents: Annotated[
+        int | None, typer.Option(help="Withdrawals in 24 hours that need no second key.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Show the market's settings, after changing those that are given."""
@@ -206,6 +209,7 @@ def update_settings(
         quote_lifetime_seconds=quote_lifetime_seconds,
         min_validation_row_count=min_validation_row_count,
         settlement_paused=settlement_paused,
+        approval_threshold_cents=approval_threshold_cents,
     )
     is_empty = update == SettingsUpdate()
     settings = client.get_settings() if is_empty else client.update_settings(update)
@@ -235,13 +239,37 @@ def review_audit(
     print_result(report, as_json=as_json)
 
 
+@app.command("approvals")
+def list_approvals(
+    context: typer.Context, limit: LimitOption = DEFAULT_LIMIT, as_json: JsonOption = False
+) -> None:
+    """List the requests that have needed a second key, newest first."""
+    approvals = list(islice(connect_client(context, OperatorClient).iterate_approvals(), limit))
+    columns = ("approval_id", "status", "requested_by", "decided_by", "action", "request")
+    print_result(approvals, as_json=as_json, text_fields=columns)
+
+
+@app.command("approve")
+def approve_request(context: typer.Context, approval_id: str, as_json: JsonOption = False) -> None:
+    """Approve another key's request, which then takes effect. Its requester repeats an `admit`."""
+    approval = connect_client(context, OperatorClient).approve_request(approval_id)
+    print_result(approval, as_json=as_json)
+
+
+@app.command("reject")
+def reject_request(context: typer.Context, approval_id: str, as_json: JsonOption = False) -> None:
+    """Reject a pending request."""
+    approval = connect_client(context, OperatorClient).reject_request(approval_id)
+    print_result(approval, as_json=as_json)
+
+
 @app.command("actions")
 def list_actions(
     context: typer.Context, limit: LimitOption = DEFAULT_LIMIT, as_json: JsonOption = False
 ) -> None:
     """List the logged operator actions."""
     actions = list(islice(connect_client(context, OperatorClient).iterate_actions(), limit))
-    columns = ("created_at", "action", "target", "parameters")
+    columns = ("created_at", "action", "target", "key_name", "approved_by", "parameters")
     print_result(actions, as_json=as_json, text_fields=columns)
 
 

@@ -18,6 +18,7 @@ from lattice_exchange.client.provenance import Provenance, verify_provenance
 from lattice_exchange.client.quote import Quote, verify_quote, verify_receipt
 from lattice_exchange.client.seller import SellerClient
 from lattice_exchange.protocol.api import CatalogueEntry, Health, Identity, SchemaInfo
+from lattice_exchange.protocol.api_access import ApiKey, Approval, CreatedApiKey
 from lattice_exchange.protocol.api_operator import (
     Admission,
     AuditReport,
@@ -44,10 +45,13 @@ __all__ = [
     "AccessError",
     "Account",
     "Admission",
+    "ApiKey",
+    "Approval",
     "AuditReport",
     "CatalogueEntry",
     "Client",
     "ClusterStatus",
+    "CreatedApiKey",
     "Delivery",
     "Health",
     "Identity",

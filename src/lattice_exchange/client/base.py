@@ -1,6 +1,7 @@
 """The connection and the calls that all roles share."""
 
 import hashlib
+import secrets
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
@@ -10,7 +11,8 @@ from lattice_exchange.client.schema_files import fetch_file
 from lattice_exchange.client.transport import Transport
 from lattice_exchange.datasets.probes import ProbeSet
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Health, Identity, SchemaInfo
+from lattice_exchange.protocol.api import Health, Identity, KeyScope, SchemaInfo
+from lattice_exchange.protocol.api_access import ApiKey, ApiKeyRequest, CreatedApiKey
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.files import write_private_file
@@ -26,7 +28,7 @@ class BaseClient:
     Args:
         api_urls: The `https` URL of each exchange node, as a list or separated by spaces. Requests
             fail over between them.
-        api_key: The key that the operator issued.
+        api_key: The key that the operator issued, or one from `create_api_key`.
         ca_file: The market's root certificate. Defaults to the system's trust store.
         timeout_seconds: How long to wait for one response. A call with all of its retries ends
             within `timeout_seconds + retry_seconds`, plus the time to upload and prepare a task.
@@ -71,8 +73,38 @@ class BaseClient:
         return self._transport.call_route(api_routes.GET_READINESS)
 
     def get_identity(self) -> Identity:
-        """Return the role and ID of the API key's owner."""
+        """Return the API key's name and scopes, and the role and ID of its owner."""
         return self._transport.call_route(api_routes.GET_IDENTITY)
+
+    def create_api_key(
+        self,
+        name: str,
+        scopes: Sequence[KeyScope],
+        *,
+        expires_at: float | None = None,
+        monthly_limit_cents: int | None = None,
+        key_hash: str | None = None,
+    ) -> CreatedApiKey:
+        """Create a key with no more rights than this one. Only the result has its secret.
+
+        Args:
+            name: Identifies the key in payments and logs. It can be used only once.
+            scopes: What the key may do.
+            expires_at: A Unix time. Defaults to this key's expiry.
+            monthly_limit_cents: The most that it may pay in a UTC month. Defaults to this key's.
+            key_hash: The SHA-256 digest of a secret that the key's holder has generated.
+        """
+        request = ApiKeyRequest(name, list(scopes), expires_at, monthly_limit_cents, key_hash)
+        query = {"request_id": secrets.token_hex(16)}
+        return self._transport.call_route(api_routes.CREATE_API_KEY, request, query=query)
+
+    def list_api_keys(self) -> list[ApiKey]:
+        """Return the named keys of this key's owner, with their status and spending."""
+        return list(self._transport.iterate_items(api_routes.LIST_API_KEYS))
+
+    def revoke_api_key(self, name: str) -> ApiKey:
+        """Revoke the key `name` and the keys that it created, with immediate effect."""
+        return self._transport.call_route(api_routes.REVOKE_API_KEY, name=name)
 
     def get_schema(self) -> SchemaInfo:
         """Return the encoder, feature width and class names that datasets must have."""

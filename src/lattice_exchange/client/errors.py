@@ -2,7 +2,7 @@
 
 LatticeError
     InputError            Correct the request or the data.
-    AccessError           Use another API key or identifier.
+    AccessError           Use another API key or identifier, or obtain an approval.
     PaymentError          No funds moved. Request a new quote, or add funds and use a new key.
     RateLimitError        Retry later.
     UnavailableError      Retry later.
@@ -20,7 +20,7 @@ class InputError(LatticeError):
 
 
 class AccessError(LatticeError):
-    """The API key is invalid, or the object does not exist for its owner."""
+    """The API key is invalid or insufficient, or the object does not exist for its owner."""
 
 
 class PaymentError(LatticeError):
@@ -52,13 +52,19 @@ _CODES_BY_ERROR_TYPE: dict[type[LatticeError], tuple[ErrorCode, ...]] = {
         ErrorCode.UNSUPPORTED_VERSION,
         ErrorCode.UNKNOWN_SELLER,
     ),
-    AccessError: (ErrorCode.UNAUTHENTICATED, ErrorCode.FORBIDDEN, ErrorCode.NOT_FOUND),
+    AccessError: (
+        ErrorCode.UNAUTHENTICATED,
+        ErrorCode.FORBIDDEN,
+        ErrorCode.NOT_FOUND,
+        ErrorCode.APPROVAL_REQUIRED,
+    ),
     PaymentError: (
         ErrorCode.INVALID_SIGNATURE,
         ErrorCode.QUOTE_EXPIRED,
         ErrorCode.COMMITMENT_REPLACED,
         ErrorCode.QUOTE_OUTDATED,
         ErrorCode.INSUFFICIENT_FUNDS,
+        ErrorCode.SPENDING_LIMIT_EXCEEDED,
         ErrorCode.IDEMPOTENCY_CONFLICT,
         ErrorCode.ACCOUNT_SUSPENDED,
         ErrorCode.SETTLEMENT_PAUSED,

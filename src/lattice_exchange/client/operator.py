@@ -19,6 +19,7 @@ from lattice_exchange.datasets.labels import (
 from lattice_exchange.datasets.uploads import DataSource, read_reference_dataset
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import RequestBody, SchemaInfo
+from lattice_exchange.protocol.api_access import Approval
 from lattice_exchange.protocol.api_operator import (
     Admission,
     AdmissionRequest,
@@ -109,6 +110,7 @@ class OperatorClient(BaseClient):
     ) -> Admission:
         """Issue an API key, and a join token to a seller. A repeat replaces both.
 
+        It also revokes the party's named keys.
         A repeat also disconnects a seller until it joins again, unless `keep_seller_key` is set.
         """
         request = AdmissionRequest(party_id, role, display_name, keep_seller_key)
@@ -159,7 +161,10 @@ class OperatorClient(BaseClient):
     def record_withdrawal(
         self, party_id: str, amount_cents: int, *, idempotency_key: str
     ) -> Account:
-        """Debit money that left the market. A repeat with the same key changes nothing."""
+        """Debit money that left the market. A repeat with the same key changes nothing.
+
+        Above the approval threshold, it raises `approval_required` and awaits `approve_request`.
+        """
         request = TransferRequest(party_id, amount_cents, idempotency_key)
         return self._transport.call_route(api_routes.RECORD_WITHDRAWAL, request)
 
@@ -193,6 +198,18 @@ class OperatorClient(BaseClient):
             {"review_count": self.get_failed_audit(audit_id).review_count},
             audit_id=audit_id,
         )
+
+    def iterate_approvals(self) -> Iterator[Approval]:
+        """Yield the requests that have needed a second key, newest first."""
+        return self._transport.iterate_items(api_routes.LIST_APPROVALS)
+
+    def approve_request(self, approval_id: str) -> Approval:
+        """Approve another key's request, which then takes effect. An admission is repeated."""
+        return self._transport.call_route(api_routes.APPROVE_REQUEST, approval_id=approval_id)
+
+    def reject_request(self, approval_id: str) -> Approval:
+        """Reject a pending request."""
+        return self._transport.call_route(api_routes.REJECT_REQUEST, approval_id=approval_id)
 
     def iterate_actions(self) -> Iterator[OperatorAction]:
         """Yield the log of operator actions."""

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
+from lattice_exchange.ledger.spending_rules import THRESHOLD_DETAIL, plan_unapproved_withdrawal
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import EXTERNAL_ACCOUNT_ID, Account, EntryKind, Posting, Transfer
 from lattice_exchange.ledger.validation import (
@@ -39,6 +40,11 @@ class TransferFunds(msgspec.Struct, frozen=True):
 
     A key is often a bank's reference that somebody types, so its other spellings are refused. They
     are not treated as repeats, which would silently drop a distinct transfer of the same amount.
+
+    Attributes:
+        key_name: The API key that requested it.
+        approved_by: The second key, if one has approved it.
+        threshold_cents: The limit on recent withdrawals without `approved_by`, if one is set.
     """
 
     kind: Literal[EntryKind.DEPOSIT, EntryKind.WITHDRAWAL]
@@ -46,6 +52,9 @@ class TransferFunds(msgspec.Struct, frozen=True):
     amount_cents: int
     idempotency_key: str
     allow_suspended: bool = False
+    key_name: str | None = None
+    approved_by: str | None = None
+    threshold_cents: int | None = None
 
     def __post_init__(self) -> None:
         validate_account_id(self.account_id)
@@ -54,13 +63,20 @@ class TransferFunds(msgspec.Struct, frozen=True):
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         spelling_key = keys.build_transfer_spelling_key(self.idempotency_key)
-        return [self._build_outcome_key(), spelling_key, keys.ACCOUNT_PREFIX + self.account_id]
+        account_key = keys.ACCOUNT_PREFIX + self.account_id
+        return [self._build_outcome_key(), spelling_key, account_key, keys.WITHDRAWAL_WINDOW_KEY]
 
     def apply_to_state(self, state: LedgerState) -> Transfer:
         outcome_key, request = self._build_outcome_key(), f"{self.kind} {self.amount_cents}"
         outcome = find_outcome(state, outcome_key, request)
         if outcome is not None and outcome.transfer is not None:
             return outcome.transfer
+        authors = {"key_name": self.key_name, "approved_by": self.approved_by}
+        details, window = {name: value for name, value in authors.items() if value}, None
+        if self.threshold_cents is not None and self.approved_by is None:
+            # Its refusal is not stored, because the approved withdrawal has the same key.
+            window = plan_unapproved_withdrawal(state, self.amount_cents, self.threshold_cents)
+            details[THRESHOLD_DETAIL] = str(self.threshold_cents)
         self._claim_key(state)
         try:
             self._check_funds(state)
@@ -77,7 +93,9 @@ class TransferFunds(msgspec.Struct, frozen=True):
             Posting(self.account_id, available_cents=change_cents),
             Posting(EXTERNAL_ACCOUNT_ID, available_cents=-change_cents),
         ]
-        receipt = state.append_entry(self.kind, self.idempotency_key, postings)
+        if window is not None:
+            state.put_row(keys.WITHDRAWAL_WINDOW_KEY, window)
+        receipt = state.append_entry(self.kind, self.idempotency_key, postings, details)
         account = state.get_account(self.account_id)
         transfer = Transfer(self.kind, self.amount_cents, account, receipt)
         state.put_row(outcome_key, Outcome(request, transfer=transfer))

@@ -77,14 +77,14 @@ def require_quoted_credits(
 ) -> None:
     """Raise the result of `find_credit_conflict`. A seller that `credits` omits has none."""
     quoted_credits = {line.seller_id: credits.get(line.seller_id, 0) for line in lines}
-    credit, activity = _get_credit(state, buyer_id), _get_activity(state, buyer_id)
+    credit, activity = _get_credit(state, buyer_id), state.get_activity(buyer_id)
     if conflict := find_credit_conflict(quoted_credits, credit, activity):
         raise conflict
 
 
 def charge_free_delivery(state: LedgerState, buyer_id: str, max_count: int) -> None:
     """Count a hold of zero cents, or raise `FreeDeliveryQuotaError`."""
-    activity, day_index = _get_activity(state, buyer_id), _get_day_index(state.now)
+    activity, day_index = state.get_activity(buyer_id), _get_day_index(state.now)
     count = activity.free_delivery_count if activity.day_index == day_index else 0
     if count >= max_count:
         raise FreeDeliveryQuotaError(
@@ -116,7 +116,7 @@ def refund_duplicate_charges(
     """
     if payment.quoted_credits is None:
         return dict(refunds)
-    activity = _get_activity(state, payment.buyer_id)
+    activity = state.get_activity(payment.buyer_id)
     released_cents = Counter(_get_credit(state, payment.buyer_id).cents_by_seller)
     for key in _select_open_keys(activity, payment.lines):
         if (open_payment := state.get_row(key, Payment)) is not None:
@@ -147,7 +147,7 @@ def _select_open_keys(activity: BuyerActivity, lines: Sequence[PaymentLine]) -> 
 
 
 def _update_activity(state: LedgerState, payment: Payment) -> None:
-    activity = _get_activity(state, payment.buyer_id)
+    activity = state.get_activity(payment.buyer_id)
     open_payments = activity.open_payments | {payment.payment_id: payment.seller_ids}
     if not payment.is_open:
         del open_payments[payment.payment_id]
@@ -163,10 +163,6 @@ def _update_activity(state: LedgerState, payment: Payment) -> None:
 
 def _get_credit(state: LedgerState, buyer_id: str) -> BuyerCredit:
     return state.get_row(keys.CREDIT_PREFIX + buyer_id, BuyerCredit) or BuyerCredit()
-
-
-def _get_activity(state: LedgerState, buyer_id: str) -> BuyerActivity:
-    return state.get_row(keys.ACTIVITY_PREFIX + buyer_id, BuyerActivity) or BuyerActivity()
 
 
 def _get_day_index(timestamp: float) -> int:

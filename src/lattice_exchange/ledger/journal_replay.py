@@ -10,6 +10,7 @@ from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.credit_verification import CreditVerifier
 from lattice_exchange.ledger.derived_rows import DerivedRowVerifier
 from lattice_exchange.ledger.payment_verification import PAYMENT_TRANSITIONS, PaymentVerifier
+from lattice_exchange.ledger.spending_verification import SpendingVerifier
 from lattice_exchange.ledger.state import decode_head, hash_journal_entry, sum_postings
 from lattice_exchange.ledger.types import (
     EXTERNAL_ACCOUNT_ID,
@@ -77,6 +78,7 @@ class _Verifier:
         self._payments = payments
         self._derived_rows = derived_rows
         self._credits = CreditVerifier()
+        self._spending = SpendingVerifier()
 
     def report_problem(self, problem: str) -> None:
         if len(self._problems) < MAX_PROBLEM_COUNT:
@@ -103,6 +105,7 @@ class _Verifier:
         else:
             self._derived_rows.add_document(document)
             self._credits.add_document(document)
+            self._spending.add_document(document)
 
     def build_report(self) -> VerificationReport:
         self._head.pause_version = self._stored_head.pause_version  # The journal omits it.
@@ -116,7 +119,7 @@ class _Verifier:
             ^ {key for key, account in self._stored_accounts.items() if account.is_suspended},
             "the suspension of {} differs from the journal",
         )
-        for verifier in (self._payments, self._derived_rows):
+        for verifier in (self._payments, self._derived_rows, self._spending):
             for problem in verifier.iterate_problems():
                 self.report_problem(problem)
         if self._stored_head.format_version == LEDGER_FORMAT_VERSION:  # A migration derives them.
@@ -145,6 +148,7 @@ class _Verifier:
             if posting.account_id != EXTERNAL_ACCOUNT_ID:
                 self._replay_posting(entry, posting)
         self._replay_totals(entry)
+        self._spending.replay_entry(entry)
         if entry.kind in PAYMENT_TRANSITIONS:
             self._payments.replay_entry(entry, head.journal_hash)
             self._check_settled_commitments(entry)
@@ -202,6 +206,7 @@ class _Verifier:
         payment_id = payment.payment_id
         self._payments.add_payment(payment)
         self._credits.add_payment(payment)
+        self._spending.add_payment(payment)
         if sum(line.amount_cents for line in payment.lines) != payment.amount_cents:
             self.report_problem(f"the lines of payment {payment_id} do not sum to its amount")
         if payment.status is PaymentStatus.HELD:

@@ -17,6 +17,11 @@ from lattice_exchange.ledger.credit_rules import (
 )
 from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
 from lattice_exchange.ledger.policy_rules import SellerPolicy, find_payment_objection
+from lattice_exchange.ledger.spending_rules import (
+    read_monthly_spending,
+    record_spending,
+    require_spending_limits,
+)
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import (
     EntryKind,
@@ -42,6 +47,8 @@ class HoldPayment(msgspec.Struct, frozen=True):
     Attributes:
         credits: The buyer's credit with each seller, in cents, that the price assumes.
         free_deliveries_per_day: The buyer's quota of payments of zero cents, if it has one.
+        key_name: The API key that pays.
+        monthly_limits: The limit in cents, or None, of each key that the payment is charged to.
     """
 
     buyer_id: str
@@ -54,6 +61,8 @@ class HoldPayment(msgspec.Struct, frozen=True):
     task_id: str | None = None
     credits: dict[str, int] = {}
     free_deliveries_per_day: int | None = None
+    key_name: str | None = None
+    monthly_limits: dict[str, int | None] = {}
 
     def __post_init__(self) -> None:
         validate_text(
@@ -109,12 +118,14 @@ class HoldPayment(msgspec.Struct, frozen=True):
         buyer_account = state.get_account(build_buyer_account_id(self.buyer_id))
         require_active_account(buyer_account)
         require_quoted_credits(state, self.buyer_id, self.lines, self.credits)
+        require_spending_limits(state, self.buyer_id, self.amount_cents, self.monthly_limits)
         require_available_funds(buyer_account, self.amount_cents)
 
     def create_payment(self, state: LedgerState, escrow_cents: int) -> Payment:
         """Hold `escrow_cents`, without checking any condition."""
         payment_id = derive_payment_id(self.quote_id)
-        receipt = append_hold(state, self, escrow_cents, {})
+        details = {} if self.key_name is None else {"key_name": self.key_name}
+        receipt = append_hold(state, self, escrow_cents, details)
         payment = Payment(
             payment_id=payment_id,
             quote_id=self.quote_id,
@@ -130,6 +141,9 @@ class HoldPayment(msgspec.Struct, frozen=True):
             task_id=self.task_id,
             quoted_credits=self.positive_credits,
             is_credit_signed=True,
+            key_name=self.key_name,
+            charged_key_names=tuple(self.monthly_limits),
+            month_index=read_monthly_spending(state, self.buyer_id)[0],
         )
         state.put_row(keys.HELD_PREFIX + payment_id, payment_id)
         for owner_id in (self.buyer_id, None):
@@ -357,6 +371,8 @@ def _refund_buyer(state: LedgerState, payment: Payment, refunds: dict[str, int])
 def _store_payment(state: LedgerState, payment: Payment) -> Payment:
     payment = replace(payment, updated_at=state.now)
     key = keys.PAYMENT_PREFIX + payment.payment_id
-    record_payment_change(state, state.get_row(key, Payment), payment)
+    previous = state.get_row(key, Payment)
+    record_payment_change(state, previous, payment)
+    record_spending(state, previous, payment)
     state.put_row(key, payment)
     return payment

@@ -34,6 +34,7 @@ _PAYMENT_FIELDS = (
     "void_reason",
     "refunds",
     "lines",
+    "key_name",
 )
 _FIELD_NAMES = (*_PAYMENT_FIELDS, "journal_sequence", "journal_hash")
 _ENCODER = msgspec.msgpack.Encoder(order="deterministic")
@@ -125,6 +126,7 @@ def _derive_fields(entry: JournalEntry, entry_hash: str) -> dict[str, object]:
                 "amount_cents": int(entry.details.get("amount_cents", buyer_posting.held_cents)),
                 "created_at": entry.timestamp,
                 "hold_sequence": entry.sequence,
+                "key_name": entry.details.get("key_name"),
                 "void_reason": None,
                 "refunds": {},
             }

@@ -122,6 +122,12 @@ class LedgerReader:
         prefix = keys.build_statement_prefix(account_id)
         return await self._read_log(prefix, list[tuple[int, StatementLine]], cursor, limit)
 
+    async def get_entries(self, sequences: Sequence[int]) -> list[JournalEntry]:
+        """Return the journal entries of `sequences`, which must exist."""
+        entry_keys = [keys.build_sequence_key(keys.JOURNAL_PREFIX, x) for x in sequences]
+        documents = await (await self._get_checked_store()).get_many(entry_keys)
+        return [documents[key].decode(JournalEntry) for key in entry_keys]
+
     async def list_journal(
         self, *, cursor: str | None = None, limit: int = 100
     ) -> Page[JournalEntry]:

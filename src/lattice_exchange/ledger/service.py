@@ -62,10 +62,17 @@ class Ledger(LedgerReader):
         await self._committer.require_confirmed_history()
 
     async def record_deposit(
-        self, account_id: str, amount_cents: int, *, idempotency_key: str
+        self,
+        account_id: str,
+        amount_cents: int,
+        *,
+        idempotency_key: str,
+        key_name: str | None = None,
     ) -> Transfer:
         """Add funds from outside the market, once for each `idempotency_key`."""
-        command = TransferFunds(EntryKind.DEPOSIT, account_id, amount_cents, idempotency_key)
+        command = TransferFunds(
+            EntryKind.DEPOSIT, account_id, amount_cents, idempotency_key, key_name=key_name
+        )
         return await self._committer.submit_command(command)
 
     async def record_withdrawal(
@@ -75,10 +82,20 @@ class Ledger(LedgerReader):
         *,
         idempotency_key: str,
         allow_suspended: bool = False,
+        key_name: str | None = None,
+        approved_by: str | None = None,
+        threshold_cents: int | None = None,
     ) -> Transfer:
         """Remove available funds from the market, once for each `idempotency_key`."""
         command = TransferFunds(
-            EntryKind.WITHDRAWAL, account_id, amount_cents, idempotency_key, allow_suspended
+            EntryKind.WITHDRAWAL,
+            account_id,
+            amount_cents,
+            idempotency_key,
+            allow_suspended,
+            key_name,
+            approved_by,
+            threshold_cents,
         )
         return await self._committer.submit_command(command)
 
@@ -95,6 +112,8 @@ class Ledger(LedgerReader):
         task_id: str | None = None,
         credits: Mapping[str, int] | None = None,
         free_deliveries_per_day: int | None = None,
+        key_name: str | None = None,
+        monthly_limits: Mapping[str, int | None] | None = None,
     ) -> Payment:
         """Move the price of a verified quote into escrow.
 
@@ -103,8 +122,9 @@ class Ledger(LedgerReader):
 
         Raises:
             LatticeError: `QUOTE_EXPIRED`, `COMMITMENT_REPLACED`, `INSUFFICIENT_FUNDS`,
-                `QUOTE_OUTDATED`, `ACCOUNT_SUSPENDED` or `SETTLEMENT_PAUSED`, each final for
-                `idempotency_key`; or `IDEMPOTENCY_CONFLICT` if the key was used for another quote.
+                `SPENDING_LIMIT_EXCEEDED`, `QUOTE_OUTDATED`, `ACCOUNT_SUSPENDED` or
+                `SETTLEMENT_PAUSED`, each final for `idempotency_key`; or `IDEMPOTENCY_CONFLICT`
+                if the key was used for another quote.
             FreeDeliveryQuotaError: It is not final.
         """
         command = HoldPayment(
@@ -118,6 +138,8 @@ class Ledger(LedgerReader):
             task_id,
             dict(credits or {}),
             free_deliveries_per_day,
+            key_name,
+            dict(monthly_limits or {}),
         )
         return await self._committer.submit_command(command)
 

@@ -11,6 +11,7 @@ from lattice_exchange.ledger.types import (
     EXTERNAL_ACCOUNT_ID,
     LEDGER_FORMAT_VERSION,
     Account,
+    BuyerActivity,
     EntryKind,
     JournalEntry,
     JournalPosition,
@@ -132,6 +133,10 @@ class LedgerState:
     def get_account(self, account_id: str) -> Account:
         """Return an account, which has zero balances before its first use."""
         return self.get_row(keys.ACCOUNT_PREFIX + account_id, Account) or Account(account_id)
+
+    def get_activity(self, buyer_id: str) -> BuyerActivity:
+        """Return a buyer's activity, which is empty before its first payment."""
+        return self.get_row(keys.ACTIVITY_PREFIX + buyer_id, BuyerActivity) or BuyerActivity()
 
     def get_listing(self, seller_id: str) -> Listing | None:
         """Return the latest commitment of `seller_id`, listed or not."""

@@ -118,12 +118,22 @@ class BuyerActivity(msgspec.Struct, frozen=True):
             the Unix epoch) and not voided.
         proven_credits: By seller ID, a credit that an imported receipt proves, while the released
             payments add up to less because an earlier one is still lost.
+        spent_cents_by_key: By the name of an API key, the payments charged to it in `month_index`
+            (months since the Unix epoch), less voids and refunds.
     """
 
     open_payments: dict[str, tuple[str, ...]] = {}
     day_index: int = 0
     free_delivery_count: int = 0
     proven_credits: dict[str, int] = {}
+    month_index: int = 0
+    spent_cents_by_key: dict[str, int] = {}
+
+
+class WithdrawalWindow(msgspec.Struct, frozen=True):
+    """The recent withdrawals that had no second approval, by hours since the Unix epoch."""
+
+    cents_by_hour: dict[int, int] = {}
 
 
 class Payment(msgspec.Struct, frozen=True):
@@ -139,6 +149,8 @@ class Payment(msgspec.Struct, frozen=True):
         quoted_credits: The buyer's credit with each seller that the price assumes, if positive.
             Releases before 0.4.0 stored none.
         is_credit_signed: Whether the signed receipt names `quoted_credits`.
+        key_name: The API key that paid.
+        charged_key_names: The keys whose spending in `month_index` includes the payment.
     """
 
     payment_id: str
@@ -160,6 +172,9 @@ class Payment(msgspec.Struct, frozen=True):
     imported_receipt: JournalPosition | None = None
     quoted_credits: dict[str, int] | None = None
     is_credit_signed: bool = False
+    key_name: str | None = None
+    charged_key_names: tuple[str, ...] = ()
+    month_index: int = 0
 
     @property
     def is_purchase_lost(self) -> bool:
@@ -170,6 +185,11 @@ class Payment(msgspec.Struct, frozen=True):
     def refunded_cents(self) -> int:
         """The sum of `refunds`."""
         return sum(self.refunds.values())
+
+    @property
+    def spent_cents(self) -> int:
+        """What the payment costs its buyer in its current state."""
+        return 0 if self.status is PaymentStatus.VOIDED else self.amount_cents - self.refunded_cents
 
     @property
     def seller_ids(self) -> tuple[str, ...]:

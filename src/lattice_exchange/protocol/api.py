@@ -27,6 +27,8 @@ MAX_SCHEMA_FILE_BYTES = 2**30
 MAX_TASK_BYTES = 2**31
 MAX_PAGE_SIZE = 1_000
 MAX_AMOUNT_CENTS = 10**13
+# The key of a party's admission, or the operator's key in the nodes' configuration.
+PRIMARY_KEY_NAME = "primary"
 
 Identifier = Annotated[
     str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$(?!\n)", max_length=64)
@@ -156,10 +158,21 @@ def decode_features(dataset: Dataset, parameter: str) -> NDArray[np.float32]:
 
 
 class Identity(msgspec.Struct, frozen=True):
-    """The owner of an API key."""
+    """An API key and its owner. `scopes` is null for the primary key, which has all of them."""
 
     role: Role
     party_id: str
+    key_name: str = PRIMARY_KEY_NAME
+    scopes: list[KeyScope] | None = None
+
+    @property
+    def owner(self) -> "Identity":
+        """The identity of the primary key. All keys of an owner share its limits on resources."""
+        return Identity(self.role, self.party_id)
+
+    def has_scope(self, *scopes: KeyScope) -> bool:
+        """Return whether the key has at least one of `scopes`."""
+        return self.scopes is None or not set(scopes).isdisjoint(self.scopes)
 
 
 class SigningKeyInfo(msgspec.Struct, frozen=True):

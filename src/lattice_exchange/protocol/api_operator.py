@@ -101,7 +101,12 @@ class TransferRequest(RequestBody, frozen=True):
 
 
 class MarketSettings(msgspec.Struct, frozen=True):
-    """The operator's tariff, default quota and switches."""
+    """The operator's tariff, default quota and switches.
+
+    Attributes:
+        approval_threshold_cents: The total of withdrawals in 24 hours that needs no second key.
+            While it is null, nothing needs one.
+    """
 
     cents_per_point: int = 10_000
     reserve_share: float = 0.2
@@ -109,9 +114,10 @@ class MarketSettings(msgspec.Struct, frozen=True):
     min_validation_row_count: int = 100
     default_quota: Quota = Quota()
     settlement_paused: bool = False
+    approval_threshold_cents: int | None = None
 
 
-class SettingsUpdate(RequestBody, frozen=True):
+class SettingsUpdate(RequestBody, frozen=True, omit_defaults=True):
     """Change the fields of `MarketSettings` that are not null."""
 
     cents_per_point: PositiveCount | None = None
@@ -120,6 +126,7 @@ class SettingsUpdate(RequestBody, frozen=True):
     min_validation_row_count: PositiveCount | None = None
     default_quota: Quota | None = None
     settlement_paused: bool | None = None
+    approval_threshold_cents: Annotated[int, msgspec.Meta(ge=0, le=MAX_AMOUNT_CENTS)] | None = None
 
 
 class DirectoryVersion(msgspec.Struct, frozen=True):
@@ -129,13 +136,20 @@ class DirectoryVersion(msgspec.Struct, frozen=True):
 
 
 class OperatorAction(msgspec.Struct, frozen=True):
-    """One entry of the action log. `parameters` never holds a secret."""
+    """One entry of the action log. `parameters` never holds a secret.
+
+    Attributes:
+        key_name: The API key that acted. Null for a seller's join, and before release 0.4.0.
+        approved_by: The second key, if the action needed one.
+    """
 
     created_at: float
     action: str
     target: str
     parameters: dict[str, str]
     format_version: int = 1
+    key_name: str | None = None
+    approved_by: str | None = None
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -60,6 +60,7 @@ class Payment(msgspec.Struct, frozen=True, kw_only=True):
         void_reason: A stable code. `void_message` says the same in a sentence.
         void_seller_id: The seller that caused the void, if one did.
         task_id: Null for a payment that release 0.1.0 stored.
+        key_name: The API key that paid. Null before release 0.4.0, and for an imported receipt.
     """
 
     payment_id: str
@@ -75,6 +76,7 @@ class Payment(msgspec.Struct, frozen=True, kw_only=True):
     task_id: str | None = None
     void_seller_id: str | None = None
     void_message: str | None = None
+    key_name: str | None = None
 
 
 class Delivery(msgspec.Struct, frozen=True, kw_only=True):

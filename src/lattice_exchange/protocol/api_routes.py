@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar, get_args
 from urllib.parse import quote
 
-from lattice_exchange.protocol import api, api_operator, api_payments, api_quotes
+from lattice_exchange.protocol import api, api_access, api_operator, api_payments, api_quotes
 from lattice_exchange.protocol.api import KeyScope, Page, Role
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -27,10 +27,21 @@ class Access:
         if bool(self.roles) != bool(self.scopes):
             raise ValueError(f"a route needs both roles and scopes, or neither; got {self}")
 
+    def require_identity(self, identity: api.Identity) -> None:
+        """Raise `forbidden` unless `identity` may call the route."""
+        if identity.role not in self.roles:
+            message = f"this requires the role {' or '.join(self.roles)}, got {identity.role}"
+            raise LatticeError(ErrorCode.FORBIDDEN, message)
+        if not identity.has_scope(*self.scopes):
+            scopes = [x for x in self.scopes if x in api_access.SCOPES_BY_ROLE[identity.role]]
+            message = f"the key {identity.key_name!r} lacks the scope {' or '.join(scopes)}"
+            raise LatticeError(ErrorCode.FORBIDDEN, message)
+
 
 _ROLES: tuple[Role, ...] = ("buyer", "seller", "operator")
 PUBLIC = Access((), ())
 ANY_KEY = Access(_ROLES, get_args(KeyScope))
+ANY_MANAGE_KEYS = Access(_ROLES, ("manage_keys",))
 PARTY_READ = Access(("buyer", "seller"), ("read",))
 BUYER_READ = Access(("buyer",), ("read",))
 BUYER_QUOTE = Access(("buyer",), ("quote",))
@@ -40,6 +51,7 @@ BUYER_READ_OR_PAY = Access(("buyer",), ("read", "pay"))
 SELLER_READ = Access(("seller",), ("read",))
 OPERATOR_READ = Access(("operator",), ("read",))
 OPERATOR_ADMINISTER = Access(("operator",), ("administer",))
+OPERATOR_APPROVE = Access(("operator",), ("approve",))
 OPERATOR_TRANSFER = Access(("operator",), ("transfer",))
 
 
@@ -94,6 +106,14 @@ GET_SCHEMA_FILE = Route("GET", "/v1/schema/files/{sha256}", ANY_KEY, bytes)
 LIST_SELLERS = Route(
     "GET", "/v1/sellers", Access(("buyer", "operator"), ("read", "quote")), Page[api.CatalogueEntry]
 )
+
+CREATE_API_KEY = Route(
+    "POST", "/v1/api-keys", ANY_MANAGE_KEYS, api_access.CreatedApiKey, api_access.ApiKeyRequest
+)
+LIST_API_KEYS = Route(
+    "GET", "/v1/api-keys", Access(_ROLES, ("read", "manage_keys")), Page[api_access.ApiKey]
+)
+REVOKE_API_KEY = Route("POST", "/v1/api-keys/{name}/revoke", ANY_MANAGE_KEYS, api_access.ApiKey)
 
 CREATE_TASK = Route("POST", "/v1/tasks", BUYER_QUOTE, api_quotes.Task, api_quotes.TaskRequest, True)
 FIND_MISSING_CHUNKS = Route(
@@ -233,6 +253,18 @@ REVIEW_AUDIT = Route(
     OPERATOR_ADMINISTER,
     api_operator.AuditReport,
     api_operator.AuditReview,
+)
+LIST_APPROVALS = Route(
+    "GET",
+    "/v1/operator/approvals",
+    Access(("operator",), ("read", "administer", "transfer", "approve")),
+    Page[api_access.Approval],
+)
+APPROVE_REQUEST = Route(
+    "POST", "/v1/operator/approvals/{approval_id}/approve", OPERATOR_APPROVE, api_access.Approval
+)
+REJECT_REQUEST = Route(
+    "POST", "/v1/operator/approvals/{approval_id}/reject", OPERATOR_APPROVE, api_access.Approval
 )
 LIST_ACTIONS = Route(
     "GET", "/v1/operator/actions", OPERATOR_READ, Page[api_operator.OperatorAction]

@@ -24,6 +24,7 @@ class ErrorCode(StrEnum):
     NOT_FOUND = "not_found"
     RATE_LIMITED = "rate_limited"
     VERSION_CONFLICT = "version_conflict"
+    APPROVAL_REQUIRED = "approval_required"
     # Valuation
     UNKNOWN_SELLER = "unknown_seller"
     SELLER_UNAVAILABLE = "seller_unavailable"
@@ -36,6 +37,7 @@ class ErrorCode(StrEnum):
     COMMITMENT_REPLACED = "commitment_replaced"
     QUOTE_OUTDATED = "quote_outdated"
     INSUFFICIENT_FUNDS = "insufficient_funds"
+    SPENDING_LIMIT_EXCEEDED = "spending_limit_exceeded"
     IDEMPOTENCY_CONFLICT = "idempotency_conflict"
     SETTLEMENT_PAUSED = "settlement_paused"
     ACCOUNT_SUSPENDED = "account_suspended"

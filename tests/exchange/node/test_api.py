@@ -116,6 +116,8 @@ def api(cluster, client, task):
         "job_id": job.job_id,
         "party_id": OWNER_ID,
         "audit_id": "absent",
+        "approval_id": "absent",
+        "name": "alice",
     }
     with httpx.Client(verify=ssl.create_default_context(cafile=state.ca_file), timeout=300) as http:
         yield RawApi(http, state.api_urls, keys, parameters | {"sha256": "0" * 64})
@@ -151,6 +153,7 @@ def valid_bodies(cluster, api, task):
         "UPLOAD_TASK_CHUNK": Chunk(b"chunk"),
         "UPLOAD_SCHEMA_CHUNK": Chunk(b"chunk"),
         "ADMIT_PARTY": {"party_id": "described", "role": "buyer"},
+        "CREATE_API_KEY": {"name": "alice", "scopes": ["read"]},
         "UPDATE_PARTY": {"status": "active"},
         "RECORD_DEPOSIT": transfer | {"idempotency_key": "deposit"},
         "RECORD_WITHDRAWAL": transfer | {"idempotency_key": "withdrawal"},
@@ -178,7 +181,8 @@ def test_request_and_response_match_the_description(api, description, valid_bodi
 
     response = api.send_request(route, route.roles[0] if route.roles else None, body, node_index=1)
 
-    expected_status = 404 if "{audit_id}" in route.path else EXPECTED_STATUSES.get(name, 200)
+    names_absent_object = "{audit_id}" in route.path or "{approval_id}" in route.path
+    expected_status = 404 if names_absent_object else EXPECTED_STATUSES.get(name, 200)
     assert response.status_code == expected_status, response.text
     content = operation["responses"][str(response.status_code)]["content"]
     assert response.headers["content-type"].split(";")[0] in content
@@ -199,7 +203,10 @@ def test_route_refuses_every_other_role_and_unknown_keys(api, valid_bodies, name
         assert get_error(api.send_request(route, role, body)) == (403, "forbidden")
 
 
-@pytest.mark.parametrize("name", [name for name, route in ROUTES.items() if "buyer" in route.roles])
+@pytest.mark.parametrize(
+    "name",
+    [name for name, route in ROUTES.items() if "buyer" in route.roles and name != "CREATE_API_KEY"],
+)
 def test_buyer_cannot_reach_another_buyers_objects(api, valid_bodies, name):
     route = ROUTES[name]
     names_an_object = "{" in route.path or isinstance(valid_bodies.get(name), dict)
@@ -216,10 +223,10 @@ def test_buyer_cannot_reach_another_buyers_objects(api, valid_bodies, name):
 @pytest.mark.parametrize(
     "name", [name for name, route in ROUTES.items() if "seller" in route.roles]
 )
-def test_seller_learns_nothing_about_quotes_or_other_sellers(api, name):
+def test_seller_learns_nothing_about_quotes_or_other_sellers(api, valid_bodies, name):
     seller_id = api.send_request(api_routes.GET_IDENTITY, "seller").json()["party_id"]
 
-    response = api.send_request(ROUTES[name], "seller")
+    response = api.send_request(ROUTES[name], "seller", valid_bodies.get(name))
 
     assert response.status_code == EXPECTED_STATUSES.get(name, 200)
     assert set(re.findall(r"\b[sb]\d{4}\b|task_\w{32}|quote_\w{32}", response.text)) <= {seller_id}

@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from lattice_exchange.exchange.parties.api_keys import hash_secret
-from lattice_exchange.exchange.parties.directory import Directory, ExpiredTokenError
+from lattice_exchange.exchange.parties.directory import Directory, ExpiredTokenError, build_action
 from lattice_exchange.protocol.api_operator import (
     AdmissionRequest,
     MarketSettings,
@@ -134,7 +134,10 @@ def test_concurrent_updates_on_two_nodes_both_apply_and_are_logged(run_scenario)
 def test_repeated_action_is_logged_once(run_scenario):
     async def log_on_both_nodes(_, first, second):
         for directory in (first, second):
-            await directory.log_action("record_deposit", "b", once_key="7", amount_cents=5)
+            action = build_action(
+                directory.read_time(), "record_deposit", "b", None, amount_cents=5
+            )
+            await directory.log_action(action, once_key="7")
 
         (action,) = (await first.list_actions(None, 10)).items
 

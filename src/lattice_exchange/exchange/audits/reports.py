@@ -110,6 +110,7 @@ async def review_failure(
     review: AuditReview,
     review_count: int | None = None,
     request_hash: str | None = None,
+    key_name: str | None = None,
 ) -> AuditReport:
     """Record and log `review`, unless the audit has had other than `review_count` reviews.
 
@@ -136,6 +137,7 @@ async def review_failure(
             store.read_time(),
             "review_audit",
             report.seller_id,
+            key_name,
             audit_id=audit_id,
             decision=review.decision,
         ),

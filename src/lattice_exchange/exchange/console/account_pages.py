@@ -31,14 +31,14 @@ async def render_seller_overview(page: PageContext, audit_cursor: str | None) ->
     )
 
 
-@get("/statement")
+@get("/statement", access=api_routes.PARTY_READ)
 async def show_statement(page: PageContext, cursor: Cursor = None) -> Response[str]:
     """Show one page of debits and credits."""
     statement = await page.call_api(api_routes.LIST_STATEMENT, cursor=cursor, limit=PAGE_SIZE)
     return page.render_page("statement.html", statement=statement)
 
 
-@get("/statement.csv")
+@get("/statement.csv", access=api_routes.PARTY_READ)
 async def download_statement(page: PageContext) -> Stream:
     """Stream every debit and credit. An error after the first page aborts the connection."""
     read_page = partial(page.call_api, api_routes.LIST_STATEMENT, limit=MAX_PAGE_SIZE)

@@ -84,13 +84,13 @@ async def render_overview(
     )
 
 
-@get("/tasks/new")
+@get("/tasks/new", access=api_routes.BUYER_QUOTE)
 async def show_task_form(page: PageContext) -> Response[str]:
     """Ask for the files and the model of a task."""
     return await _render_task_form(page)
 
 
-@post("/tasks", opt={"route": api_routes.CREATE_TASK})
+@post("/tasks", opt={"route": api_routes.CREATE_TASK}, access=api_routes.BUYER_QUOTE)
 async def create_task(page: PageContext) -> Response[Any]:
     """Create a task from the uploaded files."""
     if page.upload_error is not None:
@@ -102,7 +102,7 @@ async def create_task(page: PageContext) -> Response[Any]:
     return build_redirect(f"/tasks/{task.task_id}")
 
 
-@get("/tasks/{task_id:str}")
+@get("/tasks/{task_id:str}", access=api_routes.BUYER_READ_OR_QUOTE)
 async def show_task(
     page: PageContext, task_id: str, rank: bool = False, seller_ids: list[str] | None = None
 ) -> Response[str]:
@@ -110,10 +110,9 @@ async def show_task(
     return await _render_task(page, task_id, seller_ids or [], should_rank=rank)
 
 
-@post("/tasks/{task_id:str}/quotes")
+@post("/tasks/{task_id:str}/quotes", access=api_routes.BUYER_QUOTE)
 async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
     """Request a quote for the selected sellers, a search, a ranking or a price curve."""
-    page.require_access(api_routes.CREATE_QUOTE)
     selected_ids = page.form.getall("seller_ids", [])
     try:
         if page.form.get("mode") == "rank":
@@ -129,16 +128,15 @@ async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
     return build_redirect(f"/quotes/{decode_document(signed, Quote).quote_id}")
 
 
-@get("/quotes/{quote_id:str}")
+@get("/quotes/{quote_id:str}", access=api_routes.BUYER_READ_OR_QUOTE)
 async def show_quote(page: PageContext, quote_id: str) -> Response[str]:
     """Show the delivered model, its price, and what pooled training would give."""
     return await _render_quote(page, quote_id)
 
 
-@get("/comparison")
+@get("/comparison", access=api_routes.BUYER_READ_OR_QUOTE)
 async def compare_quotes(page: PageContext, quote_ids: list[str] | None = None) -> Response[str]:
     """Show several quotes side by side."""
-    page.require_access(api_routes.GET_QUOTE)
     if quote_ids is None or not 2 <= len(quote_ids) <= PAGE_SIZE:
         raise LatticeError(ErrorCode.INVALID_REQUEST, f"select 2 to {PAGE_SIZE} quotes to compare")
     quotes = await asyncio.gather(*(_get_quote(page, quote_id) for quote_id in quote_ids))
@@ -148,7 +146,7 @@ async def compare_quotes(page: PageContext, quote_ids: list[str] | None = None) 
     return page.render_page("quote_comparison.html", states=states, task_names=task_names)
 
 
-@post("/quotes/{quote_id:str}/payment")
+@post("/quotes/{quote_id:str}/payment", access=api_routes.BUYER_PAY)
 async def pay_quote(page: PageContext, quote_id: str) -> Response[Any]:
     """Pay for a quote. Submitting twice pays once, because a quote has only one payment."""
     signed = await page.call_api(api_routes.GET_QUOTE, quote_id=quote_id)
@@ -163,10 +161,9 @@ async def pay_quote(page: PageContext, quote_id: str) -> Response[Any]:
     return build_redirect(f"/payments/{payment.payment_id}")
 
 
-@get("/payments/{payment_id:str}")
+@get("/payments/{payment_id:str}", access=api_routes.BUYER_READ_OR_PAY)
 async def show_payment(page: PageContext, payment_id: str) -> Response[str]:
     """Show a payment and its delivery. The page reloads itself until both are final."""
-    page.require_access(api_routes.GET_DELIVERY)
     payment = await page.call_api(api_routes.GET_PAYMENT, payment_id=payment_id)
     delivery = quote = None
     if payment.status == "settled":
@@ -185,7 +182,7 @@ async def show_payment(page: PageContext, payment_id: str) -> Response[str]:
     )
 
 
-@get("/payments/{payment_id:str}/model")
+@get("/payments/{payment_id:str}/model", access=api_routes.BUYER_READ_OR_PAY)
 async def download_model(page: PageContext, payment_id: str) -> Response[bytes]:
     """Return the delivered model file."""
     content = await page.call_api(api_routes.GET_MODEL, payment_id=payment_id)

@@ -73,16 +73,9 @@ class PageContext:
         """Count the upload at `decoded_bytes` in the node's budget, or raise `RateLimitError`."""
         middleware.reserve_decoded_bytes(self._request.scope, decoded_bytes)
 
-    def require_access(self, route: Route[Any]) -> None:
-        """Raise `forbidden` unless the signed-in role may call `route`."""
-        if self.call.identity.role not in route.roles:
-            raise LatticeError(
-                ErrorCode.FORBIDDEN, f"this page requires the role {' or '.join(route.roles)}"
-            )
-
     async def call_api(self, route: Route[ResponseT], **arguments: object) -> ResponseT:
         """Run the API's handler of `route` as the signed-in party."""
-        self.require_access(route)
+        route.access.require_identity(self.call.identity)
         try:
             return cast(ResponseT, await _HANDLERS[route](self.call, **arguments))
         except LatticeError as error:

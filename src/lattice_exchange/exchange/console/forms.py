@@ -94,5 +94,6 @@ def _describe_type(info: inspect.Type) -> str:
         noun = "a whole number" if isinstance(info, inspect.IntType) else "a number"
         return ", ".join(filter(None, [noun, " and ".join(limits)]))
     if isinstance(info, inspect.StrType):
-        return f"plain text of at most {info.max_length} characters"
+        kind = "plain text of" if info.pattern is None else "an identifier without spaces, of"
+        return f"{kind} at most {info.max_length} characters"
     return "one of the offered choices"

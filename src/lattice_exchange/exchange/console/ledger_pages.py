@@ -16,12 +16,11 @@ from lattice_exchange.protocol import api_routes
 _AUDIT_ROW_COUNT = 6
 
 
-@get("/ledger")
+@get("/ledger", access=api_routes.OPERATOR_READ)
 async def show_ledger(
     page: PageContext, payment_cursor: Cursor = None, journal_cursor: Cursor = None
 ) -> Response[str]:
     """Show the totals, every buyer's payments and the journal."""
-    page.require_access(api_routes.GET_PARTY_ACCOUNT)
     ledger = page.call.services.ledger
     head, payments, journal = await asyncio.gather(
         ledger.get_head(),
@@ -31,16 +30,15 @@ async def show_ledger(
     return page.render_page("operator_ledger.html", head=head, payments=payments, journal=journal)
 
 
-@get("/ledger/payments/{payment_id:str}")
+@get("/ledger/payments/{payment_id:str}", access=api_routes.OPERATOR_READ)
 async def show_payment_split(page: PageContext, payment_id: str) -> Response[str]:
     """Show any buyer's payment, with each seller's amount and refund."""
-    page.require_access(api_routes.GET_PARTY_ACCOUNT)
     await page.call_api(api_routes.GET_PAYMENT, payment_id=payment_id)
     payment = await page.call.services.ledger.get_payment(payment_id)
     return page.render_page("operator_payment.html", payment=payment)
 
 
-@get("/parties/{party_id:str}")
+@get("/parties/{party_id:str}", access=api_routes.OPERATOR_READ)
 async def show_party(
     page: PageContext, party_id: str, cursor: Cursor = None, audit_cursor: Cursor = None
 ) -> Response[str]:
@@ -68,12 +66,11 @@ async def show_party(
     )
 
 
-@get("/search")
+@get("/search", access=api_routes.OPERATOR_READ)
 async def search_records(
     page: PageContext, text: Annotated[str, Parameter(max_length=200)] = ""
 ) -> Response[Any]:
     """Find a payment by its own or its quote's ID, or parties by a part of their ID or name."""
-    page.require_access(api_routes.GET_PARTY_ACCOUNT)
     services, key = page.call.services, text.strip().casefold()
     if key.isidentifier():
         for payment_id in (key, derive_payment_id(key)):

@@ -19,7 +19,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 _SELLER_PAGE_SIZE = 100
 
 
-class _DirectoryForm(msgspec.Struct):
+class DirectoryForm(msgspec.Struct):
     """The version that a page showed, so that its form cannot undo a later change."""
 
     directory_version: int
@@ -48,7 +48,7 @@ async def render_overview(page: PageContext) -> Response[str]:
     )
 
 
-@post("/settings")
+@post("/settings", access=api_routes.OPERATOR_ADMINISTER)
 async def update_settings(page: PageContext) -> Redirect:
     """Pause or resume settlement."""
     update = page.convert_form(SettingsUpdate)
@@ -61,14 +61,14 @@ async def update_settings(page: PageContext) -> Redirect:
         await page.call_api(
             api_routes.UPDATE_SETTINGS,
             data=update,
-            directory_version=page.convert_form(_DirectoryForm).directory_version,
+            directory_version=page.convert_form(DirectoryForm).directory_version,
         )
     # The node of an earlier submission may have failed before it changed the ledger.
     await page.call.services.suspensions.apply_settlement_pause()
     return build_redirect()
 
 
-@get("/sellers")
+@get("/sellers", access=api_routes.OPERATOR_READ)
 async def show_sellers(page: PageContext, cursor: Cursor = None) -> Response[str]:
     """Show each seller's state, connection and spent privacy budget."""
     version = (await page.call_api(api_routes.GET_DIRECTORY_VERSION)).version
@@ -80,7 +80,7 @@ async def show_sellers(page: PageContext, cursor: Cursor = None) -> Response[str
     )
 
 
-@post("/sellers/{seller_id:str}")
+@post("/sellers/{seller_id:str}", access=api_routes.OPERATOR_ADMINISTER)
 async def update_seller(page: PageContext, seller_id: str) -> Redirect:
     """Pause or resume one seller."""
     update = page.convert_form(PartyUpdate)
@@ -93,12 +93,12 @@ async def update_seller(page: PageContext, seller_id: str) -> Redirect:
             api_routes.UPDATE_PARTY,
             party_id=seller_id,
             data=update,
-            directory_version=page.convert_form(_DirectoryForm).directory_version,
+            directory_version=page.convert_form(DirectoryForm).directory_version,
         )
     return build_redirect(f"/sellers{page.build_query()}#{seller_id}")
 
 
-@get("/audits")
+@get("/audits", access=api_routes.OPERATOR_READ)
 async def show_failed_audits(page: PageContext, cursor: Cursor = None) -> Response[str]:
     """Show the failed audits, newest first."""
     audits = await page.call_api(api_routes.LIST_FAILED_AUDITS, cursor=cursor, limit=PAGE_SIZE)
@@ -111,7 +111,7 @@ async def show_failed_audits(page: PageContext, cursor: Cursor = None) -> Respon
     )
 
 
-@post("/audits/{audit_id:str}")
+@post("/audits/{audit_id:str}", access=api_routes.OPERATOR_ADMINISTER)
 async def review_audit(page: PageContext, audit_id: str) -> Redirect:
     """Record a decision on a failed audit."""
     review = page.convert_form(AuditReview)
@@ -130,7 +130,7 @@ async def review_audit(page: PageContext, audit_id: str) -> Redirect:
     return build_redirect(f"/audits{page.build_query()}#{audit_id}")
 
 
-@get("/actions")
+@get("/actions", access=api_routes.OPERATOR_READ)
 async def show_actions(page: PageContext, cursor: Cursor = None) -> Response[str]:
     """Show the action log, newest first."""
     actions = await page.call_api(api_routes.LIST_ACTIONS, cursor=cursor, limit=PAGE_SIZE)

@@ -10,6 +10,7 @@ from litestar.exceptions import HTTPException
 from litestar.response import Redirect
 
 from lattice_exchange.exchange.console import (
+    access_pages,
     account_pages,
     buyer_pages,
     ledger_pages,
@@ -30,6 +31,7 @@ from lattice_exchange.exchange.console.context import (
 from lattice_exchange.exchange.console.rendering import render_template
 from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor
 from lattice_exchange.exchange.http.responses import build_error_response
+from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _MAX_PUBLIC_FORM_BYTES = 4_096
@@ -49,6 +51,7 @@ def build_console_router(max_task_bytes: int) -> Router:
             buyer_pages.build_upload_router(max_task_bytes),
             *buyer_pages.HANDLERS,
             *simulation_pages.HANDLERS,
+            *access_pages.HANDLERS,
             *account_pages.HANDLERS,
             *operator_pages.HANDLERS,
             *ledger_pages.HANDLERS,
@@ -59,15 +62,15 @@ def build_console_router(max_task_bytes: int) -> Router:
 
 
 async def open_page(request: AnyRequest, call: ApiCall) -> PageContext:
-    """Authenticate the session, and only then read and verify a submitted form."""
+    """Check the session against the page's `access`, and only then read a submitted form."""
     token = request.cookies.get(SESSION_COOKIE_NAME, "")
     api_key = await sessions.get_api_key(call.services.store, token)
     identity = await call.services.directory.authenticate_key(api_key)
     page = request.state.page = PageContext(request, ApiCall(call.services, identity), token)
     request.scope["user"] = identity
-    if route := request.route_handler.opt.get("route"):
-        page.require_access(route)
+    request.route_handler.opt["access"].require_identity(identity)
     if request.method == "POST":
+        route = request.route_handler.opt.get("route")
         await page.read_form(is_upload=bool(route and route.is_upload))
         await call.services.directory.authenticate_key(api_key)  # The form may have arrived late.
     return page
@@ -129,14 +132,16 @@ async def sign_out(request: AnyRequest, call: ApiCall) -> Redirect:
     return _redirect_with_cookie("/sign-in", "", 0)
 
 
-@get("/")
+@get("/", access=api_routes.ANY_KEY)
 async def show_overview(
     page: PageContext,
     cursor: Cursor = None,
     quote_cursor: Cursor = None,
     payment_cursor: Cursor = None,
 ) -> Response[str]:
-    """Show the first page of the signed-in role."""
+    """Show the first page of the signed-in role. A key that cannot read sees its own rights."""
+    if not page.call.identity.has_scope("read"):
+        return await access_pages.render_keys(page)
     match page.call.identity.role:
         case "buyer":
             return await buyer_pages.render_overview(page, cursor, quote_cursor, payment_cursor)

@@ -18,14 +18,14 @@ async def start_simulation(page: PageContext, request: QuoteRequest) -> Response
     return build_redirect(f"/simulations/{job.job_id}")
 
 
-@post("/quotes/{quote_id:str}/simulation")
+@post("/quotes/{quote_id:str}/simulation", access=api_routes.BUYER_QUOTE)
 async def simulate_quote(page: PageContext, quote_id: str) -> Response[Any]:
     """Start a simulation with the sellers of a quote."""
     signed = await page.call_api(api_routes.GET_QUOTE, quote_id=quote_id)
     return await start_simulation(page, decode_document(signed, Quote).build_simulation_request())
 
 
-@get("/simulations/{job_id:str}")
+@get("/simulations/{job_id:str}", access=api_routes.BUYER_READ_OR_QUOTE)
 async def show_simulation(page: PageContext, job_id: str) -> Response[Any]:
     """Show the progress. The page reloads itself, and finally redirects to the quote."""
     job = await page.call_api(api_routes.GET_VALUATION, job_id=job_id)
@@ -34,7 +34,7 @@ async def show_simulation(page: PageContext, job_id: str) -> Response[Any]:
     return page.render_page("simulation.html", job=job)
 
 
-@post("/simulations/{job_id:str}/cancel")
+@post("/simulations/{job_id:str}/cancel", access=api_routes.BUYER_QUOTE)
 async def cancel_simulation(page: PageContext, job_id: str) -> Response[Any]:
     """Cancel the simulation, unless it has finished."""
     job = await page.call_api(api_routes.CANCEL_VALUATION, job_id=job_id)

@@ -17,6 +17,7 @@ from litestar.types import ASGIApp, ControllerRouterHandler
 
 from lattice_exchange import __version__
 from lattice_exchange.exchange.http import (
+    access_routes,
     buyer_routes,
     common_routes,
     operator_routes,
@@ -45,6 +46,7 @@ from lattice_exchange.protocol.api_routes import CREATE_PAYMENT
 
 ENDPOINTS: list[Endpoint] = [
     *common_routes.ENDPOINTS,
+    *access_routes.ENDPOINTS,
     *buyer_routes.ENDPOINTS,
     *operator_routes.ENDPOINTS,
     *payment_routes.ENDPOINTS,
@@ -110,7 +112,7 @@ def _build_handler(
         if route is CREATE_PAYMENT:
             request = cast(TypedRequest, connection)
             record_refusal = partial(payment_routes.record_forbidden_payment, request, services)
-        await authorize_request(connection, services.directory, route.roles, record_refusal)
+        await authorize_request(connection, services.directory, route.access, record_refusal)
 
     return HTTPRouteHandler(
         path=re.sub(r"{(\w+)}", r"{\1:str}", route.path),
@@ -126,6 +128,6 @@ def _build_handler(
         opt={"route": route},
         operation_id=endpoint.handler.__name__,
         tags=list(route.roles) or ["public"],
-        security=[{"apiKey": []}] if route.roles else None,
+        security=[{"apiKey": [scope]} for scope in route.access.scopes] or None,
         responses={int(status): spec for status, spec in _ERROR_RESPONSES.items()},
     )(endpoint.handler)

@@ -49,7 +49,8 @@ class HttpConnection(HttpToolsProtocol):
     @property
     def identity(self) -> Identity | None:
         """The party that sent the latest HTTP request, if it is authenticated."""
-        return cast(Identity | None, self.cycle and self.cycle.scope.get("user"))
+        caller = cast(Identity | None, self.cycle and self.cycle.scope.get("user"))
+        return caller and caller.owner
 
     def handle_websocket_upgrade(self) -> None:
         self._was_authenticated = True  # The application closes a WebSocket without a valid key.

@@ -8,6 +8,7 @@ from litestar.enums import RequestEncodingType
 from litestar.params import Body, Parameter
 
 from lattice_exchange.exchange.http.services import ApiServices
+from lattice_exchange.exchange.parties.api_keys import encode_secret, generate_secret
 from lattice_exchange.protocol.api import MAX_PAGE_SIZE, Identity
 from lattice_exchange.protocol.api_routes import Route
 
@@ -45,6 +46,16 @@ class ApiCall:
         if self._identity is None:
             raise RuntimeError("a public route has no identity")
         return self._identity
+
+    def derive_secret(self, prefix: str, request_id: str | None, request_hash: str | None) -> str:
+        """Return a secret that is new for each call, and equal for all attempts of one."""
+        if request_id is None or request_hash is None:
+            return generate_secret(prefix)
+        # The store has neither the secret nor `request_id`, so each attempt derives it again.
+        signer = self.services.signer
+        return encode_secret(
+            prefix, signer.derive_secret("admission", prefix, request_id, request_hash)
+        )
 
 
 @dataclass(frozen=True)

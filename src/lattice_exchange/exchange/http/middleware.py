@@ -114,7 +114,7 @@ class UploadBudget:
         self, scope: Scope, reservation: Counter[Identity | None], total_bytes: int
     ) -> None:
         """Raise `reservation` to `total_bytes`, or raise `RateLimitError`."""
-        identity = scope.get("user")
+        identity = (caller := scope.get("user")) and caller.owner
         byte_count = max(0, min(total_bytes, self._max_upload_bytes) - reservation.total())
         if (
             self._reserved_bytes.total() + byte_count > self._max_total_bytes

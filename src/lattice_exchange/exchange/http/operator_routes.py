@@ -1,6 +1,5 @@
 """Handlers for the operator. Each one that changes something adds to the action log."""
 
-from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Annotated
 
@@ -23,7 +22,6 @@ from lattice_exchange.exchange.parties.accounts import (
     describe_account,
     describe_line,
 )
-from lattice_exchange.exchange.parties.api_keys import encode_secret
 from lattice_exchange.exchange.parties.directory import build_action_put, hash_request
 from lattice_exchange.exchange.parties.transfer_log import log_transfer
 from lattice_exchange.ledger.types import Transfer
@@ -44,7 +42,7 @@ from lattice_exchange.protocol.api_operator import (
     TransferRequest,
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 
 Precondition = Annotated[
     int | None,
@@ -63,7 +61,11 @@ async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaIn
     """Fit the public transform on a reference set, and publish the market's schema."""
     schema = await call.services.schemas.publish_schema(
         data,
-        lambda fitted: [build_action_put(call.services.clock(), "publish_schema", fitted.hash)],
+        lambda fitted: [
+            build_action_put(
+                call.services.clock(), "publish_schema", fitted.hash, call.identity.key_name
+            )
+        ],
     )
     return describe_schema(schema)
 
@@ -83,17 +85,15 @@ async def admit_party(
     request_id: RequestId = None,
 ) -> Admission:
     """Admit a buyer or seller, or replace its secrets. The secrets are shown only here."""
-    directory, request_hash = call.services.directory, hash_request(request_id, data)
-    if request_id is None or request_hash is None:
-        return await directory.admit_party(data, directory_version)
-
-    # The store has neither the secrets nor `request_id`, so each attempt derives them again.
-    def derive_secret(prefix: str) -> str:
-        signer = call.services.signer
-        secret_bytes = signer.derive_secret("admission", prefix, request_id, request_hash)
-        return encode_secret(prefix, secret_bytes)
-
-    return await directory.admit_party(data, directory_version, request_hash, derive_secret)
+    request_hash = hash_request(request_id, data)
+    return await call.services.directory.admit_party(
+        data,
+        directory_version,
+        request_hash,
+        lambda prefix: call.derive_secret(prefix, request_id, request_hash),
+        key_name=call.identity.key_name,
+        needs_approval=await _has_funds_above_threshold(call, data.party_id),
+    )
 
 
 @implement_route(api_routes.LIST_PARTIES)
@@ -120,7 +120,11 @@ async def update_party(
             message = f"{party_id=} is a {role}; paused applies to sellers, and quota to buyers"
             raise LatticeError(ErrorCode.INVALID_REQUEST, message)
     party = await call.services.directory.update_party(
-        party_id, data, directory_version, hash_request(request_id, party_id, data)
+        party_id,
+        data,
+        directory_version,
+        hash_request(request_id, party_id, data),
+        key_name=call.identity.key_name,
     )
     await call.services.suspensions.apply_party_status(party_id)
     return party
@@ -148,17 +152,52 @@ async def list_party_statement(
 @implement_route(api_routes.RECORD_DEPOSIT)
 async def record_deposit(call: ApiCall, data: TransferRequest) -> Account:
     """Credit a party once for each idempotency key, and return the balances after the credit."""
-    return await _record_transfer(call, data, call.services.ledger.record_deposit)
+    await call.services.directory.refresh_state()
+    party = call.services.directory.require_party(data.party_id)
+    transfer = await call.services.ledger.record_deposit(
+        build_account_id(party),
+        data.amount_cents,
+        idempotency_key=data.idempotency_key,
+        key_name=call.identity.key_name,
+    )
+    return await _confirm_transfer(call, party, transfer)
 
 
 @implement_route(api_routes.RECORD_WITHDRAWAL)
 async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
-    """Debit a party once for each idempotency key, and return the balances after the debit."""
-    await call.services.directory.refresh_state()
-    # A revocation is permanent, so the block on withdrawals would strand the party's balance.
-    is_revoked = call.services.directory.require_party(data.party_id).status == "revoked"
-    submit = partial(call.services.ledger.record_withdrawal, allow_suspended=is_revoked)
-    return await _record_transfer(call, data, submit)
+    """Debit a party once for each idempotency key, and return the balances after the debit.
+
+    Above `approval_threshold_cents`, it is stored for a second key and gets `approval_required`.
+    """
+    directory, key_name = call.services.directory, call.identity.key_name
+    await directory.refresh_state()
+    party = directory.require_party(data.party_id)
+    plan_approval = partial(directory.approvals.plan_approval, "record_withdrawal", data, key_name)
+    approval = plan_approval()
+    try:
+        transfer = await call.services.ledger.record_withdrawal(
+            build_account_id(party),
+            data.amount_cents,
+            idempotency_key=data.idempotency_key,
+            # A revocation is permanent, so the block on withdrawals would strand the balance.
+            allow_suspended=party.status == "revoked",
+            key_name=key_name,
+            approved_by=approval.decided_by,
+            threshold_cents=directory.settings.approval_threshold_cents,
+        )
+    except LatticeError as refusal:
+        if refusal.code is ErrorCode.APPROVAL_REQUIRED:
+            with prefix_errors(refusal.message):
+                await directory.append_entry(lambda: directory.build_request_entry(plan_approval()))
+        raise
+    account = await _confirm_transfer(call, party, transfer)
+    if approval.status == "approved":
+        completed = replace(approval, status="completed")
+        await directory.append_entry(
+            lambda: directory.build_approval_entry("complete_request", completed, key_name),
+            request_hash=hash_request(approval.approval_id, "complete_request"),
+        )
+    return account
 
 
 @implement_route(api_routes.GET_SETTINGS)
@@ -178,7 +217,7 @@ async def update_settings(
 ) -> MarketSettings:
     """Change the tariff or the default quota, or pause settlement. Issued quotes stay valid."""
     settings = await call.services.directory.update_settings(
-        data, directory_version, hash_request(request_id, data)
+        data, directory_version, hash_request(request_id, data), key_name=call.identity.key_name
     )
     if data.settlement_paused is not None:
         await call.services.suspensions.apply_settlement_pause()
@@ -219,18 +258,25 @@ async def get_metrics(call: ApiCall) -> bytes:
     return generate_latest(call.services.metrics.registry)
 
 
-async def _record_transfer(
-    call: ApiCall, request: TransferRequest, submit: Callable[..., Awaitable[Transfer]]
-) -> Account:
-    await call.services.directory.refresh_state()
-    party = call.services.directory.require_party(request.party_id)
-    transfer = await submit(
-        build_account_id(party), request.amount_cents, idempotency_key=request.idempotency_key
-    )
+async def _confirm_transfer(call: ApiCall, party: Party, transfer: Transfer) -> Account:
     await call.services.archive.wait_after_commit(transfer.receipt.journal_sequence)
-    sequence = transfer.receipt.journal_sequence
-    await log_transfer(call.services.directory, transfer.kind, request, sequence)
+    (entry,) = await call.services.ledger.get_entries([transfer.receipt.journal_sequence])
+    await log_transfer(call.services.directory, entry)
     return describe_account(party, transfer.account)
+
+
+async def _has_funds_above_threshold(call: ApiCall, party_id: str) -> bool:
+    """Whoever replaces a buyer's key can spend its funds, which is as good as withdrawing them."""
+    directory = call.services.directory
+    await directory.refresh_state()
+    party, threshold_cents = (
+        directory.get_party(party_id),
+        directory.settings.approval_threshold_cents,
+    )
+    if party is None or party.role != "buyer" or threshold_cents is None:
+        return False
+    account = await call.services.ledger.get_account(build_account_id(party))
+    return account.available_cents + account.held_cents > threshold_cents
 
 
 ENDPOINTS = [

@@ -14,6 +14,7 @@ from lattice_exchange.exchange.http.endpoints import (
 )
 from lattice_exchange.exchange.http.requests import TypedRequest, decode_json_body, get_api_key
 from lattice_exchange.exchange.http.services import ApiServices
+from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.settlement.receipt_copies import require_receipted_state
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.protocol import api_routes
@@ -43,7 +44,9 @@ async def create_payment(
     """
     quote = verify_document(data.quote, Quote, call.services.signer.public_key)
     await _require_receipted_payment(call, ledger_types.derive_payment_id(quote.quote_id))
-    payment = await call.services.payments.create_payment(call.identity.party_id, data)
+    payment = await call.services.payments.create_payment(
+        call.identity.party_id, data, call.identity.key_name
+    )
     payment = await call.services.payments.wait_until_final(payment, wait_seconds)
     return await _confirm_payment(call.services, payment, call.services.archive.wait_after_commit)
 
@@ -114,8 +117,9 @@ async def record_forbidden_payment(
     request: TypedRequest, services: ApiServices, refusal: LatticeError
 ) -> None:
     """Store a suspended buyer's refusal, so that no delayed copy pays after a reactivation."""
-    party = services.directory.find_key_owner(get_api_key(request.scope) or "")
-    if party is None or party.role != "buyer":
+    party = services.directory.find_identity(hash_secret(get_api_key(request.scope) or ""))
+    # A key that cannot pay must not use up the idempotency key of one that can.
+    if party is None or party.role != "buyer" or not party.has_scope("pay"):
         return
     try:
         data = decode_json_body(await request.body(), PaymentRequest)
@@ -155,6 +159,7 @@ def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> P
         refunded_cents=payment.refunded_cents,
         receipt=signer.sign_document(receipt) if is_final else None,
         task_id=payment.task_id,
+        key_name=payment.key_name,
         void_seller_id=payment.void_seller_id,
         void_message=payment.void_reason
         and describe_void(payment.void_reason, payment.void_seller_id),

@@ -117,7 +117,7 @@ class _QuoteStream:
     async def _create_quote(self, request: StreamRequest) -> SignedDocument:
         with self._admission.admit_valuation(self._buyer_id):
             directory = self._services.directory
-            identity = await authorize_key(self._api_key, directory, CREATE_QUOTE.roles)
+            identity = await authorize_key(self._api_key, directory, CREATE_QUOTE.access)
             data = decode_json_body(bytes(request.body), QuoteRequest)
             signed: SignedDocument = await create_quote.handler(
                 ApiCall(self._services, identity), data

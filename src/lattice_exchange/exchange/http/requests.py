@@ -1,6 +1,6 @@
 """Authentication and decoding. A request is authenticated before and after its body is read."""
 
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import msgspec
@@ -9,8 +9,13 @@ from litestar.connection import ASGIConnection
 from litestar.types import Scope
 
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.protocol.api import Identity, Role
-from lattice_exchange.protocol.api_routes import CREATE_PRICE_CURVE, CREATE_QUOTE, RANK_SELLERS
+from lattice_exchange.protocol.api import Identity
+from lattice_exchange.protocol.api_routes import (
+    CREATE_PRICE_CURVE,
+    CREATE_QUOTE,
+    RANK_SELLERS,
+    Access,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.validation_errors import convert_validation_error
 
@@ -86,10 +91,10 @@ def get_api_key(scope: Scope) -> str | None:
 async def authorize_request(
     connection: ASGIConnection[Any, Any, Any, Any],
     directory: Directory,
-    roles: Collection[Role],
+    access: Access,
     record_refusal: Callable[[LatticeError], Awaitable[None]] | None,
 ) -> None:
-    """Store the caller's identity in the scope, or raise unless it has one of `roles`.
+    """Store the caller's identity in the scope, or raise unless it has `access`.
 
     `record_refusal` gets a `forbidden` error, whether it occurs before or after the body is read.
     """
@@ -100,7 +105,7 @@ async def authorize_request(
 
     async def authorize_caller() -> Identity:
         try:
-            return await authorize_key(api_key, directory, roles)
+            return await authorize_key(api_key, directory, access)
         except LatticeError as refusal:
             if record_refusal is not None and refusal.code is ErrorCode.FORBIDDEN:
                 await record_refusal(refusal)
@@ -110,12 +115,8 @@ async def authorize_request(
     connection.scope["user"] = await authorize_caller()
 
 
-async def authorize_key(api_key: str, directory: Directory, roles: Collection[Role]) -> Identity:
-    """Return the owner of `api_key`, or raise unless it has one of `roles`."""
+async def authorize_key(api_key: str, directory: Directory, access: Access) -> Identity:
+    """Return the owner of `api_key`, or raise unless it has `access`."""
     identity = await directory.authenticate_key(api_key)
-    if identity.role not in roles:
-        raise LatticeError(
-            ErrorCode.FORBIDDEN,
-            f"this route requires the role {' or '.join(roles)}, got {identity.role}",
-        )
+    access.require_identity(identity)
     return identity

@@ -64,7 +64,7 @@ async def review_audit(
     """Uphold a failed audit, or reinstate its seller so that it can enroll a new commitment."""
     request_hash = hash_request(request_id, audit_id, data)
     return await reports.review_failure(
-        call.services.store, audit_id, data, review_count, request_hash
+        call.services.store, audit_id, data, review_count, request_hash, call.identity.key_name
     )
 
 

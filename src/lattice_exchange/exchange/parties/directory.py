@@ -1,6 +1,6 @@
-"""Parties, their keys and the market's settings.
+"""Parties, their keys, approvals and the market's settings.
 
-A numbered log is the source of truth: an entry holds an operator's action and its effect, and each
+A numbered log is the source of truth: an entry holds an action and its effect, and each
 node replays the entries that it has not seen. The log's last key therefore proves that a node's
 copy is current, which is how a revocation takes effect at once on every node.
 """
@@ -16,8 +16,15 @@ from msgspec.structs import replace
 
 from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.exchange.parties.api_keys import generate_secret, hash_secret
+from lattice_exchange.exchange.parties.approvals import (
+    OPERATOR_IDENTITY,
+    ApprovalIndex,
+    build_approval_error,
+)
+from lattice_exchange.exchange.parties.named_keys import KeyIndex, KeyRecord
 from lattice_exchange.ledger.reader import LedgerReader
-from lattice_exchange.protocol.api import Identity, Page
+from lattice_exchange.protocol.api import Identity, Page, RequestBody, Role
+from lattice_exchange.protocol.api_access import Approval, ApprovalAction
 from lattice_exchange.protocol.api_operator import (
     Admission,
     AdmissionRequest,
@@ -33,14 +40,23 @@ from lattice_exchange.store.base import DamagedStoreError, Document, Put, Store,
 from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.logs import LogFollower
 
-OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
-
 JOIN_TOKEN_LIFETIME_SECONDS = 7 * 86_400
 
 LOG_PREFIX = "directory/log/"
 _HISTORY_PREFIX = "directory/action/"
 # The actions that have an entry under both prefixes.
-_LOGGED_ACTIONS = ("admit_party", "redeem_join_token", "update_party", "update_settings")
+_LOGGED_ACTIONS = (
+    "admit_party",
+    "redeem_join_token",
+    "update_party",
+    "update_settings",
+    "create_api_key",
+    "revoke_api_key",
+    "request_approval",
+    "approve_request",
+    "reject_request",
+    "complete_request",
+)
 _REVOKED_KEY_HASH = "revoked"  # It is the hash of no key.
 
 
@@ -70,7 +86,7 @@ class _PartyRecord(msgspec.Struct, frozen=True):
     store_name: str | None = None
 
 
-class _LogEntry(msgspec.Struct, frozen=True):
+class LogEntry(msgspec.Struct, frozen=True):
     """`request_hash` identifies the call that made the entry, see `hash_request`."""
 
     action: OperatorAction
@@ -78,9 +94,14 @@ class _LogEntry(msgspec.Struct, frozen=True):
     settings: MarketSettings | None = None
     format_version: int = 1
     request_hash: str | None = None
+    keys: tuple[KeyRecord, ...] = ()
+    approval: Approval | None = None
 
     @property
     def party_id(self) -> str | None:
+        """The party that it changes. None is the operator's keys, approvals and settings."""
+        if self.keys and self.keys[0].role != "operator":
+            return self.keys[0].party_id
         return None if self.record is None else self.record.party.party_id
 
     def get_record(self) -> _PartyRecord:
@@ -99,6 +120,7 @@ class Directory:
 
     Attributes:
         version: The number of log entries applied.
+        keys: The named keys.
     """
 
     def __init__(
@@ -114,11 +136,17 @@ class Directory:
         self._party_ids_by_key_hash: dict[str, str] = {}
         # By party ID, or None for the settings: each parameter's latest version and value.
         self._changes: defaultdict[str | None, dict[str, tuple[int, str]]] = defaultdict(dict)
-        self._entries_by_request: dict[str, _LogEntry] = {}
+        self._entries_by_request: dict[str, LogEntry] = {}
         self._log = LogFollower(store, LOG_PREFIX, self._apply_entries)
         self._batcher = Batcher(self._append_batch, max_batch_size=256)
         self.version = 0
         self.settings = MarketSettings()
+        self.keys = KeyIndex(self._get_primary_key_hash, self.read_time)
+        self.approvals = ApprovalIndex(self.keys, self.read_time)
+
+    def read_time(self) -> float:
+        """Return the market's time."""
+        return self._store.read_time()
 
     async def refresh_state(self) -> None:
         """Apply every action that was committed before this call."""
@@ -161,7 +189,23 @@ class Directory:
 
     def find_key_owner(self, api_key: str) -> Party | None:
         """Return the party of `api_key`. Only `authenticate_key` may grant access."""
-        return self.get_party(self._party_ids_by_key_hash.get(hash_secret(api_key), ""))
+        identity = self.find_identity(hash_secret(api_key))
+        is_party = identity is not None and identity.role != "operator"
+        return self.get_party(identity.party_id) if identity and is_party else None
+
+    def find_identity(self, key_hash: str) -> Identity | None:
+        """Return the caller of a key that is neither revoked nor expired, whatever its party."""
+        if (party_id := self._party_ids_by_key_hash.get(key_hash)) is not None:
+            return Identity(self._records[party_id].party.role, party_id)
+        record = self.keys.find_record(key_hash)
+        if record is not None and self.keys.describe_key(record).status == "active":
+            return record.identity
+        return None
+
+    def is_key_hash_used(self, key_hash: str) -> bool:
+        """Return whether a primary key has `key_hash`, or a named key ever had."""
+        is_primary = key_hash == self._operator_key_hash or key_hash in self._party_ids_by_key_hash
+        return is_primary or self.keys.find_record(key_hash) is not None
 
     async def authenticate_key(self, api_key: str) -> Identity:
         """Return the active owner of `api_key`, or raise `unauthenticated` or `forbidden`.
@@ -175,14 +219,18 @@ class Directory:
             return OPERATOR_IDENTITY
         await self._ledger.require_usable_ledger()
         undecided = await self._log.apply_committed()
-        if any(self._affects_key(item.decode(_LogEntry), key_hash) for item in undecided):
+        if any(self._affects_key(item.decode(LogEntry), key_hash) for item in undecided):
             await self._log.resolve_undecided()
-        party = self.find_key_owner(api_key)
-        if party is None or party.status == "revoked":
-            raise LatticeError(ErrorCode.UNAUTHENTICATED, "the API key is unknown or revoked")
+        identity = self.find_identity(key_hash)
+        if identity is not None and identity.role == "operator":
+            return identity
+        party = None if identity is None else self.get_party(identity.party_id)
+        if identity is None or party is None or party.status == "revoked":
+            message = "the API key is unknown or revoked, or has expired"
+            raise LatticeError(ErrorCode.UNAUTHENTICATED, message)
         if party.status == "suspended":
             raise LatticeError(ErrorCode.FORBIDDEN, f"{party.role} {party.party_id} is suspended")
-        return Identity(party.role, party.party_id)
+        return identity
 
     async def admit_party(
         self,
@@ -190,8 +238,11 @@ class Directory:
         version: int | None = None,
         request_hash: str | None = None,
         create_secret: Callable[[str], str] = generate_secret,
+        *,
+        key_name: str | None = None,
+        needs_approval: bool = False,
     ) -> Admission:
-        """Create a party, or replace an existing one's secrets and revoke its seller key.
+        """Create a party, or replace an existing one's secrets and revoke all its other keys.
 
         `create_secret` must give the same secrets to all calls that have one `request_hash`.
         """
@@ -200,7 +251,7 @@ class Directory:
         api_key = create_secret("lxk")
         join_token = create_secret("lxj") if request.role == "seller" else None
 
-        def build_entry() -> _LogEntry:
+        def build_entry() -> LogEntry:
             now = self._store.read_time()
             expires_at = now + JOIN_TOKEN_LIFETIME_SECONDS if join_token else None
             party = self.get_party(request.party_id) or Party(
@@ -221,11 +272,11 @@ class Directory:
                 seller_key_hash=_REVOKED_KEY_HASH if is_key_revoked else key_hash,
                 store_name=self._choose_store_name(party),
             )
-            return _LogEntry(
-                _build_action(now, "admit_party", party.party_id, role=party.role), record
-            )
+            action = build_action(now, "admit_party", party.party_id, key_name, role=party.role)
+            entry = LogEntry(action, record)
+            return self.gate_entry(entry, "admit_party", request) if needs_approval else entry
 
-        record = (await self._append_entry(build_entry, version, request_hash)).get_record()
+        record = (await self.append_entry(build_entry, version, request_hash)).get_record()
         return Admission(record.party, api_key, join_token, record.join_token_expires_at)
 
     async def update_party(
@@ -234,32 +285,47 @@ class Directory:
         update: PartyUpdate,
         version: int | None = None,
         request_hash: str | None = None,
+        *,
+        key_name: str | None = None,
     ) -> Party:
         """Apply `update`. A revoked party cannot be reactivated."""
         changes = _get_changed_fields(update)
 
-        def build_entry() -> _LogEntry:
+        def build_entry() -> LogEntry:
             party = self.require_party(party_id)
             if party.status == "revoked" and update.status not in (None, "revoked"):
                 raise LatticeError(ErrorCode.INVALID_REQUEST, f"{party_id=} is permanently revoked")
             record = replace(self._records[party_id], party=replace(party, **changes))
-            return _LogEntry(
-                _build_action(self._store.read_time(), "update_party", party_id, **changes), record
-            )
+            action = build_action(self.read_time(), "update_party", party_id, key_name, **changes)
+            return LogEntry(action, record)
 
-        return (await self._append_entry(build_entry, version, request_hash)).get_record().party
+        return (await self.append_entry(build_entry, version, request_hash)).get_record().party
 
     async def update_settings(
-        self, update: SettingsUpdate, version: int | None = None, request_hash: str | None = None
+        self,
+        update: SettingsUpdate,
+        version: int | None = None,
+        request_hash: str | None = None,
+        *,
+        key_name: str | None = None,
     ) -> MarketSettings:
-        """Apply `update` and return the resulting settings."""
+        """Apply `update` and return the resulting settings. A higher threshold needs approval."""
         changes = _get_changed_fields(update)
 
-        def build_entry() -> _LogEntry:
-            action = _build_action(self._store.read_time(), "update_settings", "market", **changes)
-            return _LogEntry(action, settings=replace(self.settings, **changes))
+        def build_entry() -> LogEntry:
+            action = build_action(
+                self.read_time(), "update_settings", "market", key_name, **changes
+            )
+            entry = LogEntry(action, settings=replace(self.settings, **changes))
+            if (threshold_cents := update.approval_threshold_cents) is None:
+                return entry
+            if self.settings.approval_threshold_cents is None:
+                self.approvals.require_second_approver()
+            elif threshold_cents > self.settings.approval_threshold_cents:
+                return self.gate_entry(entry, "update_settings", update)
+            return entry
 
-        entry = await self._append_entry(build_entry, version, request_hash)
+        entry = await self.append_entry(build_entry, version, request_hash)
         return entry.settings or self.settings
 
     async def redeem_join_token(self, join_token: str, public_key_hash: str) -> str:
@@ -286,25 +352,23 @@ class Directory:
                     return record
             raise LatticeError(ErrorCode.UNAUTHENTICATED, "the join token is unknown or used")
 
-        def build_entry() -> _LogEntry:
+        def build_entry() -> LogEntry:
             record = replace(
                 find_record(), is_join_token_redeemed=True, seller_key_hash=public_key_hash
             )
-            return _LogEntry(
-                _build_action(self._store.read_time(), "redeem_join_token", record.party.party_id),
+            return LogEntry(
+                build_action(self.read_time(), "redeem_join_token", record.party.party_id, None),
                 record,
             )
 
         await self.refresh_state()
         if not find_record().is_join_token_redeemed:
-            await self._append_entry(build_entry)
+            await self.append_entry(build_entry)
         return find_record().party.party_id
 
-    async def log_action(
-        self, action: str, target: str, *, once_key: str | None = None, **parameters: object
-    ) -> None:
+    async def log_action(self, action: OperatorAction, *, once_key: str | None = None) -> None:
         """Log an action whose effect is stored elsewhere, at most once for each `once_key`."""
-        puts = [build_action_put(self._store.read_time(), action, target, **parameters)]
+        puts = [_build_history_put(action)]
         marker_keys = [] if once_key is None else [f"directory/logged/{once_key}"]
         await self._store.write_documents(
             puts + [Put(key, b"") for key in marker_keys],
@@ -316,20 +380,44 @@ class Directory:
         page = await scan_page(self._store, _HISTORY_PREFIX, _HistoryEntry, cursor, limit)
         return Page([entry.action for entry in page.items], page.next_cursor)
 
-    async def _append_entry(
+    def gate_entry(self, entry: LogEntry, action: ApprovalAction, request: RequestBody) -> LogEntry:
+        """Return `entry` if a second key has approved `request`, and else the request's entry."""
+        approval = self.approvals.plan_approval(action, request, entry.action.key_name or "")
+        if approval.status == "pending":
+            return self.build_request_entry(approval)
+        return replace(
+            entry,
+            action=replace(entry.action, approved_by=approval.decided_by),
+            approval=replace(approval, status="completed"),
+        )
+
+    def build_request_entry(self, approval: Approval) -> LogEntry:
+        """Return the entry that stores a pending `approval`, or raise if it is stored."""
+        self.approvals.require_new_request(approval)
+        return self.build_approval_entry("request_approval", approval, approval.requested_by)
+
+    def build_approval_entry(self, action: str, approval: Approval, key_name: str) -> LogEntry:
+        """Return the entry by which `key_name` gives `approval` its state."""
+        logged_action = build_action(
+            self.read_time(), action, approval.approval_id, key_name, request=approval.action
+        )
+        return LogEntry(logged_action, approval=approval)
+
+    async def append_entry(
         self,
-        build_entry: Callable[[], _LogEntry],
+        build_entry: Callable[[], LogEntry],
         version: int | None = None,
         request_hash: str | None = None,
-    ) -> _LogEntry:
+    ) -> LogEntry:
         """Append the entry, which is built again whenever another one precedes it.
 
         The entry is refused if its target has changed since `version`, the directory's version
         when the operator decided. A delayed request therefore cannot undo a later one. If an
-        entry with `request_hash` exists, that one is returned and nothing changes.
+        entry with `request_hash` exists, that one is returned and nothing changes. An entry that
+        requests an approval raises `approval_required` once it is stored.
         """
 
-        def build_unless_changed() -> _LogEntry:
+        def build_unless_changed() -> LogEntry:
             if request_hash in self._entries_by_request:
                 return self._entries_by_request[request_hash]
             entry = replace(build_entry(), request_hash=request_hash)
@@ -344,9 +432,16 @@ class Directory:
         outcome = await self._batcher.submit_request(build_unless_changed)
         if isinstance(outcome, LatticeError):
             raise outcome
+        if outcome.approval is not None and outcome.approval.status == "pending":
+            raise build_approval_error(outcome.approval)
         return outcome
 
-    def _has_conflict(self, entry: _LogEntry, version: int) -> bool:
+    def _get_primary_key_hash(self, role: Role, party_id: str) -> str:
+        return (
+            self._operator_key_hash if role == "operator" else self._records[party_id].api_key_hash
+        )
+
+    def _has_conflict(self, entry: LogEntry, version: int) -> bool:
         """Return whether `entry` would overwrite a change that followed `version`.
 
         Without a `request_hash`, any change of its target may be its own earlier attempt.
@@ -362,14 +457,14 @@ class Directory:
         )
 
     async def _append_batch(
-        self, builders: list[Callable[[], _LogEntry]]
-    ) -> list[_LogEntry | LatticeError]:
+        self, builders: list[Callable[[], LogEntry]]
+    ) -> list[LogEntry | LatticeError]:
         """Store the entries in few writes, and return each builder's stored entry or refusal."""
-        outcomes: dict[int, _LogEntry | LatticeError] = {}
+        outcomes: dict[int, LogEntry | LatticeError] = {}
         await self.refresh_state()
         while len(outcomes) < len(builders):
             # An entry depends on its target's state, so one write holds one entry for each target.
-            entries: dict[str | None, tuple[int, _LogEntry]] = {}
+            entries: dict[str | None, tuple[int, LogEntry]] = {}
             for index, build_entry in enumerate(builders):
                 if index not in outcomes:
                     try:
@@ -385,7 +480,7 @@ class Directory:
                 outcomes.update(entries.values())
         return [outcomes[index] for index in range(len(builders))]
 
-    async def _write_entries(self, entries: list[_LogEntry]) -> bool:
+    async def _write_entries(self, entries: list[LogEntry]) -> bool:
         """Claim the next entry numbers and refresh. Return False if another node has them."""
         first_number = self.version + 1
         puts = [_build_history_put(entry.action) for entry in entries] + [
@@ -405,20 +500,22 @@ class Directory:
         buyer_counts = Counter(record.store_name for record in self._records.values())
         return min(self._store_names, key=buyer_counts.__getitem__)
 
-    def _affects_key(self, entry: _LogEntry, key_hash: str) -> bool:
-        """Return False only for a change to a buyer that neither has nor gets `key_hash`."""
+    def _affects_key(self, entry: LogEntry, key_hash: str) -> bool:
+        """Return whether `entry` changes the settings, a seller, or the key or its buyer."""
+        if entry.record is None:
+            return entry.settings is not None or any(x.key_hash == key_hash for x in entry.keys)
+        owner = self.find_identity(key_hash)
         return (
-            entry.record is None
-            or entry.record.party.role != "buyer"
+            entry.record.party.role != "buyer"
             or entry.record.api_key_hash == key_hash
-            or entry.party_id == self._party_ids_by_key_hash.get(key_hash)
+            or (owner is not None and entry.party_id == owner.party_id)
         )
 
     def _apply_entries(self, documents: list[Document]) -> None:
         for number, document in enumerate(documents, self.version + 1):
             if document.key != (expected_key := _build_log_key(number)):
                 raise DamagedStoreError(f"it lacks {expected_key!r}")
-        for entry in [document.decode(_LogEntry) for document in documents]:
+        for entry in [document.decode(LogEntry) for document in documents]:
             if entry.settings is not None:
                 # Its other fields can hold the defaults of the release that wrote it.
                 changes = {name: getattr(entry.settings, name) for name in entry.action.parameters}
@@ -429,9 +526,14 @@ class Directory:
                     del self._party_ids_by_key_hash[previous.api_key_hash]
                 self._records[party_id] = entry.record
                 self._party_ids_by_key_hash[entry.record.api_key_hash] = party_id
+            for key_record in entry.keys:
+                self.keys.apply_record(key_record)
+            if entry.approval is not None:
+                self.approvals.apply_approval(entry.approval)
             self.version += 1
-            for name, value in (entry.action.parameters or {entry.action.action: ""}).items():
-                self._changes[entry.party_id][name] = (self.version, value)
+            if entry.record is not None or entry.settings is not None:
+                for name, value in (entry.action.parameters or {entry.action.action: ""}).items():
+                    self._changes[entry.party_id][name] = (self.version, value)
             if entry.request_hash is not None:
                 self._entries_by_request[entry.request_hash] = entry
 
@@ -441,9 +543,19 @@ def hash_request(request_id: str | None, *arguments: object) -> str | None:
     return request_id and hash_secret(msgspec.json.encode([request_id, *arguments]).decode())
 
 
-def build_action_put(created_at: float, action: str, target: str, **parameters: object) -> Put:
+def build_action(
+    created_at: float, action: str, target: str, key_name: str | None, /, **parameters: object
+) -> OperatorAction:
+    """Return an action of the API key `key_name`, with `parameters` as text."""
+    texts = {name: str(value) for name, value in parameters.items()}
+    return OperatorAction(created_at, action, target, texts, key_name=key_name)
+
+
+def build_action_put(
+    created_at: float, action: str, target: str, key_name: str | None, /, **parameters: object
+) -> Put:
     """Return an entry of the action log, for the write that has the action's effect."""
-    return _build_history_put(_build_action(created_at, action, target, **parameters))
+    return _build_history_put(build_action(created_at, action, target, key_name, **parameters))
 
 
 def describe_logged_action(document: Document) -> str | None:
@@ -459,13 +571,6 @@ def describe_logged_action(document: Document) -> str | None:
 def _get_changed_fields(update: msgspec.Struct) -> dict[str, object]:
     fields = msgspec.structs.asdict(update)
     return {name: value for name, value in fields.items() if value is not None}
-
-
-def _build_action(
-    created_at: float, action: str, target: str, **parameters: object
-) -> OperatorAction:
-    texts = {name: str(value) for name, value in parameters.items()}
-    return OperatorAction(created_at, action, target, texts)
 
 
 def _build_history_put(action: OperatorAction) -> Put:

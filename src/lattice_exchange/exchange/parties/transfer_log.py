@@ -5,11 +5,11 @@ completes a request whose node failed between them.
 """
 
 import msgspec
+from msgspec.structs import replace
 
-from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.directory import Directory, build_action
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
-from lattice_exchange.protocol.api_operator import TransferRequest
 from lattice_exchange.store.base import Store
 
 _CURSOR_KEY = "directory/transfer-cursor"
@@ -22,18 +22,20 @@ class _TransferCursor(msgspec.Struct, frozen=True):
     format_version: int = 1
 
 
-async def log_transfer(
-    directory: Directory, kind: EntryKind, request: TransferRequest, journal_sequence: int
-) -> None:
+async def log_transfer(directory: Directory, entry: JournalEntry) -> None:
     """Log the transfer of one journal entry, unless it is logged."""
-    await directory.log_action(
-        f"record_{kind}",
-        request.party_id,
-        once_key=f"journal-{journal_sequence}",
-        amount_cents=request.amount_cents,
-        idempotency_key=request.idempotency_key,
-        journal_sequence=journal_sequence,
+    posting = entry.postings[0]
+    action = build_action(
+        directory.read_time(),
+        f"record_{entry.kind}",
+        posting.account_id.partition(":")[2],
+        entry.details.get("key_name"),
+        amount_cents=abs(posting.available_cents),
+        idempotency_key=entry.reference,
+        journal_sequence=entry.sequence,
     )
+    action = replace(action, approved_by=entry.details.get("approved_by"))
+    await directory.log_action(action, once_key=f"journal-{entry.sequence}")
 
 
 async def reconcile_transfer_log(store: Store, directory: Directory) -> None:
@@ -43,9 +45,6 @@ async def reconcile_transfer_log(store: Store, directory: Directory) -> None:
     async for document in store.iterate_documents(keys.JOURNAL_PREFIX, after=stored.last_key):
         entry, cursor = document.decode(JournalEntry), _TransferCursor(document.key)
         if entry.kind in (EntryKind.DEPOSIT, EntryKind.WITHDRAWAL):
-            posting = entry.postings[0]
-            party_id = posting.account_id.partition(":")[2]
-            request = TransferRequest(party_id, abs(posting.available_cents), entry.reference)
-            await log_transfer(directory, entry.kind, request, entry.sequence)
+            await log_transfer(directory, entry)
     if cursor != stored:
         await store.put_object(_CURSOR_KEY, cursor)

@@ -34,6 +34,7 @@ from lattice_exchange.ledger.types import (
     PaymentStatus,
     derive_payment_id,
 )
+from lattice_exchange.protocol.api import PRIMARY_KEY_NAME, Identity
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION, Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -83,7 +84,9 @@ class PaymentService:
             registry=self.metrics.registry,
         )
 
-    async def create_payment(self, buyer_id: str, request: PaymentRequest) -> Payment:
+    async def create_payment(
+        self, buyer_id: str, request: PaymentRequest, key_name: str = PRIMARY_KEY_NAME
+    ) -> Payment:
         """Hold the price of a quote and start its settlement, or return its existing payment.
 
         Raises:
@@ -105,6 +108,7 @@ class PaymentService:
         # Stored first, so that a node that finds the hold after a crash also finds its quote.
         purchase = Purchase(request.quote, self.outcome_auditor.draw_selection(quote))
         await self._purchases.create_purchase(payment_id, purchase, quote)
+        lineage = self.directory.keys.list_lineage(Identity("buyer", buyer_id, key_name))
         try:
             payment = await self.ledger.hold_payment(
                 buyer_id=buyer_id,
@@ -120,6 +124,8 @@ class PaymentService:
                 task_id=quote.task_id,
                 credits=quote.credits,
                 free_deliveries_per_day=self.directory.get_quota(buyer_id).free_deliveries_per_day,
+                key_name=key_name,
+                monthly_limits={key.name: key.monthly_limit_cents for key in lineage},
             )
         except FreeDeliveryQuotaError as error:
             raise RateLimitError(error.message, error.retry_after_seconds) from None

@@ -1,0 +1,113 @@
+"""The operator's requests that need a second key, and the rules for deciding them."""
+
+import secrets
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from lattice_exchange.exchange.parties.named_keys import KeyIndex
+from lattice_exchange.protocol.api import PRIMARY_KEY_NAME, Identity, RequestBody
+from lattice_exchange.protocol.api_access import Approval, ApprovalAction
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formatting import format_time
+
+OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
+APPROVAL_LIFETIME_SECONDS = 86_400
+MAX_PENDING_COUNT = 1_000
+
+Decision = Literal["approved", "rejected"]
+
+
+class ApprovalIndex:
+    """The state that the directory's log gives."""
+
+    def __init__(self, keys: KeyIndex, clock: Callable[[], float]) -> None:
+        self._keys = keys
+        self._clock = clock
+        self._approvals: dict[str, Approval] = {}
+
+    def apply_approval(self, approval: Approval) -> None:
+        """Add an approval, or replace its state."""
+        self._approvals[approval.approval_id] = approval
+
+    def list_approvals(self) -> list[Approval]:
+        """Return all approvals, newest first."""
+        return [self.require_approval(approval_id) for approval_id in reversed(self._approvals)]
+
+    def require_approval(self, approval_id: str) -> Approval:
+        """Return the approval with its current status, or raise `not_found`."""
+        if (approval := self._approvals.get(approval_id)) is None:
+            raise LatticeError(ErrorCode.NOT_FOUND, f"no request has {approval_id=}")
+        is_expired = _is_open(approval) and approval.expires_at <= self._clock()
+        return replace(approval, status="expired") if is_expired else approval
+
+    def plan_approval(
+        self, action: ApprovalAction, request: RequestBody, key_name: str
+    ) -> Approval:
+        """Return the pending or approved approval of exactly this request, or else a new one."""
+        content = msgspec.json.encode(request)
+        for approval in filter(_is_open, self.list_approvals()):
+            if (approval.action, approval.requested_by) == (action, key_name) and (
+                msgspec.json.encode(approval.request) == content
+            ):
+                return approval
+        now = self._clock()
+        return Approval(
+            approval_id=f"apr_{secrets.token_hex(8)}",
+            action=action,
+            request=msgspec.to_builtins(request),
+            requested_by=key_name,
+            created_at=now,
+            expires_at=now + APPROVAL_LIFETIME_SECONDS,
+        )
+
+    def require_new_request(self, approval: Approval) -> None:
+        """Raise unless the pending `approval` is still to be stored."""
+        if approval.approval_id in self._approvals:
+            raise build_approval_error(approval)
+        if sum(item.status == "pending" for item in self.list_approvals()) >= MAX_PENDING_COUNT:
+            message = f"{MAX_PENDING_COUNT:,} requests already await an approval"
+            raise LatticeError(ErrorCode.LIMIT_EXCEEDED, message)
+
+    def require_second_approver(self) -> None:
+        """Refuse unless an active key other than the primary one can approve."""
+        keys = self._keys.list_keys(OPERATOR_IDENTITY)
+        if not any(key.status == "active" and "approve" in key.scopes for key in keys):
+            message = "approval_threshold_cents needs a named key with the scope approve"
+            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
+
+    def build_decision(self, approval_id: str, decision: Decision, caller: Identity) -> Approval:
+        """Return the pending approval after `decision`, or refuse."""
+        approval = self.require_approval(approval_id)
+        if approval.status != "pending":
+            raise LatticeError(ErrorCode.VERSION_CONFLICT, f"{approval_id} is {approval.status}")
+        self._keys.require_active_identity(caller, caller.key_name)
+        if decision == "approved":
+            requester = self._keys.require_active_identity(caller, approval.requested_by)
+            if self._find_controlling_key(requester) == caller.key_name:
+                raise LatticeError(
+                    ErrorCode.FORBIDDEN,
+                    f"the key {caller.key_name!r} made this request or created the key that did, "
+                    "so another key must approve it",
+                )
+        return replace(approval, status=decision, decided_by=caller.key_name)
+
+    def _find_controlling_key(self, requester: Identity) -> str:
+        """A key that cannot approve is created by one key alone, which can keep its secret."""
+        lineage = self._keys.list_lineage(requester)
+        return next((key.name for key in lineage if "approve" in key.scopes), PRIMARY_KEY_NAME)
+
+
+def build_approval_error(approval: Approval) -> LatticeError:
+    """Return the answer to a request whose `approval` is pending."""
+    return LatticeError(
+        ErrorCode.APPROVAL_REQUIRED,
+        f"this needs a second key, which must approve {approval.approval_id} "
+        f"by {format_time(approval.expires_at)}",
+    )
+
+
+def _is_open(approval: Approval) -> bool:
+    return approval.status in ("pending", "approved")
