@@ -6,7 +6,7 @@ from scipy.optimize import minimize
 
 from lattice_exchange.models import stacking
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation.estimation import logistic_surrogate
+from lattice_exchange.valuation.estimation import table_fit
 from lattice_exchange.valuation.estimation.pooled_table import compute_penalized_loss
 from lattice_exchange.valuation.types import TaskData
 from testing.cheating.fabrication import Records
@@ -41,7 +41,7 @@ def record_solutions(monkeypatch, module):
 def measure_surrogate_excess(weights, arguments):
     def compute_objective(values):
         trial = values.reshape(weights.shape).astype(np.float32)
-        loss, gradient, _ = compute_penalized_loss(trial, *arguments[-4:])
+        loss, gradient, _ = compute_penalized_loss(trial, *arguments[-5:])
         return loss, gradient.ravel().astype(float)
 
     result = minimize(compute_objective, weights.ravel(), jac=True, method="L-BFGS-B", tol=1e-9)
@@ -56,14 +56,18 @@ def measure_stack_excess(solution, arguments):
     return gradient @ np.linalg.solve(hessian + np.diag(penalties), gradient) / 2
 
 
-@pytest.mark.parametrize("class_weight", [None, "balanced"])
+@pytest.mark.parametrize(
+    ("class_weight", "train_row_count"), [(None, 200), ("balanced", 200), (None, 5_000)]
+)
 @pytest.mark.parametrize("l2_penalty", [1e-12, 1.0, 300.0, 1e12])
-def test_solvers_of_a_quote_converge(market, monkeypatch, l2_penalty, class_weight):
-    surrogates = record_solutions(monkeypatch, logistic_surrogate)
+def test_solvers_of_a_quote_converge(
+    market, monkeypatch, l2_penalty, class_weight, train_row_count
+):
+    surrogates = record_solutions(monkeypatch, table_fit)
     stacks = record_solutions(monkeypatch, stacking)
     model = ModelSpec(l2_penalty=l2_penalty, class_weight=class_weight)
 
-    market.quote_task(TaskData(*draw_records(200, 2), *draw_records(3_000, 3), model))
+    market.quote_task(TaskData(*draw_records(train_row_count, 2), *draw_records(3_000, 3), model))
 
     assert max(measure_surrogate_excess(*call) for call in surrogates) < MAX_SURROGATE_EXCESS
     assert max(measure_stack_excess(*call) for call in stacks) < MAX_STACK_EXCESS

@@ -83,13 +83,15 @@ def test_compiled_loss_gradient_and_hessian_equal_their_definitions(pooled_table
     masses = unpack_blocks(pooled_table.masses, 2)
     weights = np.random.default_rng(2).normal(0, 0.2, (2, DIMENSION + 1)).astype(np.float32)
     penalty = np.diag(np.linspace(0.1, 0, DIMENSION + 1, dtype=np.float32))
+    slopes = np.random.default_rng(3).normal(0, 0.1, weights.shape).astype(np.float32)
 
-    loss, gradient, hessian = compute_penalized_loss(weights, penalty, *pooled_table, STEP)
+    loss, gradient, hessian = compute_penalized_loss(weights, slopes, penalty, *pooled_table, STEP)
 
     log_probabilities = log_softmax(inputs @ weights.T, axis=1)
     predicted = np.exp(log_probabilities) * masses.sum(axis=1, keepdims=True)
     expected_loss = np.vdot(weights @ penalty, weights) / 2 - np.vdot(masses, log_probabilities)
-    expected_gradient = (predicted - masses).T @ inputs + weights @ penalty
+    expected_loss += np.vdot(slopes, weights)
+    expected_gradient = (predicted - masses).T @ inputs + weights @ penalty + slopes
     expected_hessian = np.diag(predicted.sum(axis=0)) - predicted.T @ np.exp(log_probabilities)
     assert loss == pytest.approx(expected_loss, rel=1e-4)
     np.testing.assert_allclose(gradient, expected_gradient, atol=1e-4)

@@ -4,8 +4,6 @@ from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
-from scipy.linalg import eigh
-from scipy.linalg.lapack import spotrf, strtri
 
 from lattice_exchange.models.column_blocks import apply_to_scaled_rows
 from lattice_exchange.models.compilation import (
@@ -22,41 +20,33 @@ from lattice_exchange.models.compilation import (
 )
 from lattice_exchange.models.kernels import add_multiple
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.estimation.buyer_table import build_buyer_table
 from lattice_exchange.valuation.estimation.pooled_table import (
-    InputBlocks,
     PooledTable,
-    compute_penalized_loss,
 )
+from lattice_exchange.valuation.estimation.table_fit import fit_table
 from lattice_exchange.valuation.market.mix import Mix
-from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, get_quantization_step
+from lattice_exchange.valuation.market.synthetic_table import QuantizedTable
 from lattice_exchange.valuation.result_cache import ResultCache
-from lattice_exchange.valuation.statistics.sketch import clip_inputs, compute_clipping_scales
-from lattice_exchange.valuation.statistics.solver import Preconditioner, minimize_objective
+from lattice_exchange.valuation.statistics.sketch import compute_clipping_scales
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-_MAX_BUYER_ROW_COUNT = 16_384
-# In nats a row. The solver's error is then below the sampling error of the synthetic rows.
-_LOSS_TOLERANCE = 1e-4
-_DAMPING = np.float32(0.02)
 # The free model stands for this many further rows of each class in the initial weights.
 _PRIOR_ROW_COUNT = 0.5
-# Below this, relative to the second moment, the penalty's diagonal suffices as a preconditioner.
-_MAX_WEAK_PENALTY = 1e-2
-# A stronger one only scales the weights, until they vanish beside the float32 biases.
-_MAX_STRONG_PENALTY = 100.0
 _REGRESSION_ROWS_PER_COLUMN = 8
 
 
 class _BuyerTerms(NamedTuple):
-    """What every surrogate of one task shares. Rows are clipped, as those of a sketch are.
+    """What every surrogate of one task shares.
 
     Attributes:
+        table: With `linear_term`, the fields of `BuyerTable`.
         free_weights: The free model on the projected columns, for classes of equal frequency.
         validation_scales: The factor by which clipping shortens each validation row.
     """
 
     table: QuantizedTable
+    linear_term: FloatArray
     class_counts: FloatArray
     free_weights: FloatArray
     validation_scales: FloatArray
@@ -102,33 +92,27 @@ class LogisticSurrogate:
             )
         scale = 1 / float(class_masses @ class_weights)
         row_shares, penalty = scale * class_weights, scale * self._task.train.penalty
-        table = PooledTable.from_mix(mix, buyer.table, groups, row_shares)
-        second_moment = _average_second_moments(mix, buyer.table)
-        strength = (penalty.diagonal() / second_moment.diagonal())[:-1].min()
-        penalty /= max(strength / _MAX_STRONG_PENALTY, 1)
-        eigenbasis = _diagonalize_penalty(penalty, second_moment)
-        step = get_quantization_step(len(penalty) - 1)
-        return _minimize_loss(
-            weights, class_masses * row_shares, *eigenbasis, penalty, *table, step
+        return fit_table(
+            PooledTable.from_mix(mix, buyer.table, groups, row_shares),
+            weights,
+            class_masses * row_shares,
+            np.float32(scale * mix.buyer_row_weight) * buyer.linear_term,
+            penalty,
+            _average_second_moments(mix, buyer.table),
         )
 
 
 def _build_buyer_terms(task: PreparedTask, free_logits: FloatArray) -> _BuyerTerms:
-    inputs, labels = task.train.inputs[:, :-1], task.train.labels
-    if len(labels) > _MAX_BUYER_ROW_COUNT:
-        ranks = np.linspace(0, len(labels) - 1, _MAX_BUYER_ROW_COUNT).astype(int)
-        indices = np.argsort(labels, kind="stable")[ranks]
-        inputs, labels = inputs[indices], labels[indices]
-    masses = np.eye(task.class_count, dtype=np.float32).take(labels, axis=1)
     row_count, width = task.validation_inputs.shape
     stride = max(row_count // (_REGRESSION_ROWS_PER_COLUMN * width), 1)
     design = task.validation_inputs[::stride].astype(float)
     gram = design.T @ design
     gram += (1 + 1e-9 * gram.max()) * np.eye(width)
+    free_weights = pack_floats(np.linalg.solve(gram, design.T @ free_logits[:, ::stride].T).T)
     return _BuyerTerms(
-        QuantizedTable.from_rows(clip_inputs(inputs), labels, masses),
-        pack_floats(np.bincount(task.train.labels, minlength=task.class_count)),
-        pack_floats(np.linalg.solve(gram, design.T @ free_logits[:, ::stride].T).T),
+        *build_buyer_table(task, free_weights),
+        pack_floats(task.train_class_counts),
+        free_weights,
         compute_clipping_scales(task.validation_inputs[:, :-1]),
     )
 
@@ -168,52 +152,6 @@ def _average_second_moments(mix: Mix, buyer: QuantizedTable) -> FloatArray:
             mass / total_mass, profile.synthetic_table.second_moment.ravel(), moment.ravel()
         )
     return moment
-
-
-def _diagonalize_penalty(
-    penalty: FloatArray, second_moment: FloatArray
-) -> tuple[FloatArray, FloatArray]:
-    """Return a basis that whitens `second_moment`, after the diagonal of `penalty` in it."""
-    factor, status = spotrf(second_moment.T, lower=True, overwrite_a=True)
-    if status:
-        raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "a second moment is not positive definite")
-    basis = strtri(factor, lower=True, overwrite_c=True)[0].T
-    if (diagonal := _find_weak_diagonal(penalty, basis)) is not None:
-        return diagonal, basis
-    eigenvalues, rotation = eigh(basis.T @ penalty @ basis, driver="evd", check_finite=False)
-    return eigenvalues, basis @ rotation
-
-
-@compile_kernel
-def _find_weak_diagonal(penalty: Matrix, basis: Matrix) -> FloatArray | None:
-    """Transform only the diagonal of `penalty`. Return None if it is too strong for that."""
-    diagonal = np.zeros(len(basis), np.float32)
-    for row in range(len(basis)):
-        for column in range(len(basis)):
-            diagonal[column] += penalty[row, row] * basis[row, column] ** 2
-    return diagonal if diagonal.max() < _MAX_WEAK_PENALTY else None
-
-
-@compile_kernel
-def _minimize_loss(
-    weights: MutableMatrix,
-    class_shares: Vector,
-    feature_values: Vector,
-    feature_vectors: Matrix,
-    penalty: Matrix,
-    inputs: InputBlocks,
-    masses: Matrices,
-    step: Scalar,
-) -> FloatArray:
-    """Start from `weights`, which are for classes of equal frequency."""
-    for label, share in enumerate(class_shares):
-        weights[label, -1] += np.log(share)
-    preconditioner = Preconditioner(feature_values, feature_vectors, _DAMPING * class_shares)
-    arguments = penalty, inputs, masses, step
-    solution, next_step = minimize_objective(
-        compute_penalized_loss, arguments, weights, preconditioner, _LOSS_TOLERANCE
-    )
-    return solution + next_step
 
 
 @compile_kernel

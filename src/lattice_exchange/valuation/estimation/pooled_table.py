@@ -24,7 +24,7 @@ from lattice_exchange.models.compilation import (
     build_array_type,
     compile_kernel,
 )
-from lattice_exchange.models.kernels import add_combinations, normalize_logits
+from lattice_exchange.models.kernels import add_combinations, add_multiple, normalize_logits
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.synthetic_table import QuantizedTable
@@ -63,6 +63,12 @@ class PooledTable(NamedTuple):
             _copy_inputs(source.inputs, start, stop, table[0])
             _add_masses(source.masses, start, stop, class_groups, mass, row_shares, table[1])
         return cls(*table)
+
+    @classmethod
+    def from_source(cls, source: QuantizedTable, class_count: int) -> Self:
+        """Return the rows of `source` alone, with masses that sum to 1."""
+        ones = np.ones(class_count, float32)
+        return cls(*_allocate_table(0, source.inputs, source.masses, 1, ones))
 
 
 def _divide_rows(mix: Mix) -> list[int]:
@@ -139,11 +145,17 @@ def _allocate_table(
 
 @compile_kernel
 def compute_penalized_loss(
-    weights: Matrix, penalty: Matrix, inputs: InputBlocks, masses: Matrices, step: Scalar
+    weights: Matrix,
+    linear_term: Matrix,
+    penalty: Matrix,
+    inputs: InputBlocks,
+    masses: Matrices,
+    step: Scalar,
 ) -> tuple[float, FloatArray, FloatArray]:
     """Return the loss on a table, its gradient, and its Hessian in the logits.
 
     Args:
+        linear_term: Its inner product with `weights` is added to the loss.
         step: The result of `get_quantization_step`.
     """
     class_count, padded_count, layer = len(weights), masses.shape[1], pad_layer(weights.T, step)
@@ -154,7 +166,8 @@ def compute_penalized_loss(
     products = np.zeros((padded_count, inputs.shape[1]), float32)
     overlaps, gradient = np.zeros((padded_count, padded_count), float32), np.zeros_like(weights)
     add_combinations(weights, penalty, gradient)
-    loss = float(np.sum(gradient * weights)) / 2
+    loss = float(np.sum(gradient * weights)) / 2 + float(np.sum(linear_term * weights))
+    add_multiple(1, linear_term.ravel(), gradient.ravel())
     for index in range(len(inputs)):
         targets = masses[index]
         apply_layer(layer, inputs[index], values)
