@@ -93,6 +93,15 @@ def compute_sum(values: Vector) -> Scalar:
 
 
 @compile_kernel
+def compute_inner_product(left: Vector, right: Vector) -> Scalar:
+    """Return `left @ right`, without a call to the BLAS."""
+    product = float32(0)
+    for index in range(len(left)):
+        product += left[index] * right[index]
+    return product
+
+
+@compile_kernel
 def add_multiple(factor: Scalar, values: Vector, sums: MutableVector) -> None:
     """Add `factor * values` to `sums`."""
     for index in range(len(sums)):

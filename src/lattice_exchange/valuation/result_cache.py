@@ -7,6 +7,8 @@ from typing import Protocol, TypeVar, cast
 
 from cachetools import LRUCache
 
+from lattice_exchange.protocol.arrays import FloatArray
+
 ValueT = TypeVar("ValueT")
 CacheKey = tuple[object, ...]
 
@@ -24,6 +26,9 @@ class ResultCache(Protocol):
             compute: Deterministic. Its result is picklable, and the caller does not modify it.
         """
 
+    def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
+        """Like `get_or_compute`, for an array that other processes would seldom read."""
+
 
 class LocalResultCache:
     """A least-recently-used `ResultCache` in the memory of this process."""
@@ -39,6 +44,10 @@ class LocalResultCache:
         with suppress(ValueError):  # It exceeds the capacity.
             self._entries[key] = value
         return value
+
+    def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
+        """Implement `ResultCache`."""
+        return self.get_or_compute(key, compute)
 
 
 def _measure_pickle_bytes(value: object) -> int:

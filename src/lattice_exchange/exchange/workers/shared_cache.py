@@ -24,6 +24,7 @@ from lattice_exchange.exchange.workers.aligned_pickles import (
     decode_content,
     encode_chunks,
 )
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.result_cache import CacheKey, ValueT
 
 # Arrays over the validation rows are large and cheap to recompute. They have their own ring buffer,
@@ -31,7 +32,7 @@ from lattice_exchange.valuation.result_cache import CacheKey, ValueT
 MAX_SMALL_ENTRY_BYTES = 64 << 10
 _SMALL_ENTRY_CAPACITY_DIVISOR = 8
 # Holds the arrays of a typical request, which reads each of them several times.
-LOCAL_CACHE_BYTES = 12 << 20
+LOCAL_CACHE_BYTES = 20 << 20
 _OBJECT_OVERHEAD_BYTES = 1_024
 
 _DIGEST_BYTES = 16
@@ -127,9 +128,20 @@ class SharedCache:
             (self._small_entries if is_small else self._large_entries).write_entry(digest, payload)
         else:
             value = decode_content(memoryview(payload))
-        if (size_bytes := len(payload) + _OBJECT_OVERHEAD_BYTES) <= self._local_entries.maxsize:
-            self._local_entries[key] = value, size_bytes
+        self._store_locally(key, value, len(payload))
         return value
+
+    def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
+        """Return the array of `key`, calling `compute` if this process has not kept it."""
+        if (entry := self._local_entries.get(key)) is not None:
+            return cast(FloatArray, entry[0])
+        array = compute()
+        self._store_locally(key, array, array.nbytes)
+        return array
+
+    def _store_locally(self, key: CacheKey, value: object, payload_bytes: int) -> None:
+        if (size_bytes := payload_bytes + _OBJECT_OVERHEAD_BYTES) <= self._local_entries.maxsize:
+            self._local_entries[key] = value, size_bytes
 
 
 @dataclass(frozen=True)
@@ -142,6 +154,10 @@ class TaskResultCache:
     def get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
         """Implement `ResultCache`."""
         return self.shared_cache.get_or_compute((self.namespace, key), compute)
+
+    def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
+        """Implement `ResultCache`."""
+        return self.shared_cache.get_local_array((self.namespace, key), compute)
 
 
 def create_cache_memory(size_bytes: int) -> BinaryIO:

@@ -33,6 +33,7 @@ from lattice_exchange.valuation.estimation.dropped_columns import (
 )
 from lattice_exchange.valuation.estimation.logistic_surrogate import LogisticSurrogate
 from lattice_exchange.valuation.estimation.mlp_surrogate import predict_with_mlp_surrogate
+from lattice_exchange.valuation.estimation.pilot_logits import evaluate_teacher
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import ResultCache
@@ -186,13 +187,13 @@ class ClassifierBuilder:
         return self._cache.get_or_compute(key, lambda: self._evaluate_seller(profile))
 
     def _evaluate_seller(self, profile: SellerProfile) -> _SellerPredictions:
-        task, teacher = self._task, profile.teachers[self._task.model.kind]
-        rows, limit = task.validation_blocks, _MAX_LOG_DENSITY_RATIO
+        task, limit = self._task, _MAX_LOG_DENSITY_RATIO
+        rows = task.validation_blocks
         log_ratios = profile.density.compute_log_density(rows) - self._buyer.log_density
         ratios = np.exp((_DENSITY_EXPONENT * log_ratios).clip(-limit, limit))
-        logits = teacher.compute_projected_logits(rows)
+        logits, residual_logits = evaluate_teacher(task, self._cache, profile)
         projected = task.merge_classes(compute_probabilities(logits)[0])
-        if (residual_logits := teacher.compute_residual_logits(task.validation_residuals)) is None:
+        if residual_logits is None:
             return _SellerPredictions(ratios * projected, None)
         probabilities = task.merge_classes(compute_probabilities(logits + residual_logits)[0])
         effects = np.log(probabilities / projected)
@@ -200,10 +201,15 @@ class ClassifierBuilder:
         return _SellerPredictions(ratios * probabilities, effects)
 
 
-def blend_logits(first: FloatArray, second: FloatArray, second_share: float) -> FloatArray:
+@compile_kernel
+def blend_logits(first: Matrix, second: Matrix, second_share: Scalar) -> FloatArray:
     """Return the weighted mean of the log probabilities `first` and `second`."""
-    first, second = (np.maximum(x, _MIN_BLENDED_LOG_PROBABILITY) for x in (first, second))
-    return first + np.float32(second_share) * (second - first)
+    logits, floor = np.empty(first.shape, np.float32), np.float32(_MIN_BLENDED_LOG_PROBABILITY)
+    for label in range(len(logits)):
+        for row in range(logits.shape[1]):
+            value = max(first[label, row], floor)
+            logits[label, row] = value + second_share * (max(second[label, row], floor) - value)
+    return logits
 
 
 def _mix_teachers(

@@ -10,6 +10,7 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
+from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # Between these values of `_measure_norm_spread`, the factor of recall * (1 - recall) grows.
@@ -20,7 +21,7 @@ _NORMAL_INTERQUARTILE_RANGE = 1.349
 
 
 def correct_absent_recalls(
-    task: PreparedTask, absence: FloatArray, row_accuracies: FloatArray
+    task: PreparedTask, absence: FloatArray, row_accuracies: FloatArray, cache: ResultCache
 ) -> tuple[FloatArray, float]:
     """Return the lowered `row_accuracies`, and the change of the task's metric.
 
@@ -32,7 +33,8 @@ def correct_absent_recalls(
     labels, class_count = task.scorer.labels, task.class_count
     row_counts = np.maximum(np.bincount(labels, minlength=class_count), 1)
     recalls = np.bincount(labels, row_accuracies, class_count) / row_counts
-    factor = np.interp(_measure_norm_spread(task), _NORM_SPREADS, _LOSS_FACTORS)
+    spread = cache.get_or_compute(("norm_spread",), lambda: _measure_norm_spread(task))
+    factor = np.interp(spread, _NORM_SPREADS, _LOSS_FACTORS)
     losses = row_accuracies * (factor * absence * (1 - recalls)).astype(np.float32)[labels]
     loss = 0.0 if task.scorer.metric in RANKING_METRICS else float(losses @ task.scorer.row_weights)
     return row_accuracies - losses, -_LOSS_SHIFT * loss

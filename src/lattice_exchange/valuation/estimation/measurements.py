@@ -157,7 +157,9 @@ def measure_mix(
     description = describe_mix(task, mix, classifiers, untested)
     scores, rows = score_classifiers(scorer, classifiers, unadapted.voters[SURROGATE], description)
     rarity, nonlinear_gain = measure_rarity(classifiers.counts, untested), 0.0
-    accuracies, outlier_change = correct_absent_recalls(task, rarity.absence, rows.accuracies)
+    accuracies, outlier_change = correct_absent_recalls(
+        task, rarity.absence, rows.accuracies, cache
+    )
     if classifiers.stage == "mlp":
         nonlinear_gain = estimate_nonlinear_gain(task, mix, cache, scores.scores["surrogate"])
     task_measurements, variances = cache.get_or_compute(

@@ -84,7 +84,7 @@ def score_classifiers(
     variants, outcomes = _build_variants(classifiers, unadapted), description.rows.outcomes
     models, presence = classifiers.log_probabilities | variants, classes.presence[labels]
     if scorer.metric in RANKING_METRICS:
-        values = np.array([_score_ranking(scorer, model) for model in models.values()])
+        values = np.array([score_rows(scorer, model) for model in models.values()])
         absent_value, pooled_counts = get_absent_class_value(scorer), classifiers.counts.pooled
         _blend_unlisted_values(values, labels, pooled_counts, classes.unlisted_share, absent_value)
     else:
@@ -163,10 +163,12 @@ def _compute_odds(score: float) -> float:
     return (score + _SCORE_MARGIN) / (1 + _SCORE_MARGIN - score)
 
 
-def _score_ranking(scorer: Scorer, log_probabilities: FloatArray) -> FloatArray:
+def score_rows(scorer: Scorer, log_probabilities: FloatArray) -> FloatArray:
+    """Return `Scorer.score_rows` for `log_probabilities`, with an approximate AUROC."""
     if scorer.metric == "auroc":
         return rank_in_histograms(log_probabilities, scorer.labels)
-    return scorer.score_rows(np.exp(log_probabilities))
+    is_ranking = scorer.metric in RANKING_METRICS
+    return scorer.score_rows(np.exp(log_probabilities) if is_ranking else log_probabilities)
 
 
 @compile_kernel

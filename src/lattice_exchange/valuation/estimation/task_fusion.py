@@ -23,6 +23,7 @@ from lattice_exchange.valuation.estimation.free_ensemble import (
     compute_gain,
     fit_free_ensemble,
 )
+from lattice_exchange.valuation.estimation.pilot_logits import evaluate_models
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots import fusion
 from lattice_exchange.valuation.result_cache import CacheKey, ResultCache, ValueT
@@ -176,7 +177,7 @@ class TaskFusion:
             lambda: fusion.has_mostly_unsketched_gain(
                 self.ensemble.fit,
                 self.ensemble.logits,
-                lambda: _evaluate_models(self.task, self.adapt_models(source)),
+                lambda: self._evaluate_source(source),
                 self.get_source_fit(source),
                 self.task.scorer.labels,
             ),
@@ -212,10 +213,14 @@ class TaskFusion:
         sample = np.ascontiguousarray(rows[:: -(-len(rows) // _LINEARIZATION_ROW_COUNT)])
         return InputRows(sample, sample[:, :0])
 
+    def _evaluate_source(self, source: ModelSource) -> list[FloatArray]:
+        key = source.key if self.task.has_schema_classes else f"{source.key}-merged"
+        return evaluate_models(self.task, self._cache, key, self.adapt_models(source))
+
     def _get_source_terms(self, source: ModelSource) -> tuple[fusion.SellerFit, FloatArray]:
         def fit_source() -> tuple[fusion.SellerFit, FloatArray]:
             task, free = self.task, (self.ensemble.fit, self.ensemble.logits)
-            logits = _evaluate_models(task, self.adapt_models(source))
+            logits = self._evaluate_source(source)
             class_counts = task.merge_classes(source.class_counts)
             return fusion.fit_seller_models(*free, logits, class_counts, task.scorer.labels)
 
@@ -252,14 +257,3 @@ class TaskFusion:
     def _get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
         """An MLP task shares its cache with `_linear_fusion`, so each key has the model's kind."""
         return self._cache.get_or_compute((self.task.model.kind, *key), compute)
-
-
-def _evaluate_models(task: PreparedTask, models: Sequence[FullWidthModel]) -> list[FloatArray]:
-    """Return each model's logits on the validation rows, from one pass over their residuals."""
-    logits = [task.validation_blocks.compute_logits(x.parameters, x.architecture) for x in models]
-    if indices := [index for index, model in enumerate(models) if len(model.residual_weights)]:
-        weights = np.hstack([models[index].residual_weights for index in indices])
-        residual_logits = task.validation_residuals.apply_weights(weights)
-        for index, part in zip(indices, np.split(residual_logits, len(indices)), strict=True):
-            logits[index] += part
-    return logits

@@ -15,6 +15,7 @@ from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.appended_errors import estimate_appended_error_share
 from lattice_exchange.valuation.market.label_confusion import build_confused_teachers
 from lattice_exchange.valuation.market.label_errors import ErrorRates, estimate_error_rates
+from lattice_exchange.valuation.market.pilot_mixing import PilotMixing
 from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, draw_synthetic_table
 from lattice_exchange.valuation.market.teachers import (
     Teacher,
@@ -80,6 +81,7 @@ class SellerProfile:
         mlp_untrained_share: See `compute_mlp_untrained_share`.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
+        pilot_mixings: Those teachers in terms of the logits of `pilots`.
         error_rates: Unproven. None without label counts. They include `appended_error_share`.
         appended_error_share: See `estimate_appended_error_share`.
         operator_gain: See `measure_operator_gain`.
@@ -110,6 +112,7 @@ class SellerProfile:
     embedding: Embedding
     density: SiteDensity
     teachers: dict[ModelKind, Teacher]
+    pilot_mixings: dict[ModelKind, PilotMixing]
     synthetic_table: QuantizedTable
     error_rates: ErrorRates | None
     appended_error_share: float
@@ -206,6 +209,10 @@ def build_seller_profile(
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
         teachers=teachers,
+        pilot_mixings={
+            kind: PilotMixing.from_teacher(teacher, seller_pilots)
+            for kind, teacher in teachers.items()
+        },
         synthetic_table=draw_synthetic_table(
             moments, class_row_counts, teachers["logistic_regression"]
         ),

@@ -11,7 +11,7 @@ from typing import Self
 
 import numpy as np
 
-from lattice_exchange.models.column_blocks import BlockedRows, FixedPointRows
+from lattice_exchange.models.column_blocks import BlockedRows
 from lattice_exchange.models.full_width import FullWidthModel, linearize_model
 from lattice_exchange.models.network import (
     Architecture,
@@ -59,18 +59,21 @@ class Teacher:
     confusion: FloatArray | None = None
     confused_share: float = 0.0
 
-    def compute_projected_logits(self, rows: BlockedRows) -> FloatArray:
-        """Return logits of shape (class_count, row_count) for rows whose residual is zero."""
-        logits = sum((_compute_logits(model, rows) for model in self.models), self.class_offsets)
+    def compute_projected_logits(
+        self, rows: BlockedRows, mlp_logits: FloatArray | None = None
+    ) -> FloatArray:
+        """Return logits of shape (class_count, row_count) for rows whose residual is zero.
+
+        Args:
+            mlp_logits: Those of the last of `models`, if it is an MLP and they are known.
+        """
+        parts = [_compute_logits(model, rows) for model in self.models[:-1]]
+        parts.append(_compute_logits(self.models[-1], rows) if mlp_logits is None else mlp_logits)
+        logits = sum(parts, self.class_offsets)
         if self.confusion is None:
             return logits
         probabilities = self.confusion @ compute_softmax(logits)
         return np.asarray(np.log(probabilities + np.float32(math.exp(_ABSENT_CLASS_LOGIT))))
-
-    def compute_residual_logits(self, residuals: FixedPointRows) -> FloatArray | None:
-        """Return what the dropped columns add to those logits, or None if no model reads them."""
-        weights = [model.residual_weights for model in self.models if len(model.residual_weights)]
-        return residuals.apply_weights(sum(weights[1:], weights[0])) if weights else None
 
     def predict(self, inputs: FloatArray) -> FloatArray:
         """Return the probabilities of `compute_projected_logits`."""

@@ -10,13 +10,17 @@ from lattice_exchange.models.compilation import (
     Matrices,
     Matrix,
     MutableMatrix,
-    Scalar,
     Vector,
     compile_helper,
     compile_inline,
     compile_kernel,
 )
-from lattice_exchange.models.kernels import add_combinations, add_inner_products, add_multiple
+from lattice_exchange.models.kernels import (
+    add_combinations,
+    add_inner_products,
+    add_multiple,
+    compute_inner_product,
+)
 from lattice_exchange.protocol.arrays import FloatArray
 
 _MAX_BACKTRACK_COUNT = 6
@@ -66,14 +70,14 @@ def minimize_objective(
     for _ in range(_MAX_ITERATION_COUNT):
         pairs = history[max(pair_count - _HISTORY_LENGTH, 0) : pair_count]
         step = _compute_step(gradient, pairs, hessian, feature_values, feature_vectors, damping)
-        slope = _compute_inner_product(step.ravel(), gradient.ravel())
+        slope = compute_inner_product(step.ravel(), gradient.ravel())
         if not slope < -2 * loss_tolerance:
             return weights, step if slope < 0 else np.zeros_like(step)
         # The Stein gradient is closer to the truth than the quadrature loss, and not exactly its
         # derivative. So the search accepts a small rise in loss, and tests the slope instead.
         for _ in range(_MAX_BACKTRACK_COUNT):
             new_loss, new_gradient, hessian = compute_objective(weights + step, *arguments)
-            new_slope = _compute_inner_product(step.ravel(), new_gradient.ravel())
+            new_slope = compute_inner_product(step.ravel(), new_gradient.ravel())
             if new_loss < loss + _MAX_LOSS_RISE and slope + new_slope < 0:
                 break
             step, slope = _BACKTRACK_FACTOR * step, _BACKTRACK_FACTOR * slope
@@ -90,14 +94,6 @@ def minimize_objective(
 
 minimize_python_objective = inspect.unwrap(minimize_objective)
 """The same function in the interpreter, for an objective that is not compiled."""
-
-
-@compile_kernel
-def _compute_inner_product(left: Vector, right: Vector) -> Scalar:
-    product = np.float32(0)
-    for index in range(len(left)):
-        product += left[index] * right[index]
-    return product
 
 
 @compile_kernel
@@ -136,8 +132,8 @@ def _compute_step(
     """
     direction, factors = -gradient.ravel(), np.empty((len(history), 2), np.float32)
     for index in range(len(history) - 1, -1, -1):
-        curvature = _compute_inner_product(history[index, 0], history[index, 1])
-        coefficient = _compute_inner_product(history[index, 0], direction) / curvature
+        curvature = compute_inner_product(history[index, 0], history[index, 1])
+        coefficient = compute_inner_product(history[index, 0], direction) / curvature
         add_multiple(-coefficient, history[index, 1], direction)
         factors[index, 0], factors[index, 1] = coefficient, curvature
     class_values, eigenvectors = np.linalg.eigh(class_hessian + np.diag(damping))
@@ -148,14 +144,14 @@ def _compute_step(
             scales[label, feature] = np.float32(1) / value
     if len(history):
         change = _rotate_weights(history[-1, 1], rotation, feature_vectors).ravel()
-        ratio = _compute_inner_product(change * change, scales.ravel()) / factors[-1, 1]
+        ratio = compute_inner_product(change * change, scales.ravel()) / factors[-1, 1]
         direction = direction / max(ratio, np.float32(1))
     rotated = _rotate_weights(direction, rotation, feature_vectors).ravel() * scales.ravel()
     combined, step = np.zeros_like(gradient), np.zeros_like(gradient)
     add_combinations(rotation.T.copy(), rotated.reshape(step.shape), combined)
     add_inner_products(combined, feature_vectors, step)
     for index in range(len(history)):
-        overlap = _compute_inner_product(history[index, 1], step.ravel()) / factors[index, 1]
+        overlap = compute_inner_product(history[index, 1], step.ravel()) / factors[index, 1]
         add_multiple(factors[index, 0] - overlap, history[index, 0], step.ravel())
     _center_classes(step)
     return step
