@@ -57,8 +57,8 @@ def build_buyer_table(task: PreparedTask, initial_weights: FloatArray) -> BuyerT
     )
     logits = weights[:, :-1] @ inputs.T + weights[:, -1:]
     indices, row_weights = _sample_rows(logits, labels, sample_size)
-    masses = compute_probabilities(logits[:, indices])[0] * row_weights
-    sample = QuantizedTable.from_rows(inputs[indices], labels[indices], masses)
+    soft_masses = compute_probabilities(logits[:, indices])[0] * row_weights
+    sample = QuantizedTable.from_rows(inputs[indices], labels[indices], soft_masses)
     step = get_quantization_step(inputs.shape[1])
     gradient, sample_gradient = (
         compute_penalized_loss(weights, zeros, penalty, *x, step)[1]

@@ -206,7 +206,7 @@ def blend_logits(first: Matrix, second: Matrix, second_share: Scalar) -> FloatAr
     """Return the weighted mean of the log probabilities `first` and `second`."""
     logits, floor = np.empty(first.shape, np.float32), np.float32(_MIN_BLENDED_LOG_PROBABILITY)
     for label in range(len(logits)):
-        for row in range(logits.shape[1]):
+        for row in range(first.shape[1]):
             value = max(first[label, row], floor)
             logits[label, row] = value + second_share * (max(second[label, row], floor) - value)
     return logits
