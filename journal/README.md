@@ -89,6 +89,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Targets, minimum gains and price curves](targets.md)
 - [Quote throughput](throughput.md)
 - [Uploading and preparing a task](uploads.md)
+- [Taking tasks' rows off the replicas](chunk-storage.md)
 - [The cost of a valuation](valuation-cost.md)
 - [Stored synthetic rows and compiled estimates](compiled-estimates.md)
 - [Review of the valuation and the models](valuation-review.md)

@@ -68,7 +68,7 @@ def configure_host(
     if host in layout.node_hosts:
         node_id = f"exchange-{layout.node_hosts.index(host)}"
         endpoint = NodeEndpoint(host, API_PORT, GATEWAY_PORT, listen_host=host)
-        settings = {"worker_count": max(1, get_core_count() - 1)}
+        settings = {"worker_count": max(1, get_core_count() - 1), "failure_domain": node_id}
         config_file = provision_node(
             directory / node_id, node_id, endpoint, keys, replica_files.store_config, settings
         )

@@ -13,7 +13,13 @@ from lattice_exchange.exchange.market import evidence, market_cache, mixture_sto
 from lattice_exchange.exchange.parties import directory, transfer_log
 from lattice_exchange.exchange.quotes import valuation_jobs
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
-from lattice_exchange.exchange.tasks import storage_quota, task_jobs, task_quota, task_store
+from lattice_exchange.exchange.tasks import (
+    chunk_store,
+    storage_quota,
+    task_jobs,
+    task_quota,
+    task_store,
+)
 from lattice_exchange.exchange.training import reservations
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
@@ -38,6 +44,7 @@ DOCUMENT_TYPES = {
     "audit/review/*": reports._StoredReport,
     "audit/selection/*": outcome._Selection,
     "blob/*": blobs._Manifest,
+    "chunk-location/*": chunk_store._Location,
     "consent/*": consent.Consent,
     "directory/action/*": directory._HistoryEntry,
     "directory/log/*": directory.LogEntry,

@@ -2,6 +2,7 @@
 
 import shutil
 from concurrent.futures import Future
+from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
@@ -14,7 +15,8 @@ from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_reques
 from lattice_exchange.protocol.chunks import split_request
 from lattice_exchange.protocol.errors import ErrorCode
 from testing.cli import run_lattice
-from testing.clusters import create_test_cluster
+from testing.clusters import admit_new_buyer, create_test_cluster
+from testing.waiting import wait_until
 
 # As float16, the features fill two chunks.
 VALIDATION_ROW_COUNT = 33_000
@@ -161,3 +163,40 @@ def test_task_is_sold_and_delivered_after_a_restore(cluster, tmp_path):
         assert client.wait_for_delivery(payment).status == "delivered"
     run_lattice("ledger", "backup", *config, "--output", tmp_path / "backup")
     run_lattice("ledger", "verify", *config)
+
+
+def test_task_on_the_nodes_disks_survives_the_loss_of_each_and_its_sale_survives_both(cluster):
+    nodes, buyer_id = cluster.state.list_processes("exchange"), admit_new_buyer(cluster)
+    for node in nodes:
+        cluster.stop_process(node.id)
+        config_file = Path(node.config_file)
+        config_file.write_text(f'failure_domain = "{node.id}"\n{config_file.read_text()}')
+    cluster.start()
+    directories = [Path(node.data_directory, "chunks", buyer_id) for node in nodes]
+
+    def count_files():
+        return [len(list(directory.glob("*"))) for directory in directories]
+
+    def destroy_nodes(*lost_nodes):
+        for node in lost_nodes:
+            cluster.kill_process(node.id)
+            shutil.rmtree(node.data_directory)
+        cluster.start()
+
+    with cluster.create_client(buyer_id) as client:
+        seeds = iter(range(7, 1_000))
+
+        def create_held_task():
+            """Until the nodes see each other, chunks go to the store."""
+            task = client.create_task(**build_sources(cluster, next(seeds), row_count=5_000))
+            return all(count_files()) and task
+
+        task = wait_until(create_held_task, "both nodes hold a chunk")
+        for node in nodes:
+            destroy_nodes(node)
+            wait_until(lambda: all(count_files()), f"{node.id} has its copy again")
+        payment = client.settle_quote(client.request_quote(task, ["s0000"]))
+        destroy_nodes(*nodes)
+
+        assert client.wait_for_delivery(payment).status == "delivered"
+        assert client.request_quote(task, ["s0000"]).status == "complete"

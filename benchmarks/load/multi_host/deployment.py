@@ -149,8 +149,14 @@ def _configure_nodes(
     for node in layout.list_nodes():
         if node.host == host.name:
             endpoint = NodeEndpoint(node.host, node.api_port, node.gateway_port, node.host)
+            node_settings = {"failure_domain": node.host, **settings}
             config_file = provision_node(
-                host.directory / node.node_id, node.node_id, endpoint, keys, stores[0], settings
+                host.directory / node.node_id,
+                node.node_id,
+                endpoint,
+                keys,
+                stores[0],
+                node_settings,
             )
             add_process(state, "exchange", node.node_id, config_file, config_file.with_name("data"))
 

@@ -45,6 +45,10 @@ def initialize_node(
         str | None,
         typer.Option(help="The directory or s3://BUCKET/PREFIX of `lattice ledger archive`."),
     ] = None,
+    failure_domain: Annotated[
+        str | None,
+        typer.Option(help="The node's machine or site. Its disk then keeps buyers' rows."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a node's configuration and keys. The first call also creates the market's keys.
@@ -63,6 +67,8 @@ def initialize_node(
     settings = settings or read_shared_settings(node_config_files)
     if archive is not None:
         settings["archive"] = resolve_location(archive, Path.cwd())
+    if failure_domain is not None:
+        settings["failure_domain"] = failure_domain
     endpoint = NodeEndpoint(host, api_port, gateway_port, listen_host or host)
     config_file = provision_node(
         directory / "nodes" / node_id,

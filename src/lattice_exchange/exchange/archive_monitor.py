@@ -19,6 +19,9 @@ _POLL_INTERVAL_SECONDS = 0.02
 # A slower poll has waited for the store, or for this process to resume, and not for the archiver.
 _MAX_COUNTED_POLL_SECONDS = 0.25
 _MAX_LAG_SECONDS = 5.0
+# Without a backlog, the lag reaches the archiver's heartbeat interval of 1 s.
+_MIN_BACKLOG_LAG_SECONDS = 1.3
+_BACKLOG_POLL_SECONDS = 0.1
 
 _logger = structlog.get_logger()
 
@@ -106,6 +109,20 @@ class ArchiveMonitor:
             return await self.wait_for_entry(sequence)
         except StoreError as error:
             raise StoreError(ErrorCode.OUTCOME_UNKNOWN, error.message) from error
+
+    async def wait_for_capacity(self) -> None:
+        """Delay a large write while the archiver has a backlog, because payments wait behind it.
+
+        The lag of a stopped archiver soon exceeds `_MAX_LAG_SECONDS`, which ends the wait.
+        """
+
+        def has_backlog() -> bool:
+            return _MIN_BACKLOG_LAG_SECONDS < (self.measure_lag() or 0.0) <= _MAX_LAG_SECONDS
+
+        while self._wait_seconds > 0 and has_backlog():
+            await self._shared_refresh()
+            if has_backlog():
+                await asyncio.sleep(_BACKLOG_POLL_SECONDS)
 
     async def close(self) -> None:
         """Cancel the pending reads."""

@@ -21,7 +21,11 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     """One exchange node. All nodes share the store, the CA, the signing key and the operator key.
 
     Attributes:
-        data_directory: Holds this node's cache, which it can recompute from the store.
+        data_directory: Holds this node's cache, and with `failure_domain` its copies of chunks.
+        failure_domain: Names the machine or site whose disks can fail together. Nodes of two
+            domains then keep unsold tasks' rows instead of the store, which takes most bytes off
+            the replicas. It is unset by default, because `data_directory` must then persist. Set it
+            on every node with a persistent disk (journal/chunk-storage.md).
         advertised_host: The name under which clients and other nodes reach this node.
         ca_key_file: Signs the certificates of joining sellers.
         certificate_file: Presented on the API and gateway ports, and to other nodes.
@@ -48,6 +52,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     format_version: int = 1
     node_id: Identifier
     data_directory: str
+    failure_domain: Identifier | None = None
     listen_host: str = "127.0.0.1"
     advertised_host: str = "127.0.0.1"
     api_port: Port = 8443

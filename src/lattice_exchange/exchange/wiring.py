@@ -56,6 +56,11 @@ from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
+from lattice_exchange.exchange.tasks import chunk_repair
+from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory
+from lattice_exchange.exchange.tasks.chunk_holders import ChunkHolders
+from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
+from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_service import TaskService
@@ -135,6 +140,7 @@ class ExchangeNode:
             self.ledger, self.directory, self.presence_feed, self.market_cache
         )
         find_quote = PurchaseStore(store).find_quote
+        self._build_chunk_storage(ChunkStore(get_buyer_store))
         self.tasks = TaskService(
             config,
             self.clock,
@@ -145,6 +151,7 @@ class ExchangeNode:
             self.market_cache,
             self.workers,
             cache_directory,
+            self.chunk_replicator,
             NetworkStore(get_buyer_store, self.signer, config.task_lifetime_seconds, self.clock),
         )
         self.quotes = QuoteStore(get_buyer_store, config.unsold_quote_retention_seconds)
@@ -193,6 +200,16 @@ class ExchangeNode:
         self.router = SellerRouter(store, self.presence, self.tls_files)
         self.peer_transfers = PeerTransfers(self.router)
         self.peer_cache = PeerCache(self.presence, self.router, compute_code_fingerprint())
+
+    def _build_chunk_storage(self, chunk_store: ChunkStore) -> None:
+        files = ChunkDirectory(Path(self.config.data_directory) / "chunks")
+        holders = ChunkHolders(
+            files, self.config.failure_domain, self.presence, self.peer_transfers
+        )
+        self.chunk_replicator = ChunkReplicator(chunk_store, holders, self.archive)
+        self.chunk_repairer = chunk_repair.ChunkRepairer(
+            files, chunk_store, holders, self.chunk_replicator, self.clock, self.metrics.registry
+        )
 
     def _build_training(self) -> None:
         self.pacer = slots.Pacer(
@@ -538,6 +555,10 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(node.pacer.adjust_limits, slots.ADJUSTMENT_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(stalled.schedule_pilots, stalled_pilots.SCHEDULE_INTERVAL_SECONDS),
+            run_periodically(
+                node.chunk_repairer.repair_if_due, chunk_repair.CHECK_INTERVAL_SECONDS
+            ),
+            run_periodically(node.chunk_repairer.scrub_chunks, chunk_repair.SCRUB_INTERVAL_SECONDS),
             _run_on_one_node(node, "payments", node.run_payment_sweeps),
             run_on_change(
                 deliveries.sweep_deliveries,

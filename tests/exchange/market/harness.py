@@ -117,13 +117,19 @@ class TestMarket:
     def ledger(self):
         return self.nodes[-1].ledger
 
-    async def start_node(self):
-        node_id = f"node-{len(self.nodes)}"
+    async def start_node(self, node_id=None, **node_settings):
+        node_id = node_id or f"node-{len(self.nodes)}"
         endpoint = NodeEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port(), LOOPBACK_HOST)
         store_config = SqliteConfig(str(self.directory / "store.db"))
         config_file = provision_node(
             self.directory / node_id,
-            *(node_id, endpoint, self.keys, store_config, {"market": self._settings}),
+            *(
+                node_id,
+                endpoint,
+                self.keys,
+                store_config,
+                {"market": self._settings, **node_settings},
+            ),
         )
         stack = AsyncExitStack()
         self._stacks.append(stack)

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from prometheus_client import CollectorRegistry
@@ -44,6 +44,23 @@ async def test_wait_ends_once_an_archiver_of_all_stores_has_the_entry(store):
     await publish_progress(store, 7)
 
     assert await wait
+
+
+@pytest.mark.parametrize("later_time", [99.0, 110.0], ids=["caught_up", "stopped"])
+async def test_large_write_waits_only_for_a_running_archiver_with_a_backlog(
+    store, monkeypatch, later_time
+):
+    monkeypatch.setattr(store, "read_time", clock := Mock(return_value=100.0))
+    monitor = ArchiveMonitor(store, [], 5.0, CollectorRegistry())
+    await monitor.wait_for_capacity()
+    await publish_progress(store, 6, age_seconds=2.0)
+    await monitor.refresh_progress()
+
+    wait = asyncio.create_task(monitor.wait_for_capacity())
+    assert not (await asyncio.wait([wait], timeout=0.2))[0]
+    clock.return_value = later_time
+
+    await wait
 
 
 async def test_stalled_archiver_is_reported_and_stops_no_payment(store):

@@ -102,7 +102,7 @@ def test_concurrent_callers_share_one_stale_read_of_a_request(tmp_path):
 async def insert_chunks(store, names, expires_at):
     chunks = ChunkStore(AsyncMock(return_value=store))
     for name in names:
-        await chunks.insert_chunk("buyer", name, name.encode(), expires_at)
+        await chunks.write_content("buyer", name, name.encode(), expires_at)
     return chunks
 
 
@@ -120,9 +120,9 @@ def test_chunk_lasts_as_long_as_its_latest_task(tmp_path):
         await insert_chunks(store, names, now)
         await store.purge_expired(now)
 
-        expected = {"unsold": other.expires_at + PURGE_DELAY_SECONDS, "shared": math.inf}
-        assert await chunks.get_expiries("buyer", names) == expected
-        assert await chunks.read_chunk("buyer", "shared") == b"shared"
+        expected = [-math.inf, other.expires_at + PURGE_DELAY_SECONDS, math.inf]
+        assert [x.expiry for x in (await chunks.get_records("buyer", names)).values()] == expected
+        assert await chunks.find_content("buyer", "shared") == b"shared"
         with pytest.raises(LatticeError, match="has no chunk unused"):
             await tasks.save_task(replace(other, task_id="late"), b"request", names)
         assert await tasks.find_task("buyer", "late") is None

@@ -31,7 +31,13 @@ from lattice_exchange.store.external_sort import ExternalSorter
 # Nothing here refers to these, and they are most of a store.
 _UNREFERENCED_PREFIXES = ("ledger/", "quote/")
 _REFERRING_LEDGER_PREFIXES = (keys.PAYMENT_PREFIX, keys.LISTING_PREFIX)
-_SOLD_PREFIXES = ("quote/", "task/", chunk_store.TASK_CHUNK_PREFIX, LOST_PREFIX)
+_SOLD_PREFIXES = (
+    "quote/",
+    "task/",
+    chunk_store.TASK_CHUNK_PREFIX,
+    chunk_store.LOCATION_PREFIX,
+    LOST_PREFIX,
+)
 
 
 class ReferenceChecker:
@@ -190,7 +196,9 @@ def _decode_evidence_entries(document: Document) -> list[evidence._Entry]:
 
 
 def _describe_copy(key: str) -> str:
-    """A recorded loss stands for the lost document."""
+    """A recorded loss stands for the lost document, and a chunk's location for its content."""
+    if key.startswith(chunk_store.LOCATION_PREFIX):
+        key = chunk_store.TASK_CHUNK_PREFIX + key.removeprefix(chunk_store.LOCATION_PREFIX)
     return f"a permanent copy of {key.removeprefix(LOST_PREFIX)}"
 
 

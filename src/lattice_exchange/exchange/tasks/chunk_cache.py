@@ -1,4 +1,4 @@
-"""A node's files of recent chunks. Workers read them while the store is still being written."""
+"""A node's files of recent chunks. Workers read them while their copies are being written."""
 
 import asyncio
 from collections import Counter
@@ -7,12 +7,14 @@ from pickle import PickleBuffer
 from weakref import WeakValueDictionary
 
 from lattice_exchange.exchange.background import map_concurrently
+from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.tasks.chunk_store import (
+from lattice_exchange.exchange.tasks.chunk_directory import ChunkId
+from lattice_exchange.exchange.tasks.chunk_replication import (
     CONCURRENT_TRANSFER_COUNT,
-    ChunkStore,
-    build_chunk_key,
+    ChunkReplicator,
 )
+from lattice_exchange.exchange.tasks.chunk_store import build_chunk_key
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.tasks.storage_quota import StorageQuota
 from lattice_exchange.exchange.workers.cache_files import (
@@ -29,8 +31,11 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import MarketClock
 
 _MAX_CACHED_BYTES = MAX_TASK_BYTES
-# Beyond this many unfinished writes of a buyer, each of its uploads waits for the store.
+# Beyond this many unfinished writes of a buyer, each of its uploads waits for its write.
 _MAX_PENDING_WRITE_COUNT = 32
+# Beyond this many of all buyers, only a buyer without one may upload a chunk.
+MAX_TOTAL_PENDING_WRITE_COUNT = 128
+_RETRY_AFTER_SECONDS = 1.0
 # A smaller chunk counts as this much, which bounds the number of files and documents.
 _MIN_COUNTED_BYTES = MAX_INLINE_BYTES
 
@@ -40,13 +45,13 @@ class ChunkCache:
 
     def __init__(
         self,
-        chunk_store: ChunkStore,
+        replicator: ChunkReplicator,
         quota: StorageQuota,
         cache_directory: CacheDirectory,
         retention_seconds: float,
         clock: MarketClock,
     ) -> None:
-        self._store = chunk_store
+        self._replicator = replicator
         self._quota = quota
         self._cache_directory = cache_directory
         self._retention_seconds = retention_seconds
@@ -61,15 +66,18 @@ class ChunkCache:
         self._pending_counts: Counter[str] = Counter()
 
     async def find_missing_chunks(self, buyer_id: str, chunk_hashes: Sequence[str]) -> list[str]:
-        """Return the hashes that the store lacks, once this node's writes of them have ended."""
+        """Return the hashes that are not durable, once this node's writes of them have ended."""
         keys = (build_chunk_key(buyer_id, chunk_hash) for chunk_hash in chunk_hashes)
         if writes := [write for key in keys if (write := self._writes.get_task(key))]:
             await asyncio.wait(writes)
-        expiries = await self._store.get_expiries(buyer_id, chunk_hashes)
-        return [chunk_hash for chunk_hash in chunk_hashes if chunk_hash not in expiries]
+        return await self._replicator.find_missing_chunks(buyer_id, chunk_hashes)
 
     async def receive_chunk(self, buyer_id: str, content: bytes, *, write_behind: bool) -> str:
-        """Cache and store a chunk, and return its hash."""
+        """Cache and store a chunk, and return its hash. Raises `RateLimitError`."""
+        counts = self._pending_counts
+        if counts[buyer_id] and counts.total() >= MAX_TOTAL_PENDING_WRITE_COUNT:
+            message = f"this node has yet to store {counts.total()} uploaded chunks"
+            raise RateLimitError(message, _RETRY_AFTER_SECONDS)
         chunk_hash, file = await self.cache_chunk(buyer_id, content)
         write = self._start_write(buyer_id, chunk_hash, file)
         if not write_behind or self._pending_counts[buyer_id] >= _MAX_PENDING_WRITE_COUNT:
@@ -108,7 +116,7 @@ class ChunkCache:
         async def load_file(chunk_hash: str) -> None:
             file = self._files.get(build_chunk_key(buyer_id, chunk_hash))
             if file is None or not file.exists():
-                content = await self._store.read_chunk(buyer_id, chunk_hash)
+                content = await self._replicator.read_chunk(ChunkId(buyer_id, chunk_hash))
                 _, file = await self.cache_chunk(buyer_id, content, chunk_hash)
             files[chunk_hash] = file
 
@@ -120,7 +128,7 @@ class ChunkCache:
         return files
 
     async def store_files(self, buyer_id: str, files: Mapping[str, FilePath]) -> None:
-        """Return once the store has each chunk of `files`."""
+        """Return once each chunk of `files` is durable."""
 
         async def store_file(chunk_hash: str) -> None:
             await asyncio.shield(self._start_write(buyer_id, chunk_hash, files[chunk_hash]))
@@ -143,7 +151,9 @@ class ChunkCache:
                 content = await asyncio.to_thread(_read_content, file)
                 await self._quota.charge_bytes(buyer_id, max(len(content), _MIN_COUNTED_BYTES))
                 expires_at = self._clock() + self._retention_seconds
-                await self._store.insert_chunk(buyer_id, chunk_hash, content, expires_at)
+                await self._replicator.write_chunk(
+                    ChunkId(buyer_id, chunk_hash), content, expires_at
+                )
         finally:
             self._pending_counts[buyer_id] -= 1
 

@@ -18,7 +18,7 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
-from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
+from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.storage_quota import StorageQuota
@@ -77,10 +77,13 @@ class TaskService:
         market_cache: MarketCache,
         workers: WorkerPool,
         cache_directory: CacheDirectory,
+        chunk_replicator: ChunkReplicator,
         network_store: NetworkStore,
     ) -> None:
         self._config = config
-        self._task_store = TaskStore(get_store, config.market.hold_seconds)
+        self._task_store = TaskStore(
+            get_store, config.market.hold_seconds, chunk_replicator.retain_chunks
+        )
         self._clock = clock
         self._quota = quota
         self._directory = directory
@@ -91,7 +94,7 @@ class TaskService:
         retention_seconds += min(config.task_lifetime_seconds, _CHUNK_REUSE_SECONDS)
         self._storage_quota = StorageQuota(get_store, directory, retention_seconds, clock)
         self.chunks = ChunkCache(
-            ChunkStore(get_store), self._storage_quota, cache_directory, retention_seconds, clock
+            chunk_replicator, self._storage_quota, cache_directory, retention_seconds, clock
         )
         self._loader = UploadLoader(schemas, market_cache, self.chunks, cache_directory)
         self._preparer = TaskPreparer(workers, cache_directory, network_store)
@@ -174,6 +177,7 @@ class TaskService:
                 )
                 existing = await self._task_store.find_task(buyer_id, task_id)
                 if existing is not None and not is_expired(existing, self._clock()):
+                    await self._restore_chunks(existing, upload)
                     return existing
                 task = await self._validate_task(buyer_id, task_id, split, upload)
                 if preparation.done():
@@ -183,6 +187,12 @@ class TaskService:
         await self._quota.charge_quota(buyer_id, task_id)
         task = await self._task_store.commit_task(task, split.request.list_chunk_hashes())
         return self._cache_task(CachedTask(task, file)).task
+
+    async def _restore_chunks(self, task: Task, upload: TaskUpload) -> None:
+        """Store the chunks again if their holders are lost. Another form of the rows has others."""
+        hashes = await self._task_store.get_chunk_hashes(task)
+        if files := {key: upload.chunk_files[key] for key in hashes if key in upload.chunk_files}:
+            await self.chunks.store_files(task.buyer_id, files)
 
     async def _store_request(self, task: Task, split: SplitRequest, upload: TaskUpload) -> Task:
         await self._storage_quota.charge_bytes(task.buyer_id, len(split.encoded_request))

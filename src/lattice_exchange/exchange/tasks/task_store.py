@@ -1,7 +1,7 @@
 """Durable storage of tasks. A task expires and is purged, unless one of its quotes is sold."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 import msgspec
@@ -30,10 +30,17 @@ class TaskStore:
     """Every key contains the buyer's ID, so one buyer cannot name another's task.
 
     An expired task stays readable for `purge_delay_seconds`. No quote outlives its task, so a delay
-    as long as a hold lets every held payment retain its task.
+    as long as a hold lets every held payment retain its task. `retain_chunks` then copies the
+    chunks to the store. Without it, as in an offline command, their holders do so later.
     """
 
-    def __init__(self, get_store: StoreLookup, purge_delay_seconds: float) -> None:
+    def __init__(
+        self,
+        get_store: StoreLookup,
+        purge_delay_seconds: float,
+        retain_chunks: Callable[[str, Sequence[str]], Awaitable[None]] | None = None,
+    ) -> None:
+        self._retain_chunks = retain_chunks
         self._get_store = get_store
         self._chunks = ChunkStore(get_store)
         self._purge_delay_seconds = purge_delay_seconds
@@ -49,6 +56,12 @@ class TaskStore:
         if (task := await self.find_task(buyer_id, task_id)) is None:
             raise build_not_found_error(buyer_id, task_id)
         return task
+
+    async def get_chunk_hashes(self, task: Task) -> Sequence[str]:
+        """Return the chunks that the stored request of `task` names."""
+        store = await self._get_store(task.buyer_id)
+        stored = await store.get_object(build_task_key(task.buyer_id, task.task_id), StoredTask)
+        return () if stored is None else stored.chunk_hashes
 
     async def list_tasks(self, buyer_id: str, cursor: str | None, limit: int) -> Page[Task]:
         """Return a page of the buyer's tasks, newest first."""
@@ -80,6 +93,8 @@ class TaskStore:
         if task.expires_at is not None and await store.get_document(LOST_PREFIX + key):
             task = msgspec.structs.replace(task, expires_at=None)
         purge_at = self._compute_purge_time(task)
+        if purge_at is None and self._retain_chunks is not None:
+            await self._retain_chunks(task.buyer_id, chunk_hashes)
         await self._chunks.extend_chunks(task.buyer_id, chunk_hashes, purge_at)
         await put_blob(store, build_request_key(task), encoded_request, expires_at=purge_at)
         return task

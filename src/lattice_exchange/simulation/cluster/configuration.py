@@ -139,7 +139,9 @@ def _add_exchange_nodes(
         node_id = f"exchange-{index}"
         endpoint = NodeEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port(), LOOPBACK_HOST)
         directory = state_directory / "exchanges" / node_id
-        config_file = provision_node(directory, node_id, endpoint, keys, store, settings)
+        # Like each replica, each node of a replicated cluster stands for a machine.
+        domain = {"failure_domain": node_id} if state.replica_count > 1 else {}
+        config_file = provision_node(directory, node_id, endpoint, keys, store, domain | settings)
         config = load_config(config_file)
         state.api_urls.append(config.api_url)
         state.gateway_urls.append(config.gateway_url)

@@ -1,0 +1,49 @@
+# Taking tasks' rows off the replicas
+
+## Problem
+
+The wide workload uploads about 16 MB for every 40 quotes: 55 MB/s at 500,000 quotes an hour. All of it passed through one primary, its oplog,
+two secondaries and the archiver, in line with payments. With 400 sellers at 247,000 an hour the replicas used 2.4 to 4 cores, the store
+became unavailable, and throughput halved. Under 1% of those tasks are ever sold.
+
+## Options
+
+| Where unsold chunks go | Bandwidth grows with | Verdict |
+| --- | --- | --- |
+| The ledger's store, paced | Nothing | Measured. Kept as the fallback, and for sold tasks |
+| `buyer_stores` | Further replica sets | Not measured: it runs the same code, so only the location of the cost changes. One archiver still copies every byte |
+| Files beside the replicas | Further replica sets | On paper. Two of three disks take every byte, and their `fsync` competes with the ledger's journal |
+| An object store | The bucket | On paper. A market without one gains nothing, nodes would need its credentials, and a local directory in its place would be a single copy |
+| **Files on two exchange nodes** | Nodes | Chosen. The receiving node is one holder, so a chunk crosses the network once more |
+
+`python -m benchmarks.load.upload_storage`: 55 MB/s offered, three nodes, three replicas and the archiver on four cores of a machine at a load of 50 to 150.
+The first and the last row alternated, at 10 s a run. The second ran afterwards, at 8 s. No run was held for minutes, because the store's runs filled 5 GB in 10 s.
+
+| | Stored, MB/s | Replicas, cores | Archiver | Nodes | Deposit: median, s | Slowest |
+| --- | --- | --- | --- | --- | --- | --- |
+| Store, two writes a node at a time | 45, 46, 54 | 2.1, 1.8, 1.8 | 0.24-0.33 | 0.6-0.8 | 0.39, 0.93, 0.29 | 7.3, 6.6, 0.7 |
+| That, waiting for the archiver's backlog | 51, 43, 39 | 1.6, 1.8, 1.8 | 0.28-0.33 | 0.6-0.7 | 0.35, 0.55, 1.68 | 0.9, 1.6, 1.8 |
+| **Nodes' disks** | 54, 54, 55 | 0.6, 0.8, 0.8 | 0.11-0.13 | 0.9-1.3 | 0.14, 0.13, 0.15 | 0.32, 0.30, 0.30 |
+| Idle | 0 | 0.5-0.6 | 0.10-0.13 | 0.2 | 0.10 | 0.17-0.40 |
+
+An upload of 16 MB took 0.34 to 0.39 s at the median on the nodes, against 0.45 to 1.5 s. Wrong guess: fewer concurrent writes would protect deposits.
+They wait for the archiver, which falls behind even when the replicas keep up.
+
+## Decisions
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Which nodes hold chunks? | Those that the operator gives a `failure_domain` | Inferring it from the host name. Earlier guides promised that a node's disk is only a cache, and a host name does not show a site |
+| Who repairs? | Each holder, for its own files | One leaseholder that scans all locations: its work grows with the market |
+| Where does a repair go without a second domain? | Nowhere, and a gauge shows it | The store, as first built. One of two nodes being off for ten minutes would copy every unsold task to the ledger's disks |
+| When is a file deleted? | After its own last known expiry, and only if the store no longer needs it | A short delay after its location is gone. Nodes that start on an empty or restored store would then delete everything |
+| What does a repeated upload trust? | The holders' answers | The location alone, which would confirm a task whose disks are both lost |
+| How do sold rows reach the archive? | The sale copies them to the store. An offline command makes the location permanent, and the holders copy them later | An archiver that fetches from nodes: a restore would need running nodes |
+| Transport | A second WebSocket to the gateway port | A port with blocking sockets in threads: another setting and firewall rule |
+
+## What remains
+
+- Two copies are 6.6 GB a minute at 55 MB/s. Erasure coding would need three domains or more. Buyers cannot delete a task before it expires.
+- A task whose holders are both lost is restored only by an upload with the same `dtype`, because other bytes have other hashes.
+- A node that is cut from all other nodes cannot prepare or sell a task of which it holds no copy. It answers `unavailable`, and the SDK moves on.
+- The runs shared one disk and one machine, so the growth with nodes follows from the design, and was not measured.

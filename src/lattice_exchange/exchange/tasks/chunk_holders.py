@@ -1,0 +1,211 @@
+"""The nodes that keep copies of chunks on their disks, and the calls that reach those copies."""
+
+import asyncio
+import hashlib
+import math
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Literal, NamedTuple
+
+import msgspec
+from cachetools import TTLCache
+
+from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
+from lattice_exchange.exchange.gateway.presence import Announcements, PresenceView
+from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, ChunkId
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
+from lattice_exchange.protocol.formats import decode_record
+
+COPY_COUNT = 2
+
+_SERVICE_NAME = "chunks"
+_THREAD_COUNT = 16
+_TIMEOUT_SECONDS = 5.0
+# A holder that did not answer gets no further copy for this long.
+_SUSPICION_SECONDS = 5.0
+_FULL_RETRY_SECONDS = 30.0
+
+_Action = Literal["write", "read", "find"]
+
+
+class _Query(msgspec.Struct, frozen=True):
+    """The reply is None if the disk is full (`write`) or lacks the chunk (`read`).
+
+    For `find`, it has one byte for each chunk, which is 1 if the holder has it.
+    """
+
+    node_id: str
+    action: _Action
+    chunks: Sequence[ChunkId]
+    expires_at: float = 0.0
+    format_version: int = 1
+
+
+class _Holder(NamedTuple):
+    gateway_url: str
+    failure_domain: str
+    seen_at: float
+
+
+class ChunkHolders:
+    """A node is a holder if it has a `failure_domain`. Any node can call the holders."""
+
+    def __init__(
+        self,
+        directory: ChunkDirectory,
+        failure_domain: str | None,
+        presence: PresenceView,
+        transfers: PeerTransfers,
+    ) -> None:
+        self.node_id = presence.node_id
+        self._directory = directory
+        self._presence = presence
+        self._transfers = transfers
+        # A stalled disk must not occupy the threads of `asyncio.to_thread`.
+        self._executor = ThreadPoolExecutor(_THREAD_COUNT, "chunks")
+        self._started_at = time.monotonic()
+        # A holder stays here after its heartbeats end, which may be due to the store.
+        self._holders: dict[str, _Holder] = {}
+        self._suspected_ids: TTLCache[str, None] = TTLCache(math.inf, _SUSPICION_SECONDS)
+        if failure_domain is not None:
+            presence.chunk_holder = self.node_id, failure_domain
+            transfers.register_handler(_SERVICE_NAME, self._answer_peer)
+
+    def refresh_holders(self) -> list[str]:
+        """Note the holders that announce themselves now, and return their node IDs."""
+        nodes: list[Announcements | PresenceView] = [*self._presence.peer_announcements.values()]
+        live_holders = {
+            node.chunk_holder[0]: _Holder(node.gateway_url, node.chunk_holder[1], time.monotonic())
+            for node in (*nodes, self._presence)
+            if node.chunk_holder is not None
+        }
+        self._holders |= live_holders
+        return list(live_holders)
+
+    def list_process_ids(self) -> set[str]:
+        """Return the processes of the other live holders. A restart changes the result."""
+        self.refresh_holders()
+        return {key for key, x in self._presence.peer_announcements.items() if x.chunk_holder}
+
+    def measure_absence(self, node_id: str) -> float:
+        """Return the seconds for which this process has not seen the holder."""
+        holder = self._holders.get(node_id)
+        return time.monotonic() - (holder.seen_at if holder else self._started_at)
+
+    def count_domains(self, node_ids: Sequence[str]) -> int:
+        """Return the number of failure domains of `node_ids`. An unknown node counts as one."""
+        return len({self._holders[x].failure_domain if x in self._holders else x for x in node_ids})
+
+    async def write_copies(self, chunk: ChunkId, content: bytes, expires_at: float) -> list[str]:
+        """Return the holders of `COPY_COUNT` copies in distinct failure domains, or else none.
+
+        Raises:
+            RateLimitError: Too few copies were written, and `COPY_COUNT` disks or more are full.
+        """
+        ranked_ids, full_ids = self._rank_holders(chunk), []
+        if self.count_domains(ranked_ids) < COPY_COUNT:
+            return []
+        used_domains: set[str] = set()
+
+        def iterate_candidates() -> Iterator[str]:
+            while node_id := next(
+                (x for x in ranked_ids if self._holders[x].failure_domain not in used_domains), None
+            ):
+                ranked_ids.remove(node_id)
+                used_domains.add(domain := self._holders[node_id].failure_domain)
+                yield node_id
+                used_domains.remove(domain)
+
+        async def write_copy() -> str | None:
+            for node_id in iterate_candidates():
+                with suppress_error(ErrorCode.UNAVAILABLE):
+                    query = _Query(node_id, "write", [chunk], expires_at)
+                    if await self._call_holder(query, content) is not None:
+                        return node_id
+                    full_ids.append(node_id)
+            return None
+
+        results = await asyncio.gather(*(write_copy() for _ in range(COPY_COUNT)))
+        if len(holder_ids := list(filter(None, results))) == COPY_COUNT:
+            return holder_ids
+        if len(full_ids) >= COPY_COUNT:
+            message = f"the nodes {sorted(full_ids)} have no disk space for uploads"
+            raise RateLimitError(message, _FULL_RETRY_SECONDS)
+        return []
+
+    async def read_copy(self, chunk: ChunkId, holder_ids: Sequence[str]) -> bytes | None:
+        """Return the content, or None if each holder lacks it. Raises `unavailable`."""
+        live_ids, silent_ids = self.refresh_holders(), []
+        for node_id in sorted(
+            holder_ids,
+            key=lambda x: (x != self.node_id, x in self._suspected_ids or x not in live_ids),
+        ):
+            try:
+                if (
+                    content := await self._call_holder(_Query(node_id, "read", [chunk]))
+                ) is not None:
+                    return content
+            except LatticeError:
+                silent_ids.append(node_id)
+        if silent_ids:
+            raise LatticeError(
+                ErrorCode.UNAVAILABLE,
+                f"the nodes {silent_ids}, which hold chunk {chunk.chunk_hash}, do not answer; "
+                "if they are lost, create the task again",
+            )
+        return None
+
+    async def find_copies(self, node_id: str, chunks: Sequence[ChunkId]) -> set[ChunkId] | None:
+        """Return those of `chunks` that the holder has, or None if it does not answer."""
+        if node_id in self.refresh_holders() and node_id not in self._suspected_ids:
+            with suppress_error(ErrorCode.UNAVAILABLE):
+                flags = await self._call_holder(_Query(node_id, "find", chunks)) or b""
+                return {chunk for chunk, flag in zip(chunks, flags, strict=True) if flag}
+        return None
+
+    def _rank_holders(self, chunk: ChunkId) -> list[str]:
+        """Put this node first, which saves a transfer, and the others in rendezvous order."""
+        return sorted(
+            (x for x in self.refresh_holders() if x not in self._suspected_ids),
+            key=lambda x: (x != self.node_id, hashlib.sha256(f"{x} {chunk}".encode()).digest()),
+        )
+
+    async def _call_holder(self, query: _Query, content: bytes = b"") -> bytes | None:
+        if (holder := self._holders.get(query.node_id)) is None:
+            raise LatticeError(ErrorCode.UNAVAILABLE, f"node {query.node_id} is not a holder")
+        try:
+            if query.node_id == self.node_id:
+                return await self._run_query(query, content)
+            return await self._transfers.call_peer(
+                holder.gateway_url,
+                _SERVICE_NAME,
+                msgspec.msgpack.encode(query),
+                content,
+                timeout_seconds=_TIMEOUT_SECONDS,
+            )
+        except LatticeError:
+            self._suspected_ids[query.node_id] = None
+            raise
+
+    async def _answer_peer(self, encoded_query: bytes, content: bytes) -> bytes | None:
+        if (query := decode_record(encoded_query, _Query)).node_id != self.node_id:
+            raise LatticeError(ErrorCode.UNAVAILABLE, f"this node is not {query.node_id}")
+        return await self._run_query(query, content)
+
+    async def _run_query(self, query: _Query, content: bytes) -> bytes | None:
+        def access_disk() -> bytes | None:
+            directory, chunk = self._directory, query.chunks[0]
+            if query.action == "write":
+                return b"" if directory.write_chunk(chunk, content, query.expires_at) else None
+            if query.action == "read":
+                return directory.read_chunk(chunk)
+            return bytes(map(directory.has_chunk, query.chunks))
+
+        try:
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                return await asyncio.get_running_loop().run_in_executor(self._executor, access_disk)
+        except OSError as error:
+            message = f"node {self.node_id} cannot use its chunk directory: {error!r}"
+            raise LatticeError(ErrorCode.UNAVAILABLE, message) from None

@@ -1,0 +1,254 @@
+"""Chunks on the nodes' disks, while nodes stop and their disks are emptied, damaged or full."""
+
+import asyncio
+import math
+import os
+import shutil
+import time
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
+from lattice_exchange.exchange.tasks import chunk_cache, chunk_repair
+from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, ChunkId
+from lattice_exchange.exchange.tasks.chunk_store import LOCATION_PREFIX, TASK_CHUNK_PREFIX
+from lattice_exchange.exchange.tasks.task_store import TaskStore
+from lattice_exchange.protocol.chunks import hash_chunk
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
+from tests.exchange.market.harness import BUYER_ID, run_with_market, wait_until
+from tests.exchange.node.test_task_store import build_task
+
+CONTENT = b"features" * 100_000
+CHUNK = ChunkId(BUYER_ID, hash_chunk(CONTENT))
+
+
+async def start_holders(market, *domains):
+    """Return the new nodes, named after `domains`, once the first node, no holder, sees them."""
+    for index, domain in enumerate(domains):
+        await market.start_node(f"{domain}-{index}", failure_domain=domain)
+    nodes = market.nodes[-len(domains) :]
+    for node in (market.nodes[0], *nodes):
+        await wait_for_holders(node, nodes)
+    return nodes
+
+
+async def wait_for_holders(node, holders):
+    def list_urls():
+        peers = (node.presence, *node.presence.peer_announcements.values())
+        return {peer.gateway_url for peer in peers}
+
+    await wait_until(lambda: {holder.config.gateway_url for holder in holders} <= list_urls())
+
+
+async def destroy_node(market, node):
+    await market.crash_node(market.nodes.index(node))
+    shutil.rmtree(node.config.data_directory)
+
+
+async def upload_chunk(node, content=CONTENT):
+    return await node.tasks.chunks.receive_chunk(BUYER_ID, content, write_behind=False)
+
+
+def get_path(market, node, chunk=CHUNK):
+    return market.directory.joinpath(node.config.node_id, "data", "chunks", *chunk)
+
+
+def list_holders(market, nodes):
+    return [node for node in nodes if get_path(market, node).exists()]
+
+
+async def list_stored_expiries(market):
+    return [x.expires_at for x in await market.nodes[0].store.scan_documents(TASK_CHUNK_PREFIX)]
+
+
+async def find_missing(node):
+    return await node.tasks.chunks.find_missing_chunks(BUYER_ID, [CHUNK.chunk_hash])
+
+
+async def read_chunk(node):
+    """Return None while the node has yet to connect to a holder."""
+    with suppress_error(ErrorCode.UNAVAILABLE):
+        return await node.chunk_replicator.read_chunk(CHUNK)
+    return None
+
+
+@run_with_market()
+async def test_two_nodes_of_one_failure_domain_leave_chunks_in_the_store(market):
+    holders = await start_holders(market, "east", "east")
+
+    await upload_chunk(holders[0])
+
+    assert (list_holders(market, holders), len(await list_stored_expiries(market))) == ([], 1)
+    assert await read_chunk(market.nodes[0]) == CONTENT
+
+
+@run_with_market()
+async def test_each_chunk_is_in_two_failure_domains_and_not_in_the_store(market):
+    holders = await start_holders(market, "east", "east", "west")
+
+    for index in range(12):
+        chunk_hash = await upload_chunk(market.nodes[index % 4], content := bytes([index]))
+
+        chunk = ChunkId(BUYER_ID, chunk_hash)
+        domains = [x.config.failure_domain for x in holders if get_path(market, x, chunk).exists()]
+        assert domains == ["east", "west"]
+        assert {await node.chunk_replicator.read_chunk(chunk) for node in market.nodes} == {content}
+    assert await list_stored_expiries(market) == []
+    with pytest.raises(LatticeError, match="not_found"):
+        await holders[2].chunk_replicator.read_chunk(ChunkId("other", chunk_hash))
+
+
+@run_with_market()
+async def test_chunk_survives_the_loss_of_each_disk_in_turn(market, monkeypatch):
+    monkeypatch.setattr(chunk_repair, "_RETRY_INTERVAL_SECONDS", 0.0)
+    holders = await start_holders(market, "east", "west")
+    await upload_chunk(holders[0])
+
+    for node in holders:
+        await destroy_node(market, node)
+        assert await wait_until(lambda: read_chunk(market.nodes[0])) == CONTENT
+        await market.start_node(node.config.node_id, failure_domain=node.config.failure_domain)
+        await wait_until(get_path(market, node).exists)
+
+    assert await wait_until(lambda: read_chunk(market.nodes[-1])) == CONTENT
+
+
+@run_with_market()
+async def test_absent_holder_is_replaced_after_a_delay_but_never_by_the_store(market, monkeypatch):
+    nodes = await start_holders(market, "east", "west", "north")
+    await upload_chunk(survivor := nodes[0])
+    await destroy_node(market, list_holders(market, nodes)[1])
+
+    assert await survivor.chunk_repairer.repair_chunks() == 1
+    assert list_holders(market, nodes) == [survivor]
+    monkeypatch.setattr(chunk_repair, "MAX_ABSENCE_SECONDS", 0.0)
+    assert await survivor.chunk_repairer.repair_chunks() == 0
+    (_, replacement), expiries = list_holders(market, nodes), await list_stored_expiries(market)
+    assert (expiries, await find_missing(survivor)) == ([], [])
+
+    await destroy_node(market, survivor)
+    assert await replacement.chunk_repairer.repair_chunks() == 1
+    assert (await read_chunk(market.nodes[0]), await list_stored_expiries(market)) == (CONTENT, [])
+
+
+@run_with_market()
+async def test_damaged_copy_is_not_served_and_is_replaced(market, monkeypatch):
+    monkeypatch.setattr(chunk_repair, "_SCRUB_SECONDS_PER_CHUNK", 0.0)
+    first, second = await start_holders(market, "east", "west")
+    await upload_chunk(first)
+
+    for detect_damage in (lambda: read_chunk(first), first.chunk_repairer.scrub_chunks):
+        get_path(market, first).write_bytes(CONTENT[:-1] + b"x")
+        assert await detect_damage() in (CONTENT, None)
+        await second.chunk_repairer.repair_chunks()
+
+        assert get_path(market, first).read_bytes() == CONTENT
+
+
+@run_with_market()
+async def test_chunk_without_running_holders_is_unavailable_until_another_upload(market):
+    holders, node = await start_holders(market, "east", "west"), market.nodes[0]
+    await upload_chunk(node)
+    for holder in holders:
+        await destroy_node(market, holder)
+
+    assert (await read_chunk(node), await find_missing(node)) == (None, [CHUNK.chunk_hash])
+    await upload_chunk(node)
+
+    assert (await read_chunk(node), await find_missing(node)) == (CONTENT, [])
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+@run_with_market()
+async def test_sold_chunk_is_copied_to_the_store(market, is_offline):
+    holders, node = await start_holders(market, "east", "west"), market.nodes[0]
+    await upload_chunk(node)
+    tasks = TaskStore(AsyncMock(return_value=node.store), 0.0)
+    await tasks.save_task(build_task(100), b"request", [CHUNK.chunk_hash])
+
+    await (tasks if is_offline else node.tasks._task_store).retain_task(BUYER_ID, "task")
+
+    checker = ReferenceChecker()
+    for document in await node.store.scan_documents(""):
+        checker.add_document("", document)
+    assert list(checker.iterate_problems()) == []
+    checker.close()
+    if is_offline:
+        await holders[0].chunk_repairer.repair_chunks()
+    for holder in holders:
+        await destroy_node(market, holder)
+    assert (await list_stored_expiries(market), await read_chunk(node)) == ([None], CONTENT)
+
+
+@run_with_market()
+async def test_file_is_deleted_only_after_its_expiry_and_the_purge_of_its_location(
+    market, monkeypatch
+):
+    monkeypatch.setattr(chunk_repair.ChunkRepairer, "repair_if_due", AsyncMock())
+    first, second = holders = await start_holders(market, "east", "west")
+    await upload_chunk(first)
+    (location,) = await first.store.scan_documents(LOCATION_PREFIX)
+    os.utime(get_path(market, first), (0, 0))  # As after a later task has extended the location.
+    await first.chunk_repairer.repair_chunks()
+
+    await first.store.delete_document(location.key)
+    os.utime(get_path(market, second), (0, time.time() - 1))
+    for holder in holders:
+        await holder.chunk_repairer.repair_chunks()
+
+    assert list_holders(market, holders) == [first]
+    assert get_path(market, first).stat().st_mtime == pytest.approx(location.expires_at, abs=1e-3)
+
+
+@run_with_market()
+async def test_location_expiry_never_moves_earlier(market):
+    store = market.nodes[0].chunk_repairer.store
+
+    await asyncio.gather(*(store.write_location(*CHUNK, ["a"], x) for x in (30.0, 10.0, 20.0)))
+    await store.write_location(*CHUNK, ["b"], 5.0)
+
+    record = (await store.get_records(BUYER_ID, [CHUNK.chunk_hash]))[CHUNK.chunk_hash]
+    assert record == (-math.inf, 30.0, ("b",))
+
+
+@run_with_market()
+async def test_uploads_are_refused_when_two_disks_are_full_but_not_one(market, monkeypatch):
+    first, second = await start_holders(market, "east", "west")
+    monkeypatch.setattr(second.chunk_repairer.directory, "write_chunk", lambda *_: False)
+    await upload_chunk(first)
+
+    monkeypatch.setattr("lattice_exchange.exchange.tasks.chunk_directory.MIN_FREE_BYTES", 2**62)
+    with pytest.raises(RateLimitError, match="no disk space"):
+        await upload_chunk(first, b"other")
+
+    assert len(await list_stored_expiries(market)) == 1
+
+
+@run_with_market()
+async def test_backlog_of_writes_refuses_only_buyers_that_have_one(market, monkeypatch):
+    monkeypatch.setattr(chunk_cache, "MAX_TOTAL_PENDING_WRITE_COUNT", 2)
+    node, is_released = market.nodes[0], asyncio.Event()
+    monkeypatch.setattr(node.chunk_replicator, "write_chunk", lambda *_: is_released.wait())
+    receive_chunk = node.tasks.chunks.receive_chunk
+    for content in (b"first", b"second"):
+        await receive_chunk(BUYER_ID, content, write_behind=True)
+    await asyncio.sleep(0)
+
+    with pytest.raises(RateLimitError, match="yet to store 2"):
+        await receive_chunk(BUYER_ID, CONTENT, write_behind=True)
+    assert await receive_chunk("other", CONTENT, write_behind=True) == CHUNK.chunk_hash
+    await node.tasks.close()
+
+
+def test_interrupted_write_leaves_no_file_after_a_restart(tmp_path, monkeypatch):
+    directory = ChunkDirectory(tmp_path / "chunks")
+    monkeypatch.setattr(os, "replace", Mock(side_effect=KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt):
+        directory.write_chunk(CHUNK, CONTENT, 0.0)
+    assert (directory.has_chunk(CHUNK), list(directory.iterate_batches(1))) == (False, [])
+
+    ChunkDirectory(tmp_path / "chunks")
+
+    assert [path for path in tmp_path.rglob("*") if path.is_file()] == []
