@@ -98,3 +98,4 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Releasing the mixture from a seller's node](mixture-release.md)
 - [From image files to features](image-embedding.md)
 - [Review of uploads, solvers, searches and image embedding](buyer-review.md)
+- [Keys that can be replaced](keys.md)

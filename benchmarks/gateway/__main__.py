@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks.gateway.sessions import start_sessions
-from lattice_exchange.exchange.provisioning import MarketKeys
+from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market

@@ -23,7 +23,7 @@ from benchmarks.gateway.sessions import ScriptedSession, start_sessions
 from benchmarks.load.multi_host.scripted_sellers import ListingWriter, draw_table
 from lattice_exchange.exchange.background import map_concurrently, run_in_background
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
-from lattice_exchange.exchange.provisioning import MarketKeys
+from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol import training_messages as training

@@ -9,10 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.exchange.parties.api_keys import hash_secret
-from lattice_exchange.exchange.provisioning import MarketKeys
 from lattice_exchange.protocol.certificates import create_signing_request, get_expiry_time
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.config import load_store_config
@@ -69,7 +69,9 @@ def read_files(directory):
 
 
 @pytest.mark.parametrize("node_id", ["node-0", "node-1"])
-@pytest.mark.parametrize("pattern", ["*", "ca.key", "signing.key", "operator-api-key"])
+@pytest.mark.parametrize(
+    "pattern", ["**/*.*", "ca.key", "signing.key", "operator-api-key", "derivation.key", "*/ca.key"]
+)
 def test_absent_market_key_is_not_generated_again(initialize_node, tmp_path, node_id, pattern):
     for path in (tmp_path / "keys").glob(pattern):
         path.unlink()
@@ -212,3 +214,25 @@ def test_option_that_an_existing_node_would_ignore_is_refused(initialize_node, t
     for option, value in (("--api-port", 8443), ("--workers", 2), ("--listen-host", "other")):
         result = initialize_node("node-0", *store_option, option, value)
         assert f"{option} does not change" in result.stderr
+
+
+@pytest.mark.parametrize("command", [None, "replace-authority", "replace-root-key"])
+def test_node_gets_the_current_roots_but_not_their_keys(initialize_node, tmp_path, command):
+    node_directory = tmp_path / "nodes" / "node-0"
+    old_files = read_files(node_directory / "keys")
+    if command is not None:
+        assert call_lattice("exchange", command, "--directory", tmp_path).returncode == 0
+
+    result = initialize_node("node-0", "--store", tmp_path / "store" / "client" / "store.toml")
+
+    assert result.returncode == 0
+    keys, files = MarketKeys.load_or_create(tmp_path / "keys"), read_files(node_directory)
+    config = load_config(node_directory / "config.toml")
+    assert config.root_public_key == keys.root_signer.public_key.hex()
+    assert not {(keys.directory / x).read_bytes() for x in ("ca.key", "signing.key")} & {
+        *files.values()
+    }
+    changed_names = {path.name for path, content in old_files.items() if files[path] != content}
+    assert "signing.key" in changed_names
+    assert ("ca.pem" in changed_names) == (command == "replace-authority")
+    assert ("derivation.key" in changed_names) == (command == "replace-root-key")

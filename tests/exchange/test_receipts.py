@@ -1,12 +1,11 @@
 """A payment's signed receipt does not change with the release, and a node keeps its last one."""
 
 import asyncio
-from types import SimpleNamespace
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lattice_exchange.exchange.http.payment_routes import describe_payment
+from lattice_exchange.exchange.settlement.issued_documents import build_receipt
 from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_payments import Receipt
@@ -47,9 +46,8 @@ def test_receipt_of_an_earlier_release_keeps_its_bytes():
             "quorum_size": 2,
         },
     }
-    signer = SimpleNamespace(sign_document=msgspec.json.encode)
 
-    assert describe_payment(msgspec.convert(stored_fields, Payment), signer).receipt == (
+    assert msgspec.json.encode(build_receipt(msgspec.convert(stored_fields, Payment))) == (
         b'{"format_version":1,"payment_id":"p","quote_id":"q","buyer_id":"b","status":"settled",'
         b'"amount_cents":0,"lines":[],"journal_sequence":2,"journal_hash":"h","replica_count":3}'
     )

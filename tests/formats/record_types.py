@@ -29,6 +29,7 @@ from lattice_exchange.mixtures.payload import MixturePayload
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.api_quotes import Task
+from lattice_exchange.protocol.key_ring import KeyRing
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store import base, blobs
 from lattice_exchange.store.archive import markers
@@ -55,6 +56,8 @@ DOCUMENT_TYPES = {
     "evidence/log/*": list[evidence._Entry],
     "evidence/mixture/*": mixture_store.MixtureRecord,
     "evidence/pilot/*": PilotResult,
+    "issued/*": SignedDocument,
+    "key-ring/*": KeyRing,
     "ledger/account/*": ledger_types.Account,
     "ledger/activity/*": ledger_types.BuyerActivity,
     "ledger/buyer-history/*": list[tuple[int, str]],
@@ -98,6 +101,7 @@ BLOB_TYPES = {
     "blob/evidence/mixture/*": MixturePayload,
     "blob/evidence/sketch/*": Sketch,
     "blob/evidence/version/*": SegmentVersion,
+    "blob/key-ring/*": SignedDocument,
     "blob/purchased-model/*": None,
     "blob/schema/reference/*": Dataset,
     "blob/task/*": task_jobs._StoredTaskRequest,

@@ -26,6 +26,8 @@ CHECKED_READERS = {
     "decode_record": 1,
     "decode_document": 1,
     "verify_document": 1,
+    "verify_root_document": 1,
+    "verify_unrevoked": 1,
     "read_config_file": 1,
     "get_object": 1,
     "update_object": 1,

@@ -8,7 +8,9 @@ import msgspec
 import pytest
 from cryptography import x509
 
+from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.protocol import certificates, tls
+from lattice_exchange.protocol.authority_succession import encode_succession, follow_succession
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import LatticeError
 
@@ -18,12 +20,15 @@ def authority(tmp_path):
     return CertificateAuthority.load_or_create(tmp_path / "authority")
 
 
-def perform_handshake(server_files, client_files, host="127.0.0.1"):
+def perform_handshake(server_files, client_files, host="127.0.0.1", seller_ca_file=None):
     """Return the client's identity as the server sees it, after a handshake in memory."""
     to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
     server_context = tls.create_server_context(server_files, ssl.CERT_REQUIRED)
+    if seller_ca_file is not None:
+        server_context.load_verify_locations(seller_ca_file)
     server = server_context.wrap_bio(to_server, to_client, server_side=True)
     client_context = tls.create_client_context(client_files)
+    client_context.verify_flags |= ssl.VERIFY_X509_STRICT  # The default of Python 3.13.
     client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
     for end in (client, server) * 2:
         with suppress(ssl.SSLWantReadError):
@@ -82,3 +87,64 @@ def test_server_certificate_is_valid_for_less_than_825_days(tmp_path):
     certificate = x509.load_pem_x509_certificate(Path(files.certificate_file).read_bytes())
 
     assert 800 < (certificate.not_valid_after_utc - certificate.not_valid_before_utc).days < 825
+
+
+def replace_authority(keys):
+    keys.replace_authority()
+    return MarketKeys.load_or_create(keys.directory)
+
+
+def test_gateway_accepts_only_sellers_from_the_seller_authority_and_former_roots(tmp_path):
+    old_keys = MarketKeys.load_or_create(tmp_path / "keys")
+    seller_authority = CertificateAuthority.load_files(tmp_path / "keys" / "seller-authority")
+    clients = [
+        (role, issuer.issue_files(tmp_path / f"{role}-{index}", role, "name"))
+        for index, issuer in enumerate([old_keys.authority, seller_authority])
+        for role in ("seller", "exchange")
+    ]
+    server_files = replace_authority(old_keys).authority.issue_files(
+        tmp_path / "e", "exchange", "e"
+    )
+    options = {"seller_ca_file": seller_authority.certificate_file}
+
+    for role, files in clients:
+        client_files = msgspec.structs.replace(files, ca_file=server_files.ca_file)
+        if role == "seller":
+            assert perform_handshake(server_files, client_files, **options) == ("seller", "name")
+        else:
+            with pytest.raises(ssl.SSLError, match="permitted subtree violation"):
+                perform_handshake(server_files, client_files, **options)
+
+
+def test_seller_follows_two_replacements_and_then_refuses_the_old_root(tmp_path):
+    keys = MarketKeys.load_or_create(tmp_path / "keys")
+    seller = keys.authority.issue_files(tmp_path / "seller", "seller", "s0")
+    old_server = keys.authority.issue_files(tmp_path / "old", "exchange", "e0")
+    keys = replace_authority(replace_authority(keys))
+    server = keys.authority.issue_files(tmp_path / "new", "exchange", "e0")
+    options = {"seller_ca_file": tmp_path / "keys" / "seller-authority" / "ca.pem"}
+    assert perform_handshake(server, seller, **options) == ("seller", "s0")
+
+    assert follow_succession(seller.ca_file, encode_succession(server))
+
+    assert Path(seller.ca_file).read_bytes() == keys.authority.certificate_file.read_bytes()
+    assert not follow_succession(seller.ca_file, encode_succession(server))
+    assert perform_handshake(server, seller, **options) == ("seller", "s0")
+    with pytest.raises(ssl.SSLCertVerificationError):
+        perform_handshake(old_server, seller)
+
+
+def test_seller_does_not_follow_a_root_that_its_own_has_not_certified(authority, tmp_path):
+    seller = authority.issue_files(tmp_path / "seller", "seller", "s0")
+    node = authority.issue_files(tmp_path / "node", "exchange", "e0")
+    other_keys = replace_authority(MarketKeys.load_or_create(tmp_path / "other"))
+    other_server = other_keys.authority.issue_files(tmp_path / "server", "exchange", "e0")
+    # The root has certified a node's key too, but not as an authority.
+    node_key = certificates.load_or_create_key(Path(node.key_file))
+    root = certificates.certify_authority(authority.certificate.subject, node_key, node_key)
+    Path(node.ca_file).write_bytes(root)
+    Path(node.certificate_file).write_bytes(2 * Path(node.certificate_file).read_bytes())
+
+    assert not follow_succession(seller.ca_file, encode_succession(other_server))
+    assert not follow_succession(seller.ca_file, encode_succession(node))
+    assert Path(seller.ca_file).read_bytes() == authority.certificate_file.read_bytes()

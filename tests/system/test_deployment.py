@@ -14,6 +14,7 @@ SAVE_RESULTS = """
 lattice operator status --json > status.json
 lattice operator account acme --json > account.json
 lattice operator parties --json > parties.json
+lattice operator node-keys --json > keys.json
 """
 
 
@@ -25,7 +26,8 @@ def test_each_role_starts_from_its_own_configuration(tmp_path):
     # The guide uses fixed ports, so concurrent runs need different addresses.
     subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
     hosts = {name: f"{subnet}.{index}" for index, name in enumerate(HOST_VARIABLES, start=1)}
-    blocks = read_code_blocks("deployment.md", "sh") + read_code_blocks("operator.md", "sh")
+    pages = ("deployment.md", "operator.md", "keys.md")
+    blocks = [block for page in pages for block in read_code_blocks(page, "sh")]
     paths = {"STATE": str(tmp_path / "state"), "ARCHIVE": str(tmp_path / "archive")}
     environment = build_environment(hosts | paths)
 
@@ -41,6 +43,8 @@ def test_each_role_starts_from_its_own_configuration(tmp_path):
         "south-clinic": "listed",
     }
     assert status["archive_lag_seconds"] is not None
+    keys = json.loads((tmp_path / "keys.json").read_text())
+    assert sorted(key["status"] for key in keys) == ["active", "active", "revoked"]
     assert account["available_cents"] == 4_000_000
     assert [party["status"] for party in parties] == ["active", "revoked", "active"]
     assert parties[0]["quota"]["tasks_per_day"] == 500

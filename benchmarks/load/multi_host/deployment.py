@@ -13,7 +13,8 @@ import msgspec
 
 from benchmarks.load.multi_host.layout import PORT_STRIDE, Host
 from lattice_exchange.client import OperatorClient
-from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
+from lattice_exchange.exchange.market_keys import MarketKeys
+from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
 from lattice_exchange.simulation.cluster import ClusterOptions, ClusterState, processes, read_state
 from lattice_exchange.simulation.cluster.admission import admit_parties
 from lattice_exchange.simulation.cluster.configuration import (

@@ -31,9 +31,9 @@ from lattice_exchange.exchange.background import run_in_background, run_periodic
 from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.exchange.provisioning import MarketKeys
 from lattice_exchange.ledger.keys import CATALOGUE_PREFIX
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.privacy.sketch_budget import get_published_rho

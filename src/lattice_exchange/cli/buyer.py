@@ -20,6 +20,7 @@ from lattice_exchange.cli.connection import (
 from lattice_exchange.cli.file_options import (
     ExcludedColumnsOption,
     GroupColumnOption,
+    KeyRingOption,
     LabelColumnOption,
 )
 from lattice_exchange.cli.model_options import (
@@ -50,6 +51,7 @@ from lattice_exchange.protocol.api_payments import Credit
 from lattice_exchange.protocol.api_quotes import PriceCurve, Ranking
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_ranked_model
+from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import (
     ClassWeight,
@@ -419,9 +421,15 @@ def list_history(
 
 @app.command("public-key")
 def print_public_key(context: typer.Context, as_json: JsonOption = False) -> None:
-    """Print the key that signs quotes and receipts, in hexadecimal."""
+    """Print the root key, which verifies quotes and receipts, in hexadecimal."""
     public_key = connect_client(context, Client).get_public_key().hex()
     print(json.dumps({"public_key": public_key}) if as_json else public_key)
+
+
+@app.command("key-ring")
+def print_key_ring(context: typer.Context) -> None:
+    """Print the nodes' keys and the revocations as JSON, for `verify --key-ring`."""
+    print_result(connect_client(context, Client).get_key_ring(), as_json=True)
 
 
 @app.command("verify")
@@ -435,12 +443,15 @@ def verify_file(
     model_path: Annotated[
         Path | None, typer.Option("--model", help="The file that a provenance must describe.")
     ] = None,
+    key_ring_file: KeyRingOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Verify a saved quote, receipt or provenance offline, and print what was signed.
 
     A receipt does not cover later events, such as a refund. Unsigned fields are named on stderr.
+    Without a current --key-ring, it also accepts a key that has been revoked.
     """
+    key_ring = read_key_ring(key_ring_file) if key_ring_file else None
     try:
         # Unlike msgspec, `json` reads the UTF-16 that a redirection in PowerShell writes.
         fields = json.loads(file.read_bytes())
@@ -448,7 +459,7 @@ def verify_file(
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file}: {error}") from None
     if saved.signed_provenance is not None:
-        provenance = verify_provenance(saved.signed_provenance, public_key, model_path)
+        provenance = verify_provenance(saved.signed_provenance, public_key, model_path, key_ring)
         _require_signed_fields(fields, provenance)
         _print_unsigned_names(_find_unsigned_names(provenance, fields))
         _print_provenance(provenance, as_json=as_json)
@@ -457,11 +468,13 @@ def verify_file(
             ErrorCode.INVALID_FILE, f"--model needs a provenance, which {file} lacks"
         )
     elif saved.signed is not None:
-        _require_signed_fields(fields, quote := verify_quote(saved.signed, public_key))
+        _require_signed_fields(fields, quote := verify_quote(saved.signed, public_key, key_ring))
         _print_unsigned_names(_find_unsigned_names(quote, fields))
         _print_valuation(quote, as_json=as_json)
     elif saved.receipt is not None:
-        _require_signed_fields(fields, receipt := verify_receipt(saved.receipt, public_key))
+        _require_signed_fields(
+            fields, receipt := verify_receipt(saved.receipt, public_key, key_ring)
+        )
         _print_unsigned_names(_find_unsigned_names(receipt, fields) - {"receipt"})
         print_result(receipt, as_json=as_json)
     else:

@@ -10,19 +10,23 @@ from lattice_exchange.cli.option_checks import is_option_given
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.main import run_node
+from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import (
     CONFIG_FILE_NAME,
-    MarketKeys,
     NodeEndpoint,
     provision_node,
     read_shared_settings,
 )
+from lattice_exchange.exchange.signing.key_files import KeyFiles
+from lattice_exchange.migrations.key_directory import convert_key_directory
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive.locations import resolve_location
 from lattice_exchange.store.config import MongoConfig, SqliteConfig, StoreConfig, load_store_config
 
 app = typer.Typer()
+
+StateOption = Annotated[Path, typer.Option(help="As for `init`.")]
 
 
 @app.command("init")
@@ -53,7 +57,7 @@ def initialize_node(
 ) -> None:
     """Write a node's configuration and keys. The first call also creates the market's keys.
 
-    For an existing node, it renews the certificates and keeps the configuration.
+    For an existing node, it renews the certificates and the signing key, and keeps the settings.
     """
     directory = directory.resolve()
     embedded_store = SqliteConfig(str(directory / "lattice.sqlite3"))
@@ -62,9 +66,8 @@ def initialize_node(
     config_file = directory / "nodes" / node_id / CONFIG_FILE_NAME
     if settings := _read_settings(config_file, host, store):
         _require_same_options(context, config_file)
-    node_config_files = list(directory.glob(f"nodes/*/{CONFIG_FILE_NAME}"))
-    keys = MarketKeys.load_or_create(directory / "keys", node_config_files)
-    settings = settings or read_shared_settings(node_config_files)
+    keys = _load_market_keys(directory)
+    settings = settings or read_shared_settings(_list_config_files(directory))
     if archive is not None:
         settings["archive"] = resolve_location(archive, Path.cwd())
     if failure_domain is not None:
@@ -83,9 +86,27 @@ def initialize_node(
         "config_file": config_file,
         "api_url": config.api_url,
         "gateway_url": config.gateway_url,
+        "key_id": KeyFiles.locate_files(config).load_signer().key_id,
         "ca_file": keys.authority.certificate_file,
         "operator_key_file": keys.directory / "operator-api-key",
     }
+    print_result(summary, as_json=as_json)
+
+
+@app.command("replace-authority")
+def replace_authority(directory: StateOption, as_json: JsonOption = False) -> None:
+    """Replace the root certificate. Then repeat `init` for each node, and restart it."""
+    keys = _load_existing_keys(directory)
+    keys.replace_authority()
+    print_result({"ca_file": keys.authority.certificate_file}, as_json=as_json)
+
+
+@app.command("replace-root-key")
+def replace_root_key(directory: StateOption, as_json: JsonOption = False) -> None:
+    """Replace the root and derivation keys. Then repeat `init`, and restart all nodes together."""
+    keys = _load_existing_keys(directory)
+    public_key = keys.replace_root_key().public_key.hex()
+    summary = {"public_key": public_key, "replaced_key_id": keys.root_signer.key_id}
     print_result(summary, as_json=as_json)
 
 
@@ -99,6 +120,22 @@ def run_exchange(config_file: Annotated[Path, typer.Option("--config")]) -> None
 def compile_kernels() -> None:
     """Compile the numerical code now, which otherwise delays a version's first start."""
     import_module("lattice_exchange.exchange.worker_setup")
+
+
+def _list_config_files(directory: Path) -> list[Path]:
+    return list(directory.glob(f"nodes/*/{CONFIG_FILE_NAME}"))
+
+
+def _load_market_keys(directory: Path) -> MarketKeys:
+    convert_key_directory(directory / "keys", _list_config_files(directory))
+    return MarketKeys.load_or_create(directory / "keys", _list_config_files(directory))
+
+
+def _load_existing_keys(directory: Path) -> MarketKeys:
+    if not _list_config_files(directory):
+        message = f"{directory} has no nodes/*/{CONFIG_FILE_NAME}; pass the --directory of `init`"
+        raise LatticeError(ErrorCode.INVALID_FILE, message)
+    return _load_market_keys(directory.resolve())
 
 
 def _require_same_store(nodes_directory: Path, store: StoreConfig) -> None:

@@ -1,5 +1,6 @@
 """The options of every command that reads a feature file."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -15,4 +16,7 @@ GroupColumnOption = Annotated[
 ClassNamesOption = Annotated[
     list[str] | None,
     typer.Option("--class", help="Repeat for each of the market's classes. Default: the labels."),
+]
+KeyRingOption = Annotated[
+    Path | None, typer.Option("--key-ring", help="The saved output of `lattice buyer key-ring`.")
 ]

@@ -11,6 +11,7 @@ from typing import Annotated, TypeVar
 
 import typer
 
+from lattice_exchange.cli.file_options import KeyRingOption
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.recovery.market_verification import (
@@ -19,14 +20,17 @@ from lattice_exchange.exchange.recovery.market_verification import (
     verify_saved_market,
 )
 from lattice_exchange.exchange.recovery.receipt_import import (
+    ImportResult,
     ReceiptImporter,
     find_lost_receipts,
     iterate_receipts,
+    read_known_ring,
     read_node_receipts,
 )
 from lattice_exchange.exchange.settlement.sold_documents import (
     repair_buyer_store,
 )
+from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.ledger.journal_replay import VerificationReport
 from lattice_exchange.ledger.recovery.archiver import write_backup
 from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
@@ -45,7 +49,7 @@ from lattice_exchange.migrations.store.runner import migrate_restored_buyer_stor
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formatting import format_time
-from lattice_exchange.protocol.signatures import load_signer
+from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.store.administration import open_stores
 from lattice_exchange.store.archive.commits import describe_gaps
 from lattice_exchange.store.archive.locations import load_archive_location, open_objects
@@ -197,14 +201,19 @@ def import_receipts(
         typer.Argument(exists=True, help="JSON files of payments, or their directories."),
     ],
     config_file: Annotated[Path, typer.Option("--config", help="A node's configuration.")],
+    key_ring_file: KeyRingOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Add each lost payment that a signed receipt proves, once. Exits with 1 on a refusal."""
-    public_key = load_signer(Path(load_config(config_file).signing_key_file)).public_key
-    receipts = list(iterate_receipts(paths, public_key))
-    results = _run_on_stores(
-        config_file, lambda stores: ReceiptImporter(stores).import_receipts(receipts)
-    )
+    files = KeyFiles.locate_files(load_config(config_file))
+    saved_ring = read_key_ring(key_ring_file) if key_ring_file else None
+
+    async def import_files(stores: Stores) -> list[ImportResult]:
+        key_ring = await read_known_ring(stores[""], files, saved_ring)
+        receipts = list(iterate_receipts(paths, files.root_public_key, key_ring))
+        return await ReceiptImporter(stores).import_receipts(receipts)
+
+    results = _run_on_stores(config_file, import_files)
     print_result(results, as_json=as_json)
     if any(result.outcome == "refused" for result in results):
         raise typer.Exit(1)

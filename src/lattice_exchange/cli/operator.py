@@ -29,6 +29,9 @@ AmountOption = Annotated[int, typer.Option(min=1)]
 TransferKeyOption = Annotated[
     str, typer.Option(help="Such as the bank reference. A repeat changes nothing.")
 ]
+RootKeyOption = Annotated[
+    Path, typer.Option("--root-key", help="The market's keys/signing.key. It is never sent.")
+]
 
 
 @app.command("publish-schema")
@@ -271,6 +274,40 @@ def list_actions(
     actions = list(islice(connect_client(context, OperatorClient).iterate_actions(), limit))
     columns = ("created_at", "action", "target", "key_name", "approved_by", "parameters")
     print_result(actions, as_json=as_json, text_fields=columns)
+
+
+@app.command("node-keys")
+def list_node_keys(context: typer.Context, as_json: JsonOption = False) -> None:
+    """List the nodes' signing keys."""
+    print_result(connect_client(context, OperatorClient).list_node_keys(), as_json=as_json)
+
+
+@app.command("rotate-key")
+def rotate_key(
+    context: typer.Context, node_id: str, root_key_file: RootKeyOption, as_json: JsonOption = False
+) -> None:
+    """Have a running node replace its signing key. What the old key signed stays valid."""
+    key = connect_client(context, OperatorClient).rotate_key(node_id, root_key_file)
+    print_result(key, as_json=as_json)
+
+
+@app.command("revoke-key")
+def revoke_key(
+    context: typer.Context,
+    key_id: str,
+    root_key_file: RootKeyOption,
+    force: Annotated[
+        bool,
+        typer.Option("--force", help="Also an unlisted key, or an active one: its node stops."),
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Refuse all that a key signs from now on. The documents of past payments stay valid."""
+    with show_progress("Listing the documents of all payments"):
+        keys = connect_client(context, OperatorClient).revoke_key(
+            key_id, root_key_file, force=force
+        )
+    print_result(keys, as_json=as_json)
 
 
 @app.command("status")

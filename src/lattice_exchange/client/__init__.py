@@ -39,6 +39,7 @@ from lattice_exchange.protocol.api_payments import (
 )
 from lattice_exchange.protocol.api_quotes import PriceCurve, PricePoint, Ranking, Task, ValuationJob
 from lattice_exchange.protocol.formatting import write_statement_csv
+from lattice_exchange.protocol.key_ring import KeyRing, read_key_ring
 from lattice_exchange.protocol.signatures import SignedDocument
 
 __all__ = [
@@ -56,6 +57,7 @@ __all__ = [
     "Health",
     "Identity",
     "InputError",
+    "KeyRing",
     "MarketSettings",
     "OperatorAction",
     "OperatorClient",
@@ -82,6 +84,7 @@ __all__ = [
     "ValuationJob",
     "build_model_spec",
     "load_estimator",
+    "read_key_ring",
     "verify_provenance",
     "verify_quote",
     "verify_receipt",

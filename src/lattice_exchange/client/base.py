@@ -3,6 +3,7 @@
 import hashlib
 import secrets
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
@@ -14,9 +15,11 @@ from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Health, Identity, KeyScope, SchemaInfo
 from lattice_exchange.protocol.api_access import ApiKey, ApiKeyRequest, CreatedApiKey
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
-from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.key_ring import KeyRing
+from lattice_exchange.protocol.signatures import DocumentT, SignedDocument
 
 if TYPE_CHECKING:
     from lattice_exchange.embedding.encoder import Encoder
@@ -35,8 +38,8 @@ class BaseClient:
         retry_seconds: How long to keep retrying after a transient failure. With 0, each node is
             tried at most once. Under overload, a quote waits for its turn if that is expected
             within twice this time, and is otherwise refused at once.
-        public_key: The raw Ed25519 key that signs quotes and receipts. Defaults to the key that
-            the exchange publishes.
+        public_key: The raw Ed25519 root key, which verifies quotes and receipts. Defaults to the
+            key that the exchange publishes.
     """
 
     def __init__(
@@ -49,14 +52,16 @@ class BaseClient:
         retry_seconds: float = 30.0,
         public_key: bytes | None = None,
     ) -> None:
-        self._transport = Transport(
-            api_urls,
+        self._create_transport = partial(
+            Transport,
             api_key=api_key,
             ca_file=ca_file,
             timeout_seconds=timeout_seconds,
             retry_seconds=retry_seconds,
         )
+        self._transport = self._create_transport(api_urls)
         self._public_key = public_key
+        self._is_key_pinned = public_key is not None
 
     def __enter__(self) -> Self:
         return self
@@ -138,6 +143,22 @@ class BaseClient:
         if self._public_key is None:
             self._public_key = self._transport.call_route(api_routes.GET_SIGNING_KEY).public_key
         return self._public_key
+
+    def get_key_ring(self) -> KeyRing:
+        """Return the current revocations, which offline verification otherwise cannot know."""
+        return self._transport.call_route(api_routes.GET_KEY_RING)
+
+    def _verify_signed(
+        self, signed: SignedDocument, verify: Callable[[SignedDocument, bytes], DocumentT]
+    ) -> DocumentT:
+        """Call `verify` with the root key, which the operator may have replaced."""
+        try:
+            return verify(signed, self.get_public_key())
+        except LatticeError as error:
+            if self._is_key_pinned or error.code is not ErrorCode.INVALID_SIGNATURE:
+                raise
+        self._public_key = self._transport.call_route(api_routes.GET_SIGNING_KEY).public_key
+        return verify(signed, self._public_key)
 
     def _fetch_encoder_file(self, report_progress: Callable[[int, int], None] | None) -> bytes:
         file = self.get_schema().encoder_file

@@ -490,10 +490,10 @@ class Client(AccountHolderClient):
         """Wait for delivery, and return the signed statement of where the model came from."""
         payment_id = self.wait_for_delivery(payment).payment_id
         signed = self._transport.call_route(api_routes.GET_PROVENANCE, payment_id=payment_id)
-        return verify_provenance(signed, self.get_public_key())
+        return self._verify_signed(signed, verify_provenance)
 
     def _verify_quote(self, signed: SignedDocument) -> Quote:
-        return verify_quote(signed, self.get_public_key())
+        return self._verify_signed(signed, verify_quote)
 
 
 def _build_unresolved_error(payment: Payment, cause: str) -> OutcomeUnknownError:

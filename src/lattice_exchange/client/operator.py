@@ -2,14 +2,16 @@
 
 import secrets
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import closing
 from pathlib import Path
 from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
 
+from lattice_exchange.client import key_changes
 from lattice_exchange.client.base import BaseClient
-from lattice_exchange.client.errors import classify_errors
+from lattice_exchange.client.errors import InputError, classify_errors
 from lattice_exchange.client.schema_files import upload_file
 from lattice_exchange.datasets.labels import (
     format_label,
@@ -38,7 +40,9 @@ from lattice_exchange.protocol.api_operator import (
 )
 from lattice_exchange.protocol.api_payments import Account, Payment, StatementEntry
 from lattice_exchange.protocol.api_routes import ResponseT, Route
+from lattice_exchange.protocol.api_signing import NodeKey
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.signatures import DocumentSigner
 
 
 class OperatorClient(BaseClient):
@@ -219,6 +223,35 @@ class OperatorClient(BaseClient):
         """Return the state of every node, replica and seller."""
         return self._transport.call_route(api_routes.GET_CLUSTER_STATUS)
 
+    def list_node_keys(self) -> list[NodeKey]:
+        """Return every key that a node has signed with or that is revoked."""
+        return list(self._transport.iterate_items(api_routes.LIST_NODE_KEYS))
+
+    def rotate_key(self, node_id: str, root_key_file: str | Path) -> NodeKey:
+        """Have a running node sign with a new key, which never leaves it.
+
+        `root_key_file` is the market's `keys/signing.key`. It is used in this process only.
+        """
+        root_signer = self._load_root_signer(root_key_file)
+        api_urls = {node.node_id: node.api_url for node in self.get_cluster_status().nodes}
+        if node_id not in api_urls:
+            message = f"no running node has {node_id=}, expected one of {sorted(api_urls)}"
+            raise InputError(ErrorCode.INVALID_REQUEST, message)
+        with closing(self._create_transport(api_urls[node_id])) as transport:
+            return key_changes.rotate_key(transport, node_id, root_signer)
+
+    def revoke_key(
+        self, key_id: str, root_key_file: str | Path, *, force: bool = False
+    ) -> list[NodeKey]:
+        """Refuse all that a key signs from now on, and return all keys. A repeat is safe.
+
+        `force` permits a key that no node has published, or an active one, whose node then stops.
+        """
+        root_signer = self._load_root_signer(root_key_file)
+        if not force:
+            key_changes.require_unused_key(self.list_node_keys(), key_id)
+        return key_changes.revoke_key(self._transport, key_id, root_signer)
+
     def get_directory_version(self) -> int:
         """Return the `directory_version` for a change that depends on values read after this call.
 
@@ -226,6 +259,10 @@ class OperatorClient(BaseClient):
         `directory_version`, which by default is read when the change starts.
         """
         return self._transport.call_route(api_routes.GET_DIRECTORY_VERSION).version
+
+    def _load_root_signer(self, root_key_file: str | Path) -> DocumentSigner:
+        public_key = self._transport.call_route(api_routes.GET_SIGNING_KEY).public_key
+        return key_changes.load_root_signer(Path(root_key_file), public_key)
 
     def _get_precondition(self, directory_version: int | None = None) -> dict[str, int]:
         if directory_version is None:

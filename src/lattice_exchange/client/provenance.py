@@ -7,7 +7,8 @@ import msgspec
 
 from lattice_exchange.protocol import api_payments
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.signatures import SignedDocument, verify_document
+from lattice_exchange.protocol.key_ring import KeyRing, verify_unrevoked
+from lattice_exchange.protocol.signatures import SignedDocument
 
 
 class Provenance(api_payments.Provenance, frozen=True, kw_only=True):
@@ -17,15 +18,18 @@ class Provenance(api_payments.Provenance, frozen=True, kw_only=True):
 
 
 def verify_provenance(
-    signed: SignedDocument, public_key: bytes, model_path: str | Path | None = None
+    signed: SignedDocument,
+    public_key: bytes,
+    model_path: str | Path | None = None,
+    key_ring: KeyRing | None = None,
 ) -> Provenance:
     """Verify and decode an untrusted statement of provenance, offline.
 
     Raises:
-        LatticeError: `invalid_signature` if `public_key` did not sign it, or if it is about another
-            file than `model_path`.
+        LatticeError: `invalid_signature` as for `verify_receipt`, or if it is about another file
+            than `model_path`.
     """
-    payload = verify_document(signed, api_payments.Provenance, public_key)
+    payload = verify_unrevoked(signed, api_payments.Provenance, public_key, key_ring)
     if model_path is not None:
         try:
             digest = hashlib.sha256(Path(model_path).read_bytes()).hexdigest()

@@ -7,7 +7,8 @@ from lattice_exchange.client.quote_text import format_quote, render_quote_html
 from lattice_exchange.protocol import api_quotes
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.protocol.signatures import SignedDocument, decode_document, verify_document
+from lattice_exchange.protocol.key_ring import KeyRing, verify_unrevoked
+from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 
 
 class Quote(api_quotes.Quote, frozen=True, kw_only=True):
@@ -23,23 +24,29 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
         return render_quote_html(self)
 
 
-def verify_quote(signed: SignedDocument, public_key: bytes) -> Quote:
+def verify_quote(
+    signed: SignedDocument, public_key: bytes, key_ring: KeyRing | None = None
+) -> Quote:
     """Verify and decode an untrusted quote, offline.
 
     Raises:
-        LatticeError: `invalid_signature` if `public_key` did not sign it.
+        LatticeError: `invalid_signature` if no key under the root `public_key` signed it, or if
+            that key is revoked in `key_ring` and the document is not from before the revocation.
     """
-    payload = verify_document(signed, api_quotes.Quote, public_key)
+    payload = verify_unrevoked(signed, api_quotes.Quote, public_key, key_ring)
     return Quote(**msgspec.structs.asdict(payload), signed=signed)
 
 
-def verify_receipt(signed: SignedDocument, public_key: bytes) -> Receipt:
+def verify_receipt(
+    signed: SignedDocument, public_key: bytes, key_ring: KeyRing | None = None
+) -> Receipt:
     """Verify and decode an untrusted receipt, offline.
 
     Raises:
-        LatticeError: `invalid_signature` if `public_key` did not sign it.
+        LatticeError: `invalid_signature` if no key under the root `public_key` signed it, or if
+            that key is revoked in `key_ring` and the document is not from before the revocation.
     """
-    return verify_document(signed, Receipt, public_key)
+    return verify_unrevoked(signed, Receipt, public_key, key_ring)
 
 
 def require_unmodified(quote: Quote) -> None:

@@ -18,7 +18,7 @@ DEFAULT_CACHE_BYTES = 128 * 2**20
 
 
 class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """One exchange node. All nodes share the store, the CA, the signing key and the operator key.
+    """One exchange node. All nodes share the store, the derivation key and the operator key.
 
     Attributes:
         data_directory: Holds this node's cache, and with `failure_domain` its copies of chunks.
@@ -27,7 +27,10 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
             the replicas. It is unset by default, because `data_directory` must then persist. Set it
             on every node with a persistent disk (journal/chunk-storage.md).
         advertised_host: The name under which clients and other nodes reach this node.
-        ca_key_file: Signs the certificates of joining sellers.
+        ca_key_file: Signs the certificates of sellers. The gateway trusts the `ca.pem` beside it.
+        signing_key_file: This node's own key. A rotation replaces the file.
+        root_public_key: In hexadecimal, the key that has certified it. By default it is the root.
+        derivation_key_file: The secret that all nodes share. By default `signing_key_file`.
         certificate_file: Presented on the API and gateway ports, and to other nodes.
         operator_key_hash: `api_keys.hash_secret` of the operator's API key.
         buyer_stores: Further stores by name, for the tasks and quotes of new buyers. They take most
@@ -62,6 +65,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     certificate_file: str
     key_file: str
     signing_key_file: str
+    root_public_key: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
+    derivation_key_file: str | None = None
     operator_key_hash: str
     store: StoreConfig
     buyer_stores: dict[Identifier, StoreConfig] = {}
@@ -95,7 +100,7 @@ def load_config(config_file: Path) -> ExchangeConfig:
     paths = {
         name: str(config_file.absolute().parent / value)
         for name, value in msgspec.structs.asdict(config).items()
-        if name.endswith(("_file", "_directory"))
+        if name.endswith(("_file", "_directory")) and value is not None
     }
     buyer_stores = {
         name: resolve_store_path(config_file, store) for name, store in config.buyer_stores.items()

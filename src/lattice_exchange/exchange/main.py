@@ -1,4 +1,4 @@
-"""Runs one exchange node until it receives SIGINT or SIGTERM."""
+"""Runs one exchange node until it receives SIGINT or SIGTERM, or its key is revoked."""
 
 import gc
 import logging
@@ -10,10 +10,12 @@ import structlog
 import uvloop
 from filelock import FileLock, Timeout
 
+from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.console.router import build_console_router, handle_error
 from lattice_exchange.exchange.http.app import create_app
 from lattice_exchange.exchange.http.server import ApiServer
+from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.wiring import open_node, run_market_services
 from lattice_exchange.migrations.store.runner import wait_until_migrated
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -53,7 +55,14 @@ async def _serve_node(config: ExchangeConfig) -> None:
         # A full collection would otherwise traverse every imported module, and stall all requests.
         gc.freeze()
         structlog.get_logger().info("node_started", api_url=config.api_url)
-        await server.serve()
+        async with run_in_background(_stop_on_revocation(node.signer, server)):
+            await server.serve()
+        node.signer.require_valid_key()
+
+
+async def _stop_on_revocation(signer: NodeSigner, server: ApiServer) -> None:
+    await signer.is_revoked.wait()
+    server.should_exit = True
 
 
 def _configure_logging(node_id: str) -> None:

@@ -1,6 +1,7 @@
-"""The heartbeats of the exchange nodes. They are only for display."""
+"""The heartbeats of the exchange nodes."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -38,6 +39,7 @@ class NodeRegistry:
     workers: WorkerPool
     metrics: NodeMetrics
     clock: MarketClock
+    get_key_id: Callable[[], str | None] = lambda: None
 
     def __post_init__(self) -> None:
         self._published_at = self._outage_started_at = math.inf
@@ -60,6 +62,10 @@ class NodeRegistry:
         live_nodes = [node for node in nodes if node.heartbeat_at > min_heartbeat_at]
         return live_nodes, [node for node in nodes if node.heartbeat_at <= min_heartbeat_at]
 
+    async def read_current_statuses(self) -> list[NodeStatus]:
+        """Return the latest acknowledged heartbeat of each node, however old."""
+        return [x.decode(NodeStatus) async for x in self.store.iterate_documents(_NODE_PREFIX)]
+
     async def log_certificate_warning(self) -> None:
         """Log a warning if a certificate expires within `_CERTIFICATE_WARNING_SECONDS`."""
         if (warning := self._find_certificate_warning()) is not None:
@@ -75,6 +81,7 @@ class NodeRegistry:
             queued_job_count=self.workers.count_queued_jobs(),
             heartbeat_at=self.clock(),
             certificate_warning=self._find_certificate_warning(),
+            key_id=self.get_key_id(),
         )
         await self.store.put_object(
             _NODE_PREFIX + status.node_id,

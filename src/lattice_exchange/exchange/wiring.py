@@ -49,6 +49,7 @@ from lattice_exchange.exchange.quotes.valuation_jobs import PENDING_PREFIX, Valu
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
+from lattice_exchange.exchange.settlement.issued_documents import IssuedDocuments
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
@@ -56,6 +57,9 @@ from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
+from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
+from lattice_exchange.exchange.signing.node_signer import NodeSigner
+from lattice_exchange.exchange.signing.ring_store import RING_PREFIX
 from lattice_exchange.exchange.tasks import chunk_repair
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory
 from lattice_exchange.exchange.tasks.chunk_holders import ChunkHolders
@@ -76,7 +80,6 @@ from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.ledger.keys import CATALOGUE_PREFIX, UNDELIVERED_PREFIX
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.certificates import CertificateAuthority
-from lattice_exchange.protocol.signatures import load_signer
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store import events
 from lattice_exchange.store.base import Fence, MarketClock, Store
@@ -109,7 +112,8 @@ class ExchangeNode:
         self.events = events.EventBus(store)
         self.ledger = Ledger(store, self.clock)
         self.leases = LeaseManager(store, config.node_id)
-        self.signer = load_signer(Path(config.signing_key_file))
+        self.signer = NodeSigner(store, KeyFiles.locate_files(config))
+        self.derivation_secret = load_derivation_secret(config)
         self.metrics = NodeMetrics()
         archive_wait_seconds = config.archive_wait_seconds if config.archive else 0.0
         self.archive = archive_monitor.ArchiveMonitor(
@@ -174,7 +178,7 @@ class ExchangeNode:
             store, self.leases, self.quote_service, simulations
         )
         self.nodes = node_registry.NodeRegistry(
-            config, store, self.workers, self.metrics, self.clock
+            config, store, self.workers, self.metrics, self.clock, lambda: self.signer.key_id
         )
         self._build_training()
         self._build_audits()
@@ -236,7 +240,7 @@ class ExchangeNode:
             runner=self.runner,
             mixtures=MixtureCollector(self.mixtures, self.leases, self.schemas),
             pacer=self.pacer,
-            signer=self.signer,
+            derivation_secret=self.derivation_secret,
         )
 
     def _build_audits(self) -> None:
@@ -271,10 +275,11 @@ class ExchangeNode:
         )
 
     def _build_enrollment(self) -> None:
+        seller_authority = CertificateAuthority.load_files(Path(self.config.ca_key_file).parent)
         self.credentials = SellerCredentials(
             clock=self.clock,
             directory=self.directory,
-            authority=CertificateAuthority.load_files(Path(self.config.ca_key_file).parent),
+            authority=seller_authority,
         )
         self.enrollments = EnrollmentService(
             slots=self.pacer.enrollments,
@@ -284,7 +289,7 @@ class ExchangeNode:
             evidence=self.evidence,
             workers=self.workers,
             schemas=self.schemas,
-            signer=self.signer,
+            derivation_secret=self.derivation_secret,
         )
         self.listings = ListingService(
             clock=self.clock,
@@ -324,6 +329,7 @@ class ExchangeNode:
             router=self.router,
             address=(self.config.listen_host, self.config.gateway_port),
             tls_files=self.tls_files,
+            seller_ca_file=seller_authority.certificate_file,
             credentials=self.credentials,
             handle_request=self.seller_requests.handle_request,
             audit_locally=self.possession_auditor.audit_locally,
@@ -378,6 +384,13 @@ class ExchangeNode:
             outcome_auditor=self.outcome_auditor,
             deliveries=self.deliveries,
             retain_quote=self.quotes.retain_quote,
+            get_stored_quote=self.quotes.get_quote,
+        )
+        self.issued_documents = IssuedDocuments(
+            store=self.store,
+            ledger=self.ledger,
+            signer=self.signer,
+            delivery_reader=self.delivery_reader,
         )
         self.suspensions = SuspensionService(
             ledger=self.ledger, directory=self.directory, payments=self.payments
@@ -392,7 +405,9 @@ class ExchangeNode:
             ledger=self.ledger,
             archive=self.archive,
             receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.public_key),
+            issued_documents=self.issued_documents,
             signer=self.signer,
+            derivation_secret=self.derivation_secret,
             metrics=self.metrics,
             directory=self.directory,
             evidence=self.evidence,
@@ -480,6 +495,9 @@ async def open_node(
                 node.directory.refresh_state,
                 watch_prefixes(directory.LOG_PREFIX),
                 _REFRESH_DELAY_SECONDS,
+            ),
+            run_on_change(
+                node.signer.synchronize_ring, watch_prefixes(RING_PREFIX), _REFRESH_DELAY_SECONDS
             ),
             run_on_change(
                 node.refresh_market_cache,

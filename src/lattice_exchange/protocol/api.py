@@ -176,7 +176,7 @@ class Identity(msgspec.Struct, frozen=True):
 
 
 class SigningKeyInfo(msgspec.Struct, frozen=True):
-    """The raw Ed25519 public key that verifies quotes and receipts."""
+    """The raw Ed25519 root key, which certifies the keys that sign quotes and receipts."""
 
     key_id: str
     public_key: bytes

@@ -217,6 +217,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     heartbeat_at: float
     format_version: int = 1
     certificate_warning: str | None = None
+    key_id: str | None = None
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):

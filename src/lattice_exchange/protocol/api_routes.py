@@ -8,9 +8,17 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar, get_args
 from urllib.parse import quote
 
-from lattice_exchange.protocol import api, api_access, api_operator, api_payments, api_quotes
+from lattice_exchange.protocol import (
+    api,
+    api_access,
+    api_operator,
+    api_payments,
+    api_quotes,
+    api_signing,
+)
 from lattice_exchange.protocol.api import KeyScope, Page, Role
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.key_ring import KeyRing
 from lattice_exchange.protocol.signatures import SignedDocument
 
 ResponseT = TypeVar("ResponseT")
@@ -99,6 +107,7 @@ GET_HEALTH = Route("GET", "/health", PUBLIC, api.Health)
 GET_READINESS = Route("GET", "/ready", PUBLIC, api.Health)
 GET_METRICS = Route("GET", "/metrics", Access(("operator",), ("read", "monitor")), bytes)
 GET_SIGNING_KEY = Route("GET", "/v1/signing-key", PUBLIC, api.SigningKeyInfo)
+GET_KEY_RING = Route("GET", "/v1/key-ring", ANY_KEY, KeyRing)
 GET_IDENTITY = Route("GET", "/v1/identity", ANY_KEY, api.Identity)
 GET_SCHEMA = Route("GET", "/v1/schema", ANY_KEY, api.SchemaInfo)
 # GET_SCHEMA_FILE returns one chunk, selected by the query parameter `chunk_index` (default 0).
@@ -270,3 +279,32 @@ LIST_ACTIONS = Route(
     "GET", "/v1/operator/actions", OPERATOR_READ, Page[api_operator.OperatorAction]
 )
 GET_CLUSTER_STATUS = Route("GET", "/v1/operator/status", OPERATOR_READ, api_operator.ClusterStatus)
+
+LIST_NODE_KEYS = Route("GET", "/v1/operator/node-keys", OPERATOR_READ, Page[api_signing.NodeKey])
+# These two concern the node that answers.
+GET_CANDIDATE_KEY = Route(
+    "GET", "/v1/operator/node-keys/candidate", OPERATOR_READ, api_signing.CandidateKey
+)
+ACTIVATE_NODE_KEY = Route(
+    "POST",
+    "/v1/operator/node-keys",
+    OPERATOR_ADMINISTER,
+    api_signing.NodeKey,
+    api_signing.KeyActivation,
+)
+REVOKE_NODE_KEY = Route(
+    "POST",
+    "/v1/operator/key-revocations",
+    OPERATOR_ADMINISTER,
+    api_signing.NodeKey,
+    api_signing.RootStatement,
+)
+LIST_DOCUMENT_DIGESTS = Route("GET", "/v1/operator/document-digests", OPERATOR_READ, Page[bytes])
+PUBLISH_ACCEPTED_DOCUMENTS = Route(
+    "POST",
+    "/v1/operator/accepted-documents",
+    OPERATOR_ADMINISTER,
+    Page[api_signing.NodeKey],
+    api_signing.RootStatement,
+    True,
+)

@@ -26,6 +26,8 @@ AUTHORITY_LIFETIME = timedelta(days=3650)
 # With `_CLOCK_SKEW_ALLOWANCE`, this stays below the 825 days that Apple's platforms accept.
 SERVER_LIFETIME = timedelta(days=820)
 SELLER_LIFETIME = timedelta(days=90)
+# The current root and each earlier one, newest first, each certified by its predecessor.
+SUCCESSION_FILE_NAME = "succession.pem"
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1")
 
 _CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
@@ -47,20 +49,18 @@ class CertificateAuthority:
         return cls(directory / "ca.pem", certificate, _load_key(directory / "ca.key"))
 
     @classmethod
-    def load_or_create(cls, directory: Path) -> Self:
-        """Read the authority in `directory`, creating it first if there is none."""
+    def load_or_create(cls, directory: Path, *, is_for_sellers: bool = False) -> Self:
+        """Read the authority in `directory`, creating it first if there is none.
+
+        With `is_for_sellers`, a new one can certify no other role.
+        """
         if not (directory / "ca.pem").exists():
             key = load_or_create_key(directory / "ca.key")
-            subject = _build_subject("authority", "Lattice Exchange CA")
-            certificate = (
-                _start_certificate(
-                    subject, subject, key.public_key(), AUTHORITY_LIFETIME, time.time()
-                )
-                .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-                .add_extension(_build_key_usage(is_authority=True), critical=True)
-                .sign(key, hashes.SHA256())
+            name = "Lattice Exchange seller CA" if is_for_sellers else "Lattice Exchange CA"
+            certificate = certify_authority(
+                _build_subject("authority", name), key, key, is_for_sellers=is_for_sellers
             )
-            write_private_file(directory / "ca.pem", certificate.public_bytes(_PEM))
+            write_private_file(directory / "ca.pem", certificate)
         return cls.load_files(directory)
 
     def issue_files(
@@ -79,6 +79,8 @@ class CertificateAuthority:
         )
         if role != "seller":
             write_private_file(Path(files.key_file), _encode_key(key) + certificate)
+            if (succession_file := self.certificate_file.with_name(SUCCESSION_FILE_NAME)).exists():
+                certificate += succession_file.read_bytes()
         write_private_file(Path(files.certificate_file), certificate)
         write_private_file(Path(files.ca_file), self.certificate.public_bytes(_PEM))
         return files
@@ -138,6 +140,30 @@ class CertificateAuthority:
             builder = builder.add_extension(host_names, critical=False)
         builder = builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False)
         return builder.sign(self.key, hashes.SHA256()).public_bytes(_PEM)
+
+
+def certify_authority(
+    subject: x509.Name,
+    key: ec.EllipticCurvePrivateKey,
+    issuer_key: ec.EllipticCurvePrivateKey,
+    *,
+    is_for_sellers: bool = False,
+) -> bytes:
+    """Return a PEM certificate for an authority's `key`, whose issuer has the same `subject`.
+
+    Such a certificate does not count towards the issuer's `path_length` (RFC 5280, section 6.1).
+    """
+    issuer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
+    builder = (
+        _start_certificate(subject, subject, key.public_key(), AUTHORITY_LIFETIME, time.time())
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(_build_key_usage(is_authority=True), critical=True)
+        .add_extension(issuer_id, critical=False)
+    )
+    if is_for_sellers:
+        seller_names = x509.DirectoryName(x509.Name(_build_subject("seller", "any").rdns[:-1]))
+        builder = builder.add_extension(x509.NameConstraints([seller_names], None), critical=True)
+    return builder.sign(issuer_key, hashes.SHA256()).public_bytes(_PEM)
 
 
 def get_tls_files(directory: Path) -> TlsFiles:

@@ -27,6 +27,7 @@ class Workload:
         self._context = TrafficContext(cluster, options, history_file)
         self._buyers = BuyerTraffic(self._context)
         self._operator = OperatorTraffic(self._context)
+        self.calls = self._context.history.calls
 
     async def aclose(self) -> None:
         """Close the connections and the history's file."""

@@ -19,7 +19,8 @@ from lattice_exchange.audit.segment import build_enrolled_opening, build_enrolle
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.config import load_config
-from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
+from lattice_exchange.exchange.market_keys import MarketKeys
+from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
 from lattice_exchange.exchange.wiring import ExchangeNode, run_market_services
 from lattice_exchange.ledger.credit_rules import find_credit_conflict
 from lattice_exchange.ledger.types import build_buyer_account_id

@@ -62,7 +62,7 @@ async def test_receipt_from_before_a_restore_keeps_its_rank(market):
     node, verdicts = market.nodes[0], []
     sellers = [await market.add_seller() for _ in range(3)]
     manifests = [seller.commit_table() for seller in sellers]
-    receipt = create_receipt(node.signer, messages.hash_manifest(manifests[1]), 7)
+    receipt = create_receipt(node.derivation_secret, messages.hash_manifest(manifests[1]), 7)
 
     # The last seller presents the receipt of the second.
     for arguments in zip(sellers, manifests, (b"", receipt, receipt), strict=True):
@@ -70,7 +70,9 @@ async def test_receipt_from_before_a_restore_keeps_its_rank(market):
 
     sequences = [node.evidence.compute_enrollment_sequence(x.segment_id) for x in verdicts]
     assert 7 == sequences[1] < sequences[0] < sequences[2]
-    assert [find_sequence(node.signer, x.manifest_hash, x.receipt) for x in verdicts] == sequences
+    assert [
+        find_sequence(node.derivation_secret, x.manifest_hash, x.receipt) for x in verdicts
+    ] == sequences
 
 
 @run_with_market()
@@ -78,7 +80,9 @@ async def test_segment_ranks_after_one_from_a_clock_that_was_ahead(market):
     node, future_sequence = market.nodes[0], 2**62
     first, second = [await market.add_seller() for _ in range(2)]
     manifest = first.commit_table()
-    receipt = create_receipt(node.signer, messages.hash_manifest(manifest), future_sequence)
+    receipt = create_receipt(
+        node.derivation_secret, messages.hash_manifest(manifest), future_sequence
+    )
     await offer_manifest(first, manifest, receipt)
 
     verdict = await offer_manifest(second, second.commit_table())

@@ -97,7 +97,7 @@ async def test_only_an_unchanged_copy_of_the_sellers_own_pilot_is_restored(marke
     def build_copies(evidence, seller_id):
         channel = SimpleNamespace(send_request=answer_request)
         session = SimpleNamespace(seller_id=seller_id, session_number=1, channel=channel)
-        return PilotCopies(evidence, node.signer, session, 1.0)
+        return PilotCopies(evidence, node.derivation_secret, session, 1.0)
 
     await build_copies(node.evidence, seller.seller_id).send_results(seller.commitment_id)
     copies[1] = replace(copies[1], content=copies[1].content[:-1] + b"\2")
@@ -144,7 +144,7 @@ async def test_restore_recovers_the_proven_count_of_withdrawn_generations(market
     session = SimpleNamespace(seller_id=seller.seller_id, session_number=1, channel=channel)
     for name in ("second", "third"):
         await record_generation(node.evidence, name)
-        await PilotCopies(node.evidence, node.signer, session, 1.0).send_results(
+        await PilotCopies(node.evidence, node.derivation_secret, session, 1.0).send_results(
             seller.commitment_id
         )
     claimed_counts[pilot_id] = 9
@@ -152,7 +152,7 @@ async def test_restore_recovers_the_proven_count_of_withdrawn_generations(market
     try:
         await restore_backup(store, market.directory / "backup")
         evidence = EvidenceStore(store)
-        await PilotCopies(evidence, node.signer, session, 1.0).restore_results()
+        await PilotCopies(evidence, node.derivation_secret, session, 1.0).restore_results()
         assert evidence.count_generations(pilot_id) == 3
         await record_generation(evidence, "third", is_restored=True)
         assert evidence.count_generations(pilot_id) == 3

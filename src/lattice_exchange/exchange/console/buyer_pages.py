@@ -49,7 +49,7 @@ from lattice_exchange.protocol.api_quotes import (
     TaskSpelling,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
-from lattice_exchange.protocol.signatures import decode_document
+from lattice_exchange.protocol.signatures import compute_key_id, decode_document
 from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec, parse_hidden_units
 
 _OVERVIEW_PAGE_SIZE = PAGE_SIZE // 2
@@ -259,7 +259,7 @@ async def _render_quote(
         read_quote_states(page.call.services, [quote]),
         page.call_api(api_routes.GET_TASK, task_id=quote.task_id),
     )
-    key_id = page.call.services.signer.key_id
+    key_id = compute_key_id(page.call.services.signer.public_key)
     return page.render_form("quote.html", error, quote=quote, state=state, task=task, key_id=key_id)
 
 

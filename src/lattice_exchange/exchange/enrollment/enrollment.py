@@ -28,6 +28,7 @@ from lattice_exchange.exchange.gateway.session import (
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.exchange.training.slots import PacedSlots
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol import seller_messages as messages
@@ -35,7 +36,6 @@ from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.protocol.signatures import DocumentSigner
 from lattice_exchange.store.base import MarketClock, Put, Store, StoreError
 
 _DAY_SECONDS = 86_400
@@ -82,7 +82,7 @@ class EnrollmentService:
     evidence: EvidenceStore
     workers: WorkerPool
     schemas: SchemaRegistry
-    signer: DocumentSigner
+    derivation_secret: DerivationSecret
     clock: MarketClock
     slots: PacedSlots
 
@@ -108,7 +108,7 @@ class EnrollmentService:
             seller_id=seller_id,
             sequence_number=-1 if previous is None else previous.sequence_number,
             manifest_hash=manifest_hash,
-            seed=self.signer.derive_secret("enrollment-seed", seller_id, manifest_hash),
+            seed=self.derivation_secret.derive_secret("enrollment-seed", seller_id, manifest_hash),
             offer_times=await self._admit_offer(seller_id, previous),
             manifest_count=1 if previous is None else previous.manifest_count + 1,
         )
@@ -210,7 +210,7 @@ class EnrollmentService:
         self, offer: messages.ManifestOffer, enrollment: Enrollment, answer: bytes
     ) -> Enrollment:
         sketch = await self.workers.run_job(_verify_answer, offer.manifest, enrollment.seed, answer)
-        sequence = find_sequence(self.signer, enrollment.manifest_hash, offer.receipt)
+        sequence = find_sequence(self.derivation_secret, enrollment.manifest_hash, offer.receipt)
         await self.evidence.record_segment(offer.manifest, sketch, sequence)
         return msgspec.structs.replace(
             enrollment, status="passed", commitment_id=sketch.commitment_id
@@ -221,7 +221,7 @@ class EnrollmentService:
         if segment_id is not None and session.session_number:  # Release 0.2.0 sends no number.
             await self.evidence.refresh_index()
             sequence = self.evidence.compute_enrollment_sequence(segment_id)
-            receipt = create_receipt(self.signer, manifest_hash, sequence)
+            receipt = create_receipt(self.derivation_secret, manifest_hash, sequence)
         verdict = messages.EnrollmentVerdict(manifest_hash, segment_id, receipt)
         await send_request(
             session.channel, verdict, messages.Acknowledgement, _VERDICT_TIMEOUT_SECONDS

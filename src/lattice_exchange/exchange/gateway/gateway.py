@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from email.utils import formatdate
 from functools import partial
 from http import HTTPStatus
+from pathlib import Path
 from typing import Any, Protocol, cast
 
 import structlog
@@ -41,6 +42,7 @@ from lattice_exchange.exchange.gateway.store_relay import POLL_INTERVAL_SECONDS,
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol import seller_handshake as handshake
+from lattice_exchange.protocol.authority_succession import SUCCESSION_HEADER, encode_succession
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, Handler, RefusedError
@@ -105,6 +107,7 @@ class Gateway:
     router: SellerRouter
     address: tuple[str, int]
     tls_files: TlsFiles
+    seller_ca_file: Path
     credentials: Credentials
     handle_request: Callable[[SellerSession, Message], Awaitable[Message]]
     audit_locally: Callable[[relay_messages.AuditRequest], Awaitable[Message]]
@@ -121,7 +124,10 @@ class Gateway:
         self._isolated_seconds = 0.0
         self._accepting_seconds = math.inf
         self._monitor_timer = IntervalTimer(self.config.presence_timeout_seconds / 2)
-        self._acceptor = TlsAcceptor(create_server_context(self.tls_files, ssl.CERT_OPTIONAL))
+        context = create_server_context(self.tls_files, ssl.CERT_OPTIONAL)
+        context.load_verify_locations(self.seller_ca_file)
+        self._acceptor = TlsAcceptor(context)
+        self._succession = encode_succession(self.tls_files)
 
     @asynccontextmanager
     async def serve_connections(self) -> AsyncIterator[None]:
@@ -135,7 +141,7 @@ class Gateway:
             *self.address,
             create_connection=cast(type[ServerConnection], create_connection),
             process_request=self._check_handshake,
-            process_response=self._set_response_date,
+            process_response=self._set_response_headers,
             compression=None,
             server_header=None,
             max_size=ANONYMOUS_FRAME_BYTES,
@@ -291,8 +297,10 @@ class Gateway:
         response.headers[handshake.REFUSAL_HEADER] = refusal
         return response
 
-    def _set_response_date(self, _: ServerConnection, __: Request, response: Response) -> None:
-        """A seller renews its certificate by this header."""
+    def _set_response_headers(self, _: ServerConnection, __: Request, response: Response) -> None:
+        """A seller renews its certificate by the date, and moves to a new authority."""
+        for value in self._succession:
+            response.headers[SUCCESSION_HEADER] = value
         del response.headers["Date"]
         with suppress(LatticeError):
             response.headers["Date"] = formatdate(self.store.read_time(), usegmt=True)

@@ -23,6 +23,7 @@ from lattice_exchange.exchange.http import (
     operator_routes,
     payment_routes,
     seller_routes,
+    signing_routes,
 )
 from lattice_exchange.exchange.http.deadlines import cancel_abandoned_valuations
 from lattice_exchange.exchange.http.endpoints import ApiCall, Endpoint
@@ -51,6 +52,7 @@ ENDPOINTS: list[Endpoint] = [
     *operator_routes.ENDPOINTS,
     *payment_routes.ENDPOINTS,
     *seller_routes.ENDPOINTS,
+    *signing_routes.ENDPOINTS,
 ]
 
 _CONCURRENT_UPLOAD_COUNT = 4

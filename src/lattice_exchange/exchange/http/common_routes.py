@@ -26,6 +26,7 @@ from lattice_exchange.protocol.api import (
     SigningKeyInfo,
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
+from lattice_exchange.protocol.signatures import compute_key_id
 
 
 @implement_route(api_routes.GET_HEALTH)
@@ -43,8 +44,9 @@ async def get_readiness(call: ApiCall) -> Health:
 
 @implement_route(api_routes.GET_SIGNING_KEY)
 async def get_signing_key(call: ApiCall) -> SigningKeyInfo:
-    """Return the public key that verifies quotes and receipts."""
-    return SigningKeyInfo(call.services.signer.key_id, call.services.signer.public_key)
+    """Return the root key, which verifies quotes and receipts through their `certificate`."""
+    public_key = call.services.signer.public_key
+    return SigningKeyInfo(compute_key_id(public_key), public_key)
 
 
 @implement_route(api_routes.GET_IDENTITY)

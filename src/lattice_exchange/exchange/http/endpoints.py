@@ -52,9 +52,9 @@ class ApiCall:
         if request_id is None or request_hash is None:
             return generate_secret(prefix)
         # The store has neither the secret nor `request_id`, so each attempt derives it again.
-        signer = self.services.signer
+        secret = self.services.derivation_secret
         return encode_secret(
-            prefix, signer.derive_secret("admission", prefix, request_id, request_hash)
+            prefix, secret.derive_secret("admission", prefix, request_id, request_hash)
         )
 
 

@@ -1,9 +1,6 @@
 """HTTP handlers for payments and deliveries."""
 
 from collections.abc import Awaitable, Callable
-from typing import Any
-
-from msgspec import UNSET
 
 from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
@@ -25,12 +22,11 @@ from lattice_exchange.protocol.api_payments import (
     Payment,
     PaymentLine,
     PaymentRequest,
-    Receipt,
 )
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_void
-from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
+from lattice_exchange.protocol.signatures import SignedDocument
 
 
 @implement_route(api_routes.CREATE_PAYMENT)
@@ -42,7 +38,7 @@ async def create_payment(
     A quote has at most one payment. After `outcome_unknown` or a timeout, repeat the request with
     the same `idempotency_key`.
     """
-    quote = verify_document(data.quote, Quote, call.services.signer.public_key)
+    quote = await call.services.signer.verify_signature(data.quote, Quote)
     await _require_receipted_payment(call, ledger_types.derive_payment_id(quote.quote_id))
     payment = await call.services.payments.create_payment(
         call.identity.party_id, data, call.identity.key_name
@@ -69,8 +65,9 @@ async def list_payments(
     )
     await call.services.ledger.require_confirmed_history()
     wait_for_entry = call.services.archive.wait_for_entry
-    payments = [await _confirm_payment(call.services, item, wait_for_entry) for item in page.items]
-    return Page(payments, page.next_cursor)
+    return Page(
+        await _confirm_payments(call.services, page.items, wait_for_entry), page.next_cursor
+    )
 
 
 @implement_route(api_routes.LIST_CREDITS)
@@ -98,8 +95,7 @@ async def get_model(call: ApiCall, payment_id: str) -> bytes:
 async def get_provenance(call: ApiCall, payment_id: str) -> SignedDocument:
     """Return a signed `Provenance` of the delivered model, which anyone can verify offline."""
     payment = await _get_confirmed_payment(call, payment_id)
-    provenance = await call.services.delivery_reader.get_provenance(payment)
-    return call.services.signer.sign_document(provenance)
+    return await call.services.issued_documents.issue_provenance(payment)
 
 
 ENDPOINTS = [
@@ -123,7 +119,7 @@ async def record_forbidden_payment(
         return
     try:
         data = decode_json_body(await request.body(), PaymentRequest)
-        quote = verify_document(data.quote, Quote, services.signer.public_key)
+        quote = await services.signer.verify_signature(data.quote, Quote)
     except LatticeError:
         return  # No copy of this request can succeed.
     if quote.buyer_id == party.party_id and services.clock() < quote.expires_at:
@@ -132,32 +128,18 @@ async def record_forbidden_payment(
         )
 
 
-def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> Payment:
-    """Return the wire form of `payment`. Ed25519 is deterministic, so a receipt never varies."""
-    shared_fields: dict[str, Any] = {
-        "payment_id": payment.payment_id,
-        "quote_id": payment.quote_id,
-        "buyer_id": payment.buyer_id,
-        "status": payment.status.value,
-        "amount_cents": payment.amount_cents,
-        "lines": [PaymentLine(x.seller_id, x.commitment_id, x.amount_cents) for x in payment.lines],
-    }
-    position = payment.imported_receipt or payment.receipt
-    receipt = Receipt(
-        **shared_fields,
-        journal_sequence=position.journal_sequence,
-        journal_hash=position.journal_hash,
-        replica_count=position.replica_count,
-        quorum_size=position.quorum_size if position.is_quorum_signed else UNSET,
-        credits=(payment.quoted_credits or {}) if payment.is_credit_signed else UNSET,
-    )
-    is_final = payment.status is not ledger_types.PaymentStatus.HELD
+def _describe_payment(payment: ledger_types.Payment, receipt: SignedDocument | None) -> Payment:
     return Payment(
-        **shared_fields,
+        payment_id=payment.payment_id,
+        quote_id=payment.quote_id,
+        buyer_id=payment.buyer_id,
+        status=payment.status.value,
+        amount_cents=payment.amount_cents,
+        lines=[PaymentLine(x.seller_id, x.commitment_id, x.amount_cents) for x in payment.lines],
         created_at=payment.created_at,
         void_reason=payment.void_reason,
         refunded_cents=payment.refunded_cents,
-        receipt=signer.sign_document(receipt) if is_final else None,
+        receipt=receipt,
         task_id=payment.task_id,
         key_name=payment.key_name,
         void_seller_id=payment.void_seller_id,
@@ -166,19 +148,28 @@ def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> P
     )
 
 
+async def _confirm_payments(
+    services: ApiServices,
+    payments: list[ledger_types.Payment],
+    wait_for_archive: Callable[[int], Awaitable[bool]],
+) -> list[Payment]:
+    """Describe `payments`. A receipt leaves only once the archive or this node has a copy."""
+    receipts = await services.issued_documents.issue_receipts(payments)
+    for payment, receipt in zip(payments, receipts, strict=True):
+        services.ledger.confirm_position(payment.receipt)
+        if receipt and not await wait_for_archive(payment.receipt.journal_sequence):
+            await services.receipt_copies.save_receipt(
+                payment.payment_id, receipt, payment.updated_at
+            )
+    return list(map(_describe_payment, payments, receipts))
+
+
 async def _confirm_payment(
     services: ApiServices,
     payment: ledger_types.Payment,
     wait_for_archive: Callable[[int], Awaitable[bool]],
 ) -> Payment:
-    """Describe `payment`. Its receipt leaves only once the archive or this node has a copy."""
-    description = describe_payment(payment, services.signer)
-    services.ledger.confirm_position(payment.receipt)
-    if description.receipt and not await wait_for_archive(payment.receipt.journal_sequence):
-        await services.receipt_copies.save_receipt(
-            payment.payment_id, description.receipt, payment.updated_at
-        )
-    return description
+    return (await _confirm_payments(services, [payment], wait_for_archive))[0]
 
 
 async def _get_confirmed_payment(call: ApiCall, payment_id: str) -> ledger_types.Payment:

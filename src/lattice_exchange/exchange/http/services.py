@@ -16,13 +16,15 @@ from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
+from lattice_exchange.exchange.settlement.issued_documents import IssuedDocuments
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
+from lattice_exchange.exchange.signing.derivation import DerivationSecret
+from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.protocol.signatures import DocumentSigner
 from lattice_exchange.store.base import MarketClock, Store
 
 
@@ -36,7 +38,9 @@ class ApiServices:
     ledger: Ledger
     archive: ArchiveMonitor
     receipt_copies: ReceiptCopies
-    signer: DocumentSigner
+    issued_documents: IssuedDocuments
+    signer: NodeSigner
+    derivation_secret: DerivationSecret
     metrics: NodeMetrics
     directory: Directory
     evidence: EvidenceStore

@@ -17,6 +17,7 @@ from lattice_exchange.exchange.quotes import quote_jobs, target_jobs
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
 from lattice_exchange.exchange.quotes.rankings import RankingBuilder
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection, SellerSelector
+from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.tasks.task_service import CachedTask, TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.reader import LedgerReader
@@ -34,7 +35,7 @@ from lattice_exchange.protocol.api_quotes import (
     add_gain,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument
+from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import MarketClock
 from lattice_exchange.valuation.pricing.requirements import Requirements
@@ -67,7 +68,7 @@ class QuoteService:
     tasks: TaskService
     selector: SellerSelector
     workers: WorkerPool
-    signer: DocumentSigner
+    signer: NodeSigner
     quote_store: QuoteStore
     metrics: NodeMetrics
     ledger: LedgerReader

@@ -1,6 +1,5 @@
 """What a buyer reads about a purchase: its delivery, the model and its provenance."""
 
-import hashlib
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
@@ -62,12 +61,19 @@ class DeliveryReader:
 
     async def get_provenance(self, payment: Payment) -> Provenance:
         """Describe the delivered model, or raise `not_found`."""
-        model_file = await self.export_model(payment)
-        purchase = await self._purchases.get_purchase(payment.payment_id)
+        await self.schemas.wait_for_schema()
+        purchase = await self._purchases.get_purchase(_require_delivery(payment).payment_id)
+        return self.build_provenance(payment, purchase)
+
+    def build_provenance(self, payment: Payment, purchase: Purchase) -> Provenance:
+        """Like `get_provenance`, for a purchase that was read after the schema."""
+        if purchase.is_failed:
+            message = f"the model of {payment.payment_id} could not be built and is refunded"
+            raise LatticeError(ErrorCode.NOT_FOUND, message)
         if purchase.result is None or not payment.is_released:
             message = f"the model of {payment.payment_id} is not delivered yet"
             raise LatticeError(ErrorCode.NOT_FOUND, message)
-        if not purchase.audit_ids:
+        if not purchase.audit_ids or purchase.model_sha256 is None:
             message = (
                 f"the audits of {payment.payment_id} are not recorded: it settled before release "
                 "0.4.0, or was recovered from its receipt"
@@ -84,7 +90,7 @@ class DeliveryReader:
             buyer_id=payment.buyer_id,
             task_id=quote.task_id,
             delivered_at=payment.updated_at,
-            model_sha256=hashlib.sha256(model_file).hexdigest(),
+            model_sha256=purchase.model_sha256,
             model_source=source,
             encoder=self.schemas.get_schema().encoder,
             encoder_version=self.schemas.get_schema().encoder_version,

@@ -25,6 +25,7 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
+from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.ledger.credit_rules import FreeDeliveryQuotaError
 from lattice_exchange.ledger.service import Ledger
@@ -39,7 +40,8 @@ from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION, Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_no_sale
-from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
+from lattice_exchange.protocol.key_ring import require_unrevoked
+from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store.base import Fence, Store
 
 _POLL_INTERVAL_SECONDS = 0.2
@@ -62,7 +64,7 @@ class PaymentService:
     config: MarketConfig
     store: Store
     ledger: Ledger
-    signer: DocumentSigner
+    signer: NodeSigner
     metrics: NodeMetrics
     directory: Directory
     presence_feed: PresenceFeed
@@ -71,6 +73,7 @@ class PaymentService:
     outcome_auditor: OutcomeAuditor
     deliveries: DeliveryService
     retain_quote: Callable[[SignedDocument], Awaitable[None]]
+    get_stored_quote: Callable[[str, str], Awaitable[SignedDocument]]
 
     def __post_init__(self) -> None:
         self._purchases = PurchaseStore(self.store)
@@ -92,7 +95,7 @@ class PaymentService:
         Raises:
             LatticeError: A refusal, or `outcome_unknown`: repeat the request with the same key.
         """
-        quote = verify_document(request.quote, Quote, self.signer.public_key)
+        quote = await self._verify_quote(buyer_id, request.quote)
         if quote.buyer_id != buyer_id:
             raise LatticeError(ErrorCode.FORBIDDEN, f"quote {quote.quote_id} is another buyer's")
         if not quote.lines:
@@ -106,7 +109,8 @@ class PaymentService:
             message = f"quote {quote.quote_id} predates an upgrade; request a new quote"
             raise LatticeError(ErrorCode.QUOTE_OUTDATED, message)
         # Stored first, so that a node that finds the hold after a crash also finds its quote.
-        purchase = Purchase(request.quote, self.outcome_auditor.draw_selection(quote))
+        signed = self.signer.key_ring.attach_certificate(request.quote)
+        purchase = Purchase(signed, self.outcome_auditor.draw_selection(quote))
         await self._purchases.create_purchase(payment_id, purchase, quote)
         lineage = self.directory.keys.list_lineage(Identity("buyer", buyer_id, key_name))
         try:
@@ -183,6 +187,26 @@ class PaymentService:
     async def close(self) -> None:
         """Stop driving payments, which another node resumes."""
         await self._settlements.close()
+
+    async def _verify_quote(self, buyer_id: str, signed: SignedDocument) -> Quote:
+        """Accept the quote of a revoked key only if the store has it too."""
+        await self.signer.refresh_ring()
+        quote = await self.signer.verify_signature(signed, Quote)
+        if signed.key_id in self.signer.key_ring.revocations:
+            stored = await self._find_stored_quote(buyer_id, quote.quote_id)
+            if stored is None or stored.payload != signed.payload:
+                require_unrevoked(signed, Quote, self.signer.key_ring)
+        return quote
+
+    async def _find_stored_quote(self, buyer_id: str, quote_id: str) -> SignedDocument | None:
+        if purchase := await self._purchases.find_purchase(derive_payment_id(quote_id)):
+            return purchase.signed_quote
+        try:
+            return await self.get_stored_quote(buyer_id, quote_id)
+        except LatticeError as error:
+            if error.code is not ErrorCode.NOT_FOUND:
+                raise
+            return None
 
     async def _require_delivery_capacity(self, buyer_id: str, payment_id: str) -> None:
         """Refuse a new payment, but never a repeated one, of a buyer with a full backlog."""

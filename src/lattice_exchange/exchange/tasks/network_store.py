@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
+from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.workers.cache_files import (
     CacheFile,
     compute_code_fingerprint,
@@ -19,8 +20,8 @@ from lattice_exchange.exchange.workers.cache_files import (
 )
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
-from lattice_exchange.store.base import MarketClock, StoreError
+from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.store.base import MarketClock
 from lattice_exchange.store.blobs import get_blob, put_blob
 
 _MAX_RETENTION_SECONDS = 86_400.0
@@ -44,7 +45,7 @@ class NetworkStore:
     def __init__(
         self,
         get_store: StoreLookup,
-        signer: DocumentSigner,
+        signer: NodeSigner,
         task_lifetime_seconds: float,
         clock: MarketClock,
     ) -> None:
@@ -63,8 +64,8 @@ class NetworkStore:
         if len(content) > _MAX_CONTENT_BYTES:
             return
         digest = self._build_digest(key, content)
-        entry = _Entry(self._signer.sign_document(digest), content)
-        with suppress(StoreError):
+        with suppress(LatticeError):
+            entry = _Entry(self._signer.sign_document(digest), content)
             expires_at = self._clock() + self._retention_seconds
             store = await self._get_store(buyer_id)
             await put_blob(store, digest.key, msgspec.msgpack.encode(entry), expires_at=expires_at)
@@ -76,7 +77,7 @@ class NetworkStore:
             if (blob := await get_blob(store, self._prefix + key, allow_stale=True)) is None:
                 return False
             entry = decode_record(blob, _Entry)
-            digest = verify_document(entry.digest, _FileDigest, self._signer.public_key)
+            digest = await self._signer.verify_document(entry.digest, _FileDigest)
         except LatticeError:
             return False
         if digest != self._build_digest(key, entry.content):

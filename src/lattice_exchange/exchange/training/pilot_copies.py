@@ -18,11 +18,11 @@ from lattice_exchange.exchange.market.evidence import (
     EvidenceStore,
     GenerationCountEntry,
 )
+from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import RefusedError, ReplyT
 from lattice_exchange.protocol.seller_messages import Acknowledgement
-from lattice_exchange.protocol.signatures import DocumentSigner
 from lattice_exchange.protocol.training_messages import (
     GetPilotCopy,
     ListPilotCopies,
@@ -51,7 +51,7 @@ class PilotCopies:
     """
 
     evidence: EvidenceStore
-    signer: DocumentSigner
+    derivation_secret: DerivationSecret
     session: SellerSession
     timeout_seconds: float
 
@@ -112,7 +112,7 @@ class PilotCopies:
 
     def _compute_code(self, encoded: bytes) -> bytes:
         digest = hashlib.sha256(encoded).hexdigest()
-        return self.signer.derive_secret("pilot-copy", self.session.seller_id, digest)
+        return self.derivation_secret.derive_secret("pilot-copy", self.session.seller_id, digest)
 
     async def _request_seller(self, request: Message, reply_type: type[ReplyT]) -> ReplyT:
         return await send_request(self.session.channel, request, reply_type, self.timeout_seconds)

@@ -12,13 +12,13 @@ from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.exchange.training.mixtures import MixtureCollector
 from lattice_exchange.exchange.training.pilot_copies import PilotCopies
 from lattice_exchange.exchange.training.pilot_credit import plan_mixture_rho, subtract_costs
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.exchange.training.slots import Pacer
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.protocol.signatures import DocumentSigner
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan
 from lattice_exchange.valuation.pilots.planning import (
     GENERATION_GROWTH,
@@ -42,7 +42,7 @@ class SoloPilotScheduler:
     router: SellerRouter
     runner: PilotRunner
     mixtures: MixtureCollector
-    signer: DocumentSigner
+    derivation_secret: DerivationSecret
     pacer: Pacer
 
     async def schedule_pilots(self) -> None:
@@ -65,7 +65,9 @@ class SoloPilotScheduler:
 
     async def _run_pilots(self, session: SellerSession, commitment_id: str) -> None:
         policy_change_count = session.policy_change_count
-        copies = PilotCopies(self.evidence, self.signer, session, self.config.round_timeout_seconds)
+        copies = PilotCopies(
+            self.evidence, self.derivation_secret, session, self.config.round_timeout_seconds
+        )
         async with self.pacer.plans.hold_slot():
             await copies.restore_results()
             jobs = await self.runner.list_jobs("solo", session.seller_id)

@@ -1,6 +1,7 @@
 """The only way out of a node: each message is recorded on disk, then sent over TLS."""
 
 import hashlib
+import logging
 import secrets
 import ssl
 import time
@@ -11,6 +12,7 @@ import msgspec
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.frames import CloseCode
 
+from lattice_exchange.protocol.authority_succession import SUCCESSION_HEADER, follow_succession
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, FrameKind
@@ -25,6 +27,8 @@ REQUEST_TIMEOUT_SECONDS = 30.0
 _OPEN_TIMEOUT_SECONDS = 5.0
 # It is not stored, so that a copy of the data directory runs under another one.
 _INSTANCE_ID = secrets.token_hex(16)
+
+_logger = logging.getLogger(__name__)
 
 
 class Outbox(Channel):
@@ -105,7 +109,19 @@ async def open_outbox(
         close_timeout=1.0,
         user_agent_header=None,
     )
+    if socket.response is not None:
+        _follow_authority(config.tls.ca_file, socket.response.headers.get_all(SUCCESSION_HEADER))
     return Outbox(socket, config, state, gateway_url)
+
+
+def _follow_authority(ca_file: str, header_values: list[str]) -> None:
+    try:
+        if follow_succession(ca_file, header_values):
+            _logger.info("moved to the market's new certificate authority in ca_file=%s", ca_file)
+    except FileNotFoundError:
+        pass  # The node is joining.
+    except (OSError, ValueError) as error:
+        _logger.warning("cannot move to the market's new certificate authority: %r", error)
 
 
 def _read_response_time(socket: ClientConnection) -> float:

@@ -6,13 +6,14 @@ from pathlib import Path
 from typing import Any
 
 from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import (
     CONFIG_FILE_NAME,
-    MarketKeys,
     NodeEndpoint,
     provision_node,
     read_shared_settings,
 )
+from lattice_exchange.migrations.key_directory import convert_key_directory
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.config import SellerConfig, write_config
 from lattice_exchange.simulation.cluster.options import (
@@ -49,7 +50,8 @@ def configure_cluster(
             ErrorCode.INVALID_REQUEST, f"replica_count must be 1 or 3, got {options.replica_count}"
         )
     market.validate_party_ids()
-    node_config_files = state_directory.glob(f"exchanges/*/{CONFIG_FILE_NAME}")
+    node_config_files = list(state_directory.glob(f"exchanges/*/{CONFIG_FILE_NAME}"))
+    convert_key_directory(state_directory / "keys", node_config_files)
     keys = MarketKeys.load_or_create(state_directory / "keys", node_config_files)
     state = _load_or_create_state(state_directory, keys, options)
     _add_exchange_nodes(state, state_directory, keys, options, len(market.list_seller_ids()))

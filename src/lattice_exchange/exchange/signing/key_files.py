@@ -1,0 +1,80 @@
+"""The files that hold a node's keys and its copy of the key ring."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lattice_exchange.exchange.config import ExchangeConfig
+from lattice_exchange.exchange.signing.derivation import DerivationSecret
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.key_ring import KeyRing, read_key_ring
+from lattice_exchange.protocol.signatures import (
+    DocumentSigner,
+    KeyCertificate,
+    compute_key_id,
+    load_signer,
+    read_key_file,
+    write_key_file,
+)
+
+
+@dataclass(frozen=True)
+class KeyFiles:
+    """A node's `signing_key_file`, and beside it the part of the key ring that the node has seen.
+
+    That copy has the key's certificate, and keeps a restore of the store from undoing a revocation.
+    """
+
+    signing_key_file: Path
+    root_public_key: bytes
+
+    @classmethod
+    def locate_files(cls, config: ExchangeConfig) -> Self:
+        """Return the files of the node that `config` describes."""
+        key_file = Path(config.signing_key_file)
+        if config.root_public_key is None:
+            return cls(key_file, load_signer(key_file).public_key)
+        return cls(key_file, bytes.fromhex(config.root_public_key))
+
+    def load_signer(self) -> DocumentSigner:
+        """Read the node's key and its certificate."""
+        signer = DocumentSigner(private_key := read_key_file(self.signing_key_file))
+        if signer.public_key == self.root_public_key:
+            return signer
+        if (certificate := self.read_ring().certificates.get(signer.key_id)) is None:
+            raise LatticeError(
+                ErrorCode.INVALID_FILE,
+                f"{self._ring_file} has no certificate for {self.signing_key_file}; run "
+                "`lattice exchange init` again, and copy the node's whole directory",
+            )
+        return DocumentSigner(private_key, certificate)
+
+    def replace_key(self, private_key: Ed25519PrivateKey, certificate: KeyCertificate) -> None:
+        """Overwrite the node's key. After a crash, the old or the new one has its certificate."""
+        self.extend_ring(KeyRing({certificate.key_id: certificate}, {}))
+        write_key_file(self.signing_key_file, private_key)
+
+    def read_ring(self) -> KeyRing:
+        """Return the node's copy of the key ring."""
+        return read_key_ring(self._ring_file) if self._ring_file.exists() else KeyRing({}, {})
+
+    def extend_ring(self, key_ring: KeyRing) -> None:
+        """Add the entries of `key_ring` to the node's copy."""
+        write_private_file(
+            self._ring_file, msgspec.json.encode(self.read_ring().merge_with(key_ring))
+        )
+
+    @property
+    def _ring_file(self) -> Path:
+        name = f"key-ring-{compute_key_id(self.root_public_key)}.json"
+        return self.signing_key_file.with_name(name)
+
+
+def load_derivation_secret(config: ExchangeConfig) -> DerivationSecret:
+    """Read the secret of the node that `config` describes."""
+    key_file = Path(config.derivation_key_file or config.signing_key_file)
+    return DerivationSecret(read_key_file(key_file).private_bytes_raw())

@@ -1,0 +1,208 @@
+"""Keys and roots are replaced on a running market, and every promise holds."""
+
+import asyncio
+import shutil
+from contextlib import aclosing
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from lattice_exchange import LatticeError
+from lattice_exchange.client import verify_provenance, verify_receipt
+from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.market_keys import MarketKeys
+from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
+from lattice_exchange.exchange.signing.key_files import KeyFiles
+from lattice_exchange.protocol.api_payments import Receipt
+from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.protocol.signatures import decode_document
+from lattice_exchange.simulation.cluster import processes, readiness
+from testing.cli import run_lattice, run_lattice_json
+from testing.clusters import create_buyer_task
+from testing.faults.checker import check_history
+from testing.faults.history import HISTORY_FILE_NAME, read_history
+from testing.faults.local_run import HANG_TIMEOUT_SECONDS
+from testing.faults.workload import Workload
+from testing.waiting import wait_until
+from tests.faults.harness import WORKLOAD, create_fault_cluster
+
+NODE_IDS = ("exchange-0", "exchange-1")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("keys")
+    with create_fault_cluster(directory, node_count=2, replica_count=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def history(cluster):
+    """A run in which each node's key is rotated, and then revoked."""
+
+    def wait_for_receipt(calls, key_id):
+        def has_receipt():
+            return any(x.payment.receipt.key_id == key_id for x in list(calls) if is_receipted(x))
+
+        wait_until(has_receipt, f"key {key_id} has signed a receipt")
+
+    def replace_key(calls, node_id):
+        old_key_id = load_node_signer(cluster, node_id).key_id
+        wait_for_receipt(calls, old_key_id)
+        new_key = run_key_command(cluster, "rotate-key", node_id)
+        run_key_command(cluster, "revoke-key", old_key_id)
+        wait_for_receipt(calls, new_key["key_id"])
+
+    async def record_history():
+        workload = Workload(cluster, WORKLOAD, cluster.state_directory / HISTORY_FILE_NAME)
+        async with asyncio.timeout(HANG_TIMEOUT_SECONDS), aclosing(workload):
+            await workload.prepare_market()
+            async with workload.generate_load():
+                for node_id in NODE_IDS:
+                    await asyncio.to_thread(replace_key, workload.calls, node_id)
+            await workload.read_history()
+
+    asyncio.run(record_history())
+    return read_history(cluster.state_directory / HISTORY_FILE_NAME)
+
+
+@pytest.fixture
+def buyer(cluster, history):
+    """The client, the task and the API key of a buyer that has funds and no credit."""
+    with cluster.create_operator_client() as operator:
+        buyer_id = f"buyer-{len(operator.list_parties())}"
+        api_key = operator.admit_party(buyer_id, "buyer").api_key
+        operator.record_deposit(buyer_id, 10**9, idempotency_key=buyer_id)
+    with cluster.create_client("b0000", api_key=api_key) as client:
+        yield client, create_buyer_task(cluster, client), api_key
+
+
+def is_receipted(call):
+    return call.payment is not None and call.payment.receipt is not None
+
+
+def load_node_signer(cluster, node_id):
+    config = load_config(Path(cluster.state.get_process(node_id).config_file))
+    return KeyFiles.locate_files(config).load_signer()
+
+
+def run_key_command(cluster, *arguments):
+    state = cluster.state
+    environment = {
+        "LATTICE_API_URLS": " ".join(state.api_urls),
+        "LATTICE_API_KEY": state.operator_api_key,
+        "LATTICE_CA_FILE": state.ca_file,
+    }
+    root_key = ("--root-key", cluster.state_directory / "keys" / "signing.key")
+    return run_lattice_json("operator", *arguments, *root_key, environment=environment)
+
+
+def restart_with_new_keys(cluster, *node_ids):
+    """Do what `lattice exchange init` and a restart do."""
+    keys = MarketKeys.load_or_create(cluster.state_directory / "keys")
+    for node_id in node_ids:
+        cluster.stop_process(node_id)
+    for node_id in node_ids:
+        config_file = Path(cluster.state.get_process(node_id).config_file)
+        config = load_config(config_file)
+        endpoint = NodeEndpoint("127.0.0.1", config.api_port, config.gateway_port, "127.0.0.1")
+        settings = msgspec.toml.decode(config_file.read_bytes())
+        provision_node(config_file.parent, node_id, endpoint, keys, config.store, settings)
+        cluster.start_process(node_id)
+    readiness.wait_for_nodes(cluster.state)
+
+
+def request_priced_quote(client, task):
+    def find_quote():
+        quote = client.request_quote(task, max_seller_count=1, excluded_seller_ids=["s0005"])
+        return quote if quote.lines else None
+
+    return wait_until(find_quote, "a quote sells a seller")
+
+
+def test_rotations_and_revocations_under_load_break_no_promise_and_fail_no_call(cluster, history):
+    with cluster.create_operator_client() as operator:
+        key_ring = operator.get_key_ring()
+    receipts = {call.payment.receipt for call in history.calls if is_receipted(call)}
+    failure_codes = {"invalid_signature", "unavailable", "internal_error"}
+
+    assert check_history(history) == []
+    assert [x for x in history.calls if x.outcome == "unknown" or x.code in failure_codes] == []
+    assert len(key_ring.revocations) == 2
+    assert {receipt.key_id for receipt in receipts} == key_ring.certificates.keys()
+    for receipt in receipts:
+        verify_receipt(receipt, history.public_key, key_ring)
+
+
+def test_stolen_key_signs_nothing_after_its_revocation(cluster, history, buyer, tmp_path):
+    client, task, api_key = buyer
+    config_file = cluster.state.get_process("exchange-0").config_file
+    stolen_signer = load_node_signer(cluster, "exchange-0")
+    connection = {"api_urls": cluster.state.api_urls[0], "api_key": api_key}
+    with cluster.create_client("b0000", **connection) as node_client:
+        payment = node_client.settle_quote(request_priced_quote(node_client, task))
+        provenance = node_client.get_provenance(payment).signed_provenance
+        open_quote = request_priced_quote(node_client, task)
+    assert {x.key_id for x in (payment.receipt, provenance)} == {stolen_signer.key_id}
+
+    with cluster.create_operator_client(api_urls=cluster.state.api_urls[1]) as operator:
+        root_key_file = cluster.state_directory / "keys" / "signing.key"
+        with pytest.raises(LatticeError, match="is in use by exchange-0"):
+            operator.revoke_key(stolen_signer.key_id, root_key_file)
+        with pytest.raises(LatticeError, match="but the market's root key is"):
+            operator.revoke_key(stolen_signer.key_id, root_key_file.with_name("derivation.key"))
+        operator.revoke_key(stolen_signer.key_id, root_key_file, force=True)
+    wait_until(
+        lambda: not processes.is_running(cluster.state.get_process("exchange-0")), "the node stops"
+    )
+
+    key_ring = client.get_key_ring()
+    assert client.get_payment(payment).receipt == payment.receipt
+    assert verify_receipt(payment.receipt, history.public_key, key_ring).status == "settled"
+    assert verify_provenance(provenance, history.public_key, key_ring=key_ring).sellers
+    forged_quote = replace(decode_document(open_quote.signed, Quote), issued_at=0.0)
+    with pytest.raises(LatticeError, match="revoked key"):
+        client.settle_quote(stolen_signer.sign_document(forged_quote))
+    assert client.settle_quote(replace(open_quote.signed, certificate=None)).status == "settled"
+
+    forged_receipt = replace(decode_document(payment.receipt, Receipt), payment_id="forged")
+    receipt_file, ring_file = tmp_path / "payment.json", tmp_path / "ring.json"
+    receipt_file.write_bytes(
+        msgspec.json.encode({"receipt": stolen_signer.sign_document(forged_receipt)})
+    )
+    ring_file.write_bytes(msgspec.json.encode(key_ring))
+    for arguments in (
+        ("buyer", "verify", "--public-key", history.public_key.hex(), "--key-ring", ring_file),
+        ("ledger", "import-receipts", "--config", config_file),
+    ):
+        assert "revoked key" in run_lattice(*arguments, receipt_file, check=False).stderr
+    restart_with_new_keys(cluster, "exchange-0")
+
+
+def test_sellers_and_receipts_outlast_the_replacement_of_both_roots(cluster, history, buyer):
+    client, task, _ = buyer
+    old_public_key = client.get_public_key()
+    old_ca_file = shutil.copy(cluster.state.ca_file, cluster.state_directory / "old-ca.pem")
+    keys = MarketKeys.load_or_create(cluster.state_directory / "keys")
+
+    keys.replace_authority()
+    keys.replace_root_key()
+    restart_with_new_keys(cluster, *NODE_IDS)
+    run_key_command(cluster, "revoke-key", keys.root_signer.key_id, "--force")
+
+    payment = client.settle_quote(request_priced_quote(client, task))
+    assert payment.status == "settled"
+    seller_ca_file = (
+        cluster.state_directory / "sellers" / payment.lines[0].seller_id / "keys/ca.pem"
+    )
+    assert seller_ca_file.read_text() == Path(cluster.state.ca_file).read_text()
+    assert seller_ca_file.read_text() != Path(old_ca_file).read_text()
+    with cluster.create_operator_client(ca_file=old_ca_file) as operator:
+        public_key, key_ring = operator.get_public_key(), operator.get_key_ring()
+    assert public_key != old_public_key
+    receipt = next(x.receipt for x in history.payments if x.receipt is not None)
+    forged_receipt = replace(verify_receipt(receipt, public_key, key_ring), amount_cents=-1)
+    with pytest.raises(LatticeError, match="revoked key"):
+        verify_receipt(keys.root_signer.sign_document(forged_receipt), public_key, key_ring)
