@@ -13,7 +13,7 @@ from testing.cli import call_lattice, run_lattice
 
 @pytest.mark.parametrize("group_name", COMMAND_GROUPS)
 def test_every_group_has_commands(group_name):
-    expected = "--output" if group_name == "embed" else "Commands"
+    expected = {"embed": "--output", "events": "--follow"}.get(group_name, "Commands")
 
     assert expected in call_lattice(group_name, "--help").stdout
 

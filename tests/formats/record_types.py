@@ -5,7 +5,7 @@ from fnmatch import fnmatch
 from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.exchange.audits import challenges, outcome, reports
+from lattice_exchange.exchange.audits import audit_log, challenges, outcome, reports
 from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.gateway import consent, liveness, presence, rosters
@@ -39,6 +39,8 @@ from lattice_exchange.valuation.pilots.coordinator import PilotResult
 DOCUMENT_TYPES = {
     "archive/*": markers.ArchiveMarker,
     "archiver/progress": markers.ArchiveProgress,
+    "audit/log-end/*": audit_log.AuditLogEnd,
+    "audit/log/*": audit_log.AuditLogItem,
     "audit/outcome/*": outcome._StoredVerdict,
     "audit/pending/*": challenges.PendingAudit,
     "audit/report/*": reports._StoredReport,
@@ -63,6 +65,7 @@ DOCUMENT_TYPES = {
     "ledger/buyer-history/*": list[tuple[int, str]],
     "ledger/catalogue/*": ledger_types.CatalogueRow,
     "ledger/credit/*": ledger_types.BuyerCredit,
+    "ledger/event-index/*": list[tuple[int, str]],
     "ledger/head": ledger_types.LedgerHead,
     "ledger/history/*": list[tuple[int, str]],
     "ledger/idempotency/*": Outcome,

@@ -175,7 +175,7 @@ def test_invalid_upload_shows_its_cause_and_keeps_the_form(cluster, page, tmp_pa
 
     page.get_by_label("Name").fill(MARKUP)
     page.get_by_label("L2 penalty").fill(".5")
-    page.get_by_role("combobox", name="Metric").select_option("auroc")
+    page.get_by_label("Metric").select_option("auroc")
     page.get_by_label("Training set").set_input_files(tmp_path / "narrow.csv")
     page.get_by_label("Validation set").set_input_files(tmp_path / "validation.npz")
     page.get_by_role("button", name="Create task").click()

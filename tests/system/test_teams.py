@@ -1,9 +1,11 @@
-"""Named keys and approvals on two nodes: the API, the SDK, commands and the console."""
+"""Named keys, approvals and events on two nodes, through every kind of client."""
 
 import json
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
+from itertools import takewhile
 
 import httpx
 import psutil
@@ -22,7 +24,12 @@ from lattice_exchange.protocol.quote_stream import QUOTE_STREAM_PATH
 from lattice_exchange.protocol.tls import create_anonymous_context
 from testing.browsers import browser, get_csrf_field, open_http_session, page, sign_in
 from testing.cli import call_lattice, run_lattice_json
-from testing.clusters import admit_new_buyer, create_buyer_task, create_test_cluster
+from testing.clusters import (
+    admit_new_buyer,
+    create_buyer_task,
+    create_test_cluster,
+    reissue_commitment,
+)
 from testing.guides import build_environment, run_guide
 
 __all__ = ["browser", "page"]
@@ -108,6 +115,15 @@ def pause_sellers(cluster):
             process.suspend()
             stack.callback(process.resume)
         yield
+
+
+def build_buyer_environment(cluster, buyer_id):
+    variables = {
+        "LATTICE_API_URLS": " ".join(cluster.state.api_urls),
+        "LATTICE_CA_FILE": str(cluster.state.ca_file),
+        "LATTICE_API_KEY": cluster.state.buyer_api_keys[buyer_id],
+    }
+    return build_environment(variables)
 
 
 def get_approval_id(call, *arguments, **options):
@@ -273,14 +289,60 @@ def test_commands_add_an_approver_whose_secret_only_its_holder_has(cluster, staf
     assert "unauthenticated" in call_command(cluster, carol["api_key"], "api-keys", "list").stderr
 
 
-def test_guide_creates_and_revokes_a_key(cluster, tmp_path):
-    variables = {
-        "LATTICE_API_URLS": " ".join(cluster.state.api_urls),
-        "LATTICE_CA_FILE": str(cluster.state.ca_file),
-        "LATTICE_API_KEY": cluster.state.buyer_api_keys[admit_new_buyer(cluster)],
-    }
+def test_followers_get_a_purchase_and_a_replaced_listing(cluster):
+    with (
+        cluster.create_client(admit_new_buyer(cluster)) as buyer,
+        cluster.create_seller_client("s0001") as seller,
+    ):
+        buyer_events, seller_events = (
+            x.iterate_events("latest", follow=True) for x in (buyer, seller)
+        )
+        payment = buyer.settle_quote(
+            buyer.request_quote(create_buyer_task(cluster, buyer), ["s0001"])
+        )
+        buyer.wait_for_delivery(payment)
+        commitment_id = reissue_commitment(cluster, "s0001")
 
-    output = run_guide("access.md", "sh", tmp_path, build_environment(variables))
+        buyer_kinds, seller_kinds = (
+            [x.kind for x in takewhile(lambda x: x.kind != "listing.replaced", events)]
+            for events in (buyer_events, seller_events)
+        )
+
+        assert list(buyer.iterate_events())[-1].commitment_id == commitment_id
+        first_kinds = [event.kind for event in seller.iterate_events()][:2]
+    assert buyer_kinds[:2] + buyer_kinds[-1:] == [
+        "payment.held",
+        "payment.settled",
+        "delivery.finished",
+    ]
+    indices = list(
+        map(seller_kinds.index, ["audit.passed", "payment.settled", "delivery.finished"])
+    )
+    assert indices == sorted(indices)
+    assert first_kinds == ["audit.passed", "listing.created"]
+
+
+def test_command_resumes_from_its_cursor_file(cluster, operator, tmp_path):
+    buyer_id = admit_new_buyer(cluster)
+    environment = build_buyer_environment(cluster, buyer_id)
+    assert "listing.created" in run_guide("events.md", "sh", tmp_path, environment)
+    command = ["lattice", "events", "--follow", "--json", "--cursor-file", "cursor.txt"]
+
+    with subprocess.Popen(
+        command, cwd=tmp_path, env=environment, stdout=subprocess.PIPE
+    ) as process:
+        try:
+            for key in ("event-1", "event-2"):
+                operator.record_deposit(buyer_id, 5, idempotency_key=key)
+                assert json.loads(process.stdout.readline())["reference"] == key
+        finally:
+            process.terminate()
+
+
+def test_guide_creates_and_revokes_a_key(cluster, tmp_path):
+    environment = build_buyer_environment(cluster, admit_new_buyer(cluster))
+
+    output = run_guide("access.md", "sh", tmp_path, environment)
 
     assert re.search(r"alice +read, quote, pay +active", output)
     assert re.search(r"status +revoked", output)

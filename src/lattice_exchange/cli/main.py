@@ -27,6 +27,7 @@ COMMAND_GROUPS = {
     "encoder": CommandGroup("Download the encoder, or check your own pipeline.", "files"),
     "operator": CommandGroup("Manage buyers, sellers, funds and tariffs.", "buyer"),
     "api-keys": CommandGroup("Create, list and revoke named API keys.", "buyer"),
+    "events": CommandGroup("Print or follow your events.", "buyer", is_single_command=True),
     "exchange": CommandGroup("Configure and run an exchange node.", "exchange"),
     "replica": CommandGroup("Run a store replica.", "replica"),
     "ledger": CommandGroup("Verify, archive, back up and restore the ledger.", "exchange"),

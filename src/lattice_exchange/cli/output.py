@@ -56,7 +56,7 @@ def print_fields(fields: Mapping[str, object]) -> None:
     """Print one `name  value` line for each field, without wrapping the value."""
     name_width = max(map(len, fields), default=0)
     for name, value in fields.items():
-        print(f"{name:<{name_width}}  {_format_value(value)}")
+        print(f"{name:<{name_width}}  {format_value(value)}")
 
 
 def print_table(column_names: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
@@ -65,7 +65,7 @@ def print_table(column_names: Sequence[str], rows: Iterable[Sequence[object]]) -
     for column_name in column_names:
         table.add_column(column_name, overflow="fold")
     for row in rows:
-        table.add_row(*map(_format_value, row))
+        table.add_row(*map(format_value, row))
     console = create_console()
     if not console.is_terminal:
         console.width = 10_000  # A pipe gets one line for each row.
@@ -122,7 +122,8 @@ def _encode_path(value: Any) -> str:
     raise NotImplementedError(f"cannot encode a value of type {type(value).__name__}")
 
 
-def _format_value(value: object) -> str:
+def format_value(value: object) -> str:
+    """Return one line of text for `value`."""
     if value is None or value in ("", (), [], {}):
         return "-"
     if isinstance(value, float):
@@ -131,9 +132,9 @@ def _format_value(value: object) -> str:
         # Escape control characters: a terminal would interpret them.
         return value if value.isprintable() else repr(value)
     if isinstance(value, Mapping):
-        return " ".join(f"{_format_value(key)}={_format_value(value[key])}" for key in value)
+        return " ".join(f"{format_value(key)}={format_value(value[key])}" for key in value)
     if isinstance(value, list | tuple):
-        return ", ".join(map(_format_value, value))
+        return ", ".join(map(format_value, value))
     return str(value)
 
 

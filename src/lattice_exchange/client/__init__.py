@@ -19,6 +19,7 @@ from lattice_exchange.client.quote import Quote, verify_quote, verify_receipt
 from lattice_exchange.client.seller import SellerClient
 from lattice_exchange.protocol.api import CatalogueEntry, Health, Identity, SchemaInfo
 from lattice_exchange.protocol.api_access import ApiKey, Approval, CreatedApiKey
+from lattice_exchange.protocol.api_events import Event
 from lattice_exchange.protocol.api_operator import (
     Admission,
     AuditReport,
@@ -54,6 +55,7 @@ __all__ = [
     "ClusterStatus",
     "CreatedApiKey",
     "Delivery",
+    "Event",
     "Health",
     "Identity",
     "InputError",

@@ -8,12 +8,14 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
 from lattice_exchange.client.errors import InputError, classify_errors
+from lattice_exchange.client.events import iterate_events
 from lattice_exchange.client.schema_files import fetch_file
 from lattice_exchange.client.transport import Transport
 from lattice_exchange.datasets.probes import ProbeSet
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Health, Identity, KeyScope, SchemaInfo
 from lattice_exchange.protocol.api_access import ApiKey, ApiKeyRequest, CreatedApiKey
+from lattice_exchange.protocol.api_events import Event
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
@@ -110,6 +112,16 @@ class BaseClient:
     def revoke_api_key(self, name: str) -> ApiKey:
         """Revoke the key `name` and the keys that it created, with immediate effect."""
         return self._transport.call_route(api_routes.REVOKE_API_KEY, name=name)
+
+    def iterate_events(self, cursor: str | None = None, *, follow: bool = False) -> Iterator[Event]:
+        """Yield the events of this key's owner, oldest first.
+
+        Args:
+            cursor: The `cursor` of the last event that was handled, or `"latest"` for only those
+                that follow this call. Defaults to the beginning.
+            follow: Wait for new events without end, also through an outage of the market.
+        """
+        return iterate_events(self._transport, cursor, follow=follow)
 
     def get_schema(self) -> SchemaInfo:
         """Return the encoder, feature width and class names that datasets must have."""

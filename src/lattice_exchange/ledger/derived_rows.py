@@ -1,4 +1,4 @@
-"""Checks the rows that repeat the journal: statements, histories and outcomes."""
+"""Checks the rows that repeat the journal: statements, histories, event indexes and outcomes."""
 
 import hashlib
 from collections import defaultdict
@@ -9,7 +9,7 @@ import msgspec
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.payment_verification import PaymentVerifier
-from lattice_exchange.ledger.state import build_statement_line
+from lattice_exchange.ledger.state import build_statement_line, list_index_prefixes
 from lattice_exchange.ledger.types import (
     Account,
     EntryKind,
@@ -38,10 +38,17 @@ class DerivedRowVerifier:
         key = document.key
         if key.startswith(keys.STATEMENT_PREFIX):
             self._add_log_row(key, list(document.decode(list[tuple[int, StatementLine]])))
-        elif key.startswith((keys.HISTORY_PREFIX, keys.BUYER_HISTORY_PREFIX)):
+        elif key.startswith(
+            (keys.HISTORY_PREFIX, keys.BUYER_HISTORY_PREFIX, keys.EVENT_INDEX_PREFIX)
+        ):
             self._add_log_row(key, list(document.decode(list[tuple[int, str]])))
         elif key.startswith(keys.IDEMPOTENCY_PREFIX):
             self._add_outcome(key, document.decode(Outcome))
+
+    def replay_entry(self, entry: JournalEntry) -> None:
+        """Expect `entry` in its event indexes."""
+        for prefix in list_index_prefixes(entry):
+            self._history_hashes[prefix].update(_encode_values(entry.sequence, entry.reference))
 
     def replay_posting(
         self, entry: JournalEntry, entry_hash: str, posting: Posting, account: Account

@@ -149,6 +149,7 @@ class _Verifier:
                 self._replay_posting(entry, posting)
         self._replay_totals(entry)
         self._spending.replay_entry(entry)
+        self._derived_rows.replay_entry(entry)
         if entry.kind in PAYMENT_TRANSITIONS:
             self._payments.replay_entry(entry, head.journal_hash)
             self._check_settled_commitments(entry)

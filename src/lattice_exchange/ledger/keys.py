@@ -25,6 +25,9 @@ TRANSFER_OUTCOME_PREFIX = f"{IDEMPOTENCY_PREFIX}transfer:"
 # The first spelling of each transfer's key.
 TRANSFER_SPELLING_PREFIX = f"{TRANSACTION_PREFIX}transfer-spelling/"
 STATEMENT_PREFIX = f"{TRANSACTION_PREFIX}statement/"
+# The entries that concern an account without posting to it, and one log of all listings.
+EVENT_INDEX_PREFIX = f"{TRANSACTION_PREFIX}event-index/"
+LISTING_INDEX_PREFIX = f"{EVENT_INDEX_PREFIX}listings/"
 # One row of each for a buyer.
 CREDIT_PREFIX = f"{TRANSACTION_PREFIX}credit/"
 ACTIVITY_PREFIX = f"{TRANSACTION_PREFIX}activity/"
@@ -66,6 +69,11 @@ def build_retired_key(seller_id: str, commitment_id: str) -> str:
 def build_statement_prefix(account_id: str) -> str:
     """Return the prefix of an account's statement log."""
     return f"{STATEMENT_PREFIX}{_escape_identifier(account_id)}/"
+
+
+def build_event_index_prefix(account_id: str) -> str:
+    """Return the prefix of the log of an account's entries that its statement lacks."""
+    return f"{EVENT_INDEX_PREFIX}{_escape_identifier(account_id)}/"
 
 
 def build_history_prefix(buyer_id: str | None) -> str:

@@ -99,7 +99,11 @@ class DelistCommitment(msgspec.Struct, frozen=True):
 
 
 def _store_listing(state: LedgerState, previous: Listing | None, listing: Listing) -> Listing:
-    details = {"commitment_id": listing.commitment_id}
+    change = "replaced" if previous is not None and previous.is_listed else "created"
+    details = {
+        "commitment_id": listing.commitment_id,
+        "change": change if listing.is_listed else "removed",
+    }
     if listing.delisting_reason is not None:
         details["reason"] = listing.delisting_reason
     kind = EntryKind.LISTING if listing.is_listed else EntryKind.DELISTING

@@ -248,7 +248,9 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
             earned_cents = line.amount_cents - refunds.get(line.seller_id, 0)
             account_id = build_seller_account_id(line.seller_id)
             postings.append(Posting(account_id, earned_cents, pending_cents=-earned_cents))
-        state.append_entry(EntryKind.RELEASE, self.payment_id, postings)
+        state.append_entry(
+            EntryKind.RELEASE, self.payment_id, postings, {"buyer_id": payment.buyer_id}
+        )
         state.delete_row(keys.UNDELIVERED_PREFIX + self.payment_id)
         return _store_payment(state, replace(payment, is_released=True, refunds=refunds))
 

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.policy_rules import SellerPolicy, find_payment_objection
-from lattice_exchange.ledger.state import decode_head
+from lattice_exchange.ledger.state import decode_head, describe_lost_entry, hash_journal_entry
 from lattice_exchange.ledger.types import (
     Account,
     BuyerActivity,
@@ -22,7 +22,7 @@ from lattice_exchange.ledger.types import (
 from lattice_exchange.ledger.validation import validate_integer
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.store.base import Document, Store
+from lattice_exchange.store.base import Document, Store, StoreError
 
 T = TypeVar("T")
 
@@ -122,11 +122,32 @@ class LedgerReader:
         prefix = keys.build_statement_prefix(account_id)
         return await self._read_log(prefix, list[tuple[int, StatementLine]], cursor, limit)
 
-    async def get_entries(self, sequences: Sequence[int]) -> list[JournalEntry]:
-        """Return the journal entries of `sequences`, which must exist."""
+    async def get_entries(self, sequences: Sequence[int]) -> list[tuple[JournalEntry, str]]:
+        """Return the journal entry of each of `sequences` with its hash, or raise `unavailable`."""
         entry_keys = [keys.build_sequence_key(keys.JOURNAL_PREFIX, x) for x in sequences]
         documents = await (await self._get_checked_store()).get_many(entry_keys)
-        return [documents[key].decode(JournalEntry) for key in entry_keys]
+        for sequence, key in zip(sequences, entry_keys, strict=True):
+            if key not in documents:
+                raise StoreError(ErrorCode.UNAVAILABLE, describe_lost_entry(sequence))
+        rows = [documents[key] for key in entry_keys]
+        return [(row.decode(JournalEntry), hash_journal_entry(row.value)) for row in rows]
+
+    async def list_log_sequences(self, prefix: str, after_sequence: int, limit: int) -> list[int]:
+        """Return the first `limit` journal sequences above `after_sequence` in a log."""
+        store = await self._get_checked_store()
+        after = keys.build_sequence_key(prefix, after_sequence)
+        row_count = min(limit, _MAX_LOG_ROW_COUNT)
+        # A row has the key of its first item, so the preceding row can have later items.
+        preceding, rows = await asyncio.gather(
+            self._scan_backwards(prefix, after_sequence + 1, 1),
+            store.scan_documents(prefix, after=after, limit=row_count),
+        )
+        sequences = [x for row in preceding for x in _decode_sequences(row) if x > after_sequence]
+        while True:
+            sequences += [x for row in rows for x in _decode_sequences(row.value)]
+            if len(sequences) >= limit or len(rows) < row_count:
+                return sequences[:limit]
+            rows = await store.scan_documents(prefix, after=rows[-1].key, limit=row_count)
 
     async def list_journal(
         self, *, cursor: str | None = None, limit: int = 100
@@ -186,6 +207,10 @@ class LedgerReader:
         for start in range(0, len(payment_keys), MAX_PAGE_SIZE):
             documents |= await store.get_many(payment_keys[start : start + MAX_PAGE_SIZE])
         return [documents[key].decode(Payment) for key in payment_keys]
+
+
+def _decode_sequences(log_row: bytes) -> list[int]:
+    return [sequence for sequence, _ in decode_record(log_row, list[tuple[int, object]])]
 
 
 def _parse_page_request(cursor: str | None, limit: int) -> int:

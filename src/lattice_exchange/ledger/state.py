@@ -19,6 +19,8 @@ from lattice_exchange.ledger.types import (
     Listing,
     Posting,
     StatementLine,
+    build_buyer_account_id,
+    build_seller_account_id,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record, require_format_version
@@ -87,6 +89,16 @@ def build_statement_line(entry: JournalEntry, posting: Posting, account: Account
         account.held_cents,
         account.pending_cents,
     )
+
+
+def list_index_prefixes(entry: JournalEntry) -> list[str]:
+    """Return the event indexes that list `entry`. An entry without these details is in none."""
+    if entry.kind is EntryKind.RELEASE and "buyer_id" in entry.details:
+        return [keys.build_event_index_prefix(build_buyer_account_id(entry.details["buyer_id"]))]
+    if entry.kind in (EntryKind.LISTING, EntryKind.DELISTING) and "change" in entry.details:
+        seller_prefix = keys.build_event_index_prefix(build_seller_account_id(entry.reference))
+        return [keys.LISTING_INDEX_PREFIX, seller_prefix]
+    return []
 
 
 def sum_postings(postings: Sequence[Posting]) -> int:
@@ -164,6 +176,8 @@ class LedgerState:
         for posting in postings:
             if posting.account_id != EXTERNAL_ACCOUNT_ID:
                 self._post_to_account(entry, posting)
+        for prefix in list_index_prefixes(entry):
+            self.append_to_log(prefix, entry.sequence, entry.reference)
         encoded = msgspec.msgpack.encode(entry)
         self.put_row(
             keys.build_sequence_key(keys.JOURNAL_PREFIX, entry.sequence), msgspec.Raw(encoded)

@@ -276,6 +276,15 @@ class JournalEntry(msgspec.Struct, frozen=True, kw_only=True):
     details: dict[str, str]
 
     @property
+    def amount_cents(self) -> int:
+        """The cents that it moves, which is the sum of its credits."""
+        return sum(
+            max(change_cents, 0)
+            for posting in self.postings
+            for change_cents in (posting.available_cents, posting.held_cents, posting.pending_cents)
+        )
+
+    @property
     def reopens_payment(self) -> bool:
         """Whether it holds a voided payment again, which an imported receipt proves settled."""
         return self.kind is EntryKind.HOLD and IMPORT_DETAIL in self.details

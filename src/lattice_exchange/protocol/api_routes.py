@@ -11,6 +11,7 @@ from urllib.parse import quote
 from lattice_exchange.protocol import (
     api,
     api_access,
+    api_events,
     api_operator,
     api_payments,
     api_quotes,
@@ -123,6 +124,7 @@ LIST_API_KEYS = Route(
     "GET", "/v1/api-keys", Access(_ROLES, ("read", "manage_keys")), Page[api_access.ApiKey]
 )
 REVOKE_API_KEY = Route("POST", "/v1/api-keys/{name}/revoke", ANY_MANAGE_KEYS, api_access.ApiKey)
+LIST_EVENTS = Route("GET", "/v1/events", Access(_ROLES, ("read",)), api_events.EventPage)
 
 CREATE_TASK = Route("POST", "/v1/tasks", BUYER_QUOTE, api_quotes.Task, api_quotes.TaskRequest, True)
 FIND_MISSING_CHUNKS = Route(

@@ -15,6 +15,7 @@ from lattice_exchange.audit.errors import INVALID_PROOF_CODES, check_length
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.possession import PossessionChallenge, verify_possession
 from lattice_exchange.audit.segment import SegmentVersion
+from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.audits.locks import (
     AUDIT_FAILED_REASON,
     delist_if_locked,
@@ -196,7 +197,9 @@ class Challenger:
                 drawn_at=0.0,
             )
             puts, deletes = [*puts, Put(key, msgspec.msgpack.encode(successor_audit))], []
-        await self.store.write_documents(puts, deletes, expected_revisions={key: audit.revision})
+        await write_with_report(
+            self.store, report, puts, deletes, expected_revisions={key: audit.revision}
+        )
         self._verdict_counter.labels(report.kind, report.outcome).inc()
         if failure is not None:
             await delist_if_locked(self.config, self.store, self.ledger, seller_id)

@@ -16,6 +16,7 @@ from enum import StrEnum, auto
 
 import msgspec
 
+from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.audits.locks import OUTCOME_AUDIT_FAILED_REASON, delist_if_locked
 from lattice_exchange.exchange.audits.outcome_pilots import MissingPilot, OutcomePilots
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
@@ -178,11 +179,12 @@ class OutcomeAuditor:
         while (stored := await self.store.get_object(key, _StoredVerdict)) is None:
             verdict = await self._reach_verdict(quote, line, kind)
             expires_at = self._compute_expiry_time()
-            put = Put(key, msgspec.msgpack.encode(_StoredVerdict(verdict)), expires_at)
-            await self.store.write_documents(
-                [put, *self._build_report_puts(payment, line, verdict)],
-                expected_revisions={key: None},
-            )
+            puts = [Put(key, msgspec.msgpack.encode(_StoredVerdict(verdict)), expires_at)]
+            if report := self._build_report(payment, line, verdict):
+                # A buyer chose its task, so only the operator's task marks a seller.
+                is_marked = verdict is _Verdict.CONFIRMED_SHORTFALL
+                puts += build_report_puts(report, counts_against_seller=is_marked)
+            await write_with_report(self.store, report, puts, expected_revisions={key: None})
         if stored.verdict is _Verdict.CONFIRMED_SHORTFALL:
             await delist_if_locked(self.config, self.store, self.ledger, line.seller_id)
         return stored.verdict
@@ -251,11 +253,12 @@ class OutcomeAuditor:
     def _compute_expiry_time(self) -> float:
         return self.clock() + self.config.hold_seconds + _VERDICT_RETENTION_SECONDS
 
-    def _build_report_puts(self, payment: Payment, line: QuoteLine, verdict: _Verdict) -> list[Put]:
-        """A buyer chose its task, so only the operator's task marks a seller."""
+    def _build_report(
+        self, payment: Payment, line: QuoteLine, verdict: _Verdict
+    ) -> AuditReport | None:
         if verdict not in _REPORT_REASONS:
-            return []
-        report = AuditReport(
+            return None
+        return AuditReport(
             audit_id=derive_audit_id(payment.created_at, f"{payment.payment_id}/{line.seller_id}"),
             seller_id=line.seller_id,
             commitment_id=line.commitment_id,
@@ -265,8 +268,6 @@ class OutcomeAuditor:
             created_at=self.clock(),
             payment_id=payment.payment_id,
         )
-        is_marked = verdict is _Verdict.CONFIRMED_SHORTFALL
-        return build_report_puts(report, counts_against_seller=is_marked)
 
 
 def _relies_on_pilots(quote: Quote) -> bool:

@@ -6,6 +6,7 @@ from collections import defaultdict
 
 import msgspec
 
+from lattice_exchange.exchange.audits.audit_log import PASSED_RETENTION_SECONDS, write_with_report
 from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.exchange.parties.directory import build_action_put
 from lattice_exchange.protocol.api import Page
@@ -13,7 +14,6 @@ from lattice_exchange.protocol.api_operator import AuditReport, AuditReview
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Document, Put, Store
 
-_PASSED_RETENTION_SECONDS = 90 * 86_400
 _FAILURE_PREFIX = "audit/failure/"
 _COUNTED_PREFIX = "audit/counted-failure/"
 _REVIEW_PREFIX = "audit/review/"
@@ -42,7 +42,7 @@ def build_report_puts(report: AuditReport, *, counts_against_seller: bool = True
     )
     seller_key = _build_seller_prefix(report.seller_id) + report.audit_id
     if report.outcome != "failed":
-        return [Put(seller_key, seller_copy, report.created_at + _PASSED_RETENTION_SECONDS)]
+        return [Put(seller_key, seller_copy, report.created_at + PASSED_RETENTION_SECONDS)]
     operator_copy = msgspec.msgpack.encode(_StoredReport(report))
     puts = [Put(seller_key, seller_copy), Put(_FAILURE_PREFIX + report.audit_id, operator_copy)]
     if counts_against_seller:
@@ -146,8 +146,8 @@ async def review_failure(
     if result_key := request_hash and _REVIEW_PREFIX + request_hash:
         puts.append(Put(result_key, msgspec.msgpack.encode(_StoredReport(report))))
         expected_revisions[result_key] = None
-    if review_count in (None, previous.review_count) and await store.write_documents(
-        puts, deletes, expected_revisions=expected_revisions
+    if review_count in (None, previous.review_count) and await write_with_report(
+        store, report, puts, deletes, expected_revisions=expected_revisions
     ):
         return report
     if result_key and (first_result := await store.get_object(result_key, _StoredReport)):

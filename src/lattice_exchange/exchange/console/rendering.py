@@ -37,15 +37,6 @@ def _describe_journal_event(entry: JournalEntry) -> str:
     return "resume" if entry.kind is EntryKind.PAUSE else "reactivation"
 
 
-def _compute_journal_amount(entry: JournalEntry) -> int:
-    """Return the cents that `entry` moves, which is the sum of its credits."""
-    return sum(
-        max(change_cents, 0)
-        for posting in entry.postings
-        for change_cents in (posting.available_cents, posting.held_cents, posting.pending_cents)
-    )
-
-
 def _label_cells(cells: Markup, headers: Sequence[str]) -> Markup:
     """Give each cell its column's header. Text is already escaped, so `<td` is always a tag."""
     labels = (escape(header.lstrip(">")) for header in headers)
@@ -66,7 +57,6 @@ _ENVIRONMENT.filters |= {
     "count": "{:,}".format,
     "gain": "{:+.1f}".format,
     "interval": lambda bounds: "{:+.1f} to {:+.1f}".format(*bounds),
-    "journal_amount": _compute_journal_amount,
     "journal_event": _describe_journal_event,
     "label_cells": _label_cells,
     "labelled": label_error_message,

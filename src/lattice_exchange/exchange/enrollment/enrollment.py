@@ -19,6 +19,7 @@ from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifest
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.enrollment.receipts import create_receipt, find_sequence
 from lattice_exchange.exchange.gateway.session import (
     SellerSession,
@@ -113,13 +114,16 @@ class EnrollmentService:
             manifest_count=1 if previous is None else previous.manifest_count + 1,
         )
         enrollment = self._check_manifest(enrollment, manifest, schema_hash)
-        puts = [Put(key, msgspec.msgpack.encode(enrollment))]
-        if enrollment.status == "failed":
-            puts += _build_report_puts(enrollment, self.clock())
-        revision = None if document is None else document.revision
-        if await store.write_documents(puts, expected_revisions={key: revision}) is None:
+        if not await self._store_enrollment(enrollment, document.revision if document else None):
             raise RefusedError(RefusalCode.UNAVAILABLE)
         return enrollment
+
+    async def _store_enrollment(self, enrollment: Enrollment, revision: str | None) -> str | None:
+        """Replace the stored `revision`, together with the report of any verdict."""
+        key, report = _build_key(enrollment.seller_id), _build_report(enrollment, self.clock())
+        puts = [Put(key, msgspec.msgpack.encode(enrollment))]
+        puts += reports.build_report_puts(report) if report else []
+        return await write_with_report(self.store, report, puts, expected_revisions={key: revision})
 
     async def _admit_offer(self, seller_id: str, previous: Enrollment | None) -> tuple[float, ...]:
         """Apply the limits on new manifests, and return the offer times including this one."""
@@ -171,13 +175,7 @@ class EnrollmentService:
                     await self._announce_verdict(session, stored)
                     return
                 audited = await self._audit_manifest(session, offer, stored)
-                await self.store.write_documents(
-                    [
-                        Put(key, msgspec.msgpack.encode(audited)),
-                        *_build_report_puts(audited, self.clock()),
-                    ],
-                    expected_revisions={key: document.revision},
-                )
+                await self._store_enrollment(audited, document.revision)
             except (StoreError, SellerUnresponsiveError):
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
             except RefusedError:
@@ -236,10 +234,11 @@ def _mark_failed(enrollment: Enrollment, reason: str) -> Enrollment:
     return msgspec.structs.replace(enrollment, status="failed", failure_reason=reason)
 
 
-def _build_report_puts(enrollment: Enrollment, created_at: float) -> list[Put]:
-    if enrollment.failure_reason == _ABANDONED_REASON:
-        return []  # A restart or an erasure causes this. `max_manifest_count` bounds the redraws.
-    report = AuditReport(
+def _build_report(enrollment: Enrollment, created_at: float) -> AuditReport | None:
+    # A restart or an erasure abandons an enrollment. `max_manifest_count` bounds the redraws.
+    if enrollment.status == "pending" or enrollment.failure_reason == _ABANDONED_REASON:
+        return None
+    return AuditReport(
         audit_id=reports.create_audit_id(created_at),
         seller_id=enrollment.seller_id,
         commitment_id=enrollment.commitment_id or "",
@@ -248,7 +247,6 @@ def _build_report_puts(enrollment: Enrollment, created_at: float) -> list[Put]:
         reason=enrollment.failure_reason or "",
         created_at=created_at,
     )
-    return reports.build_report_puts(report)
 
 
 def _build_key(seller_id: str) -> str:

@@ -1,4 +1,4 @@
-"""Handlers that several roles share: probes, keys, the schema, the catalogue and accounts."""
+"""Handlers of several roles: probes, keys, the schema, the catalogue, accounts and events."""
 
 from typing import Annotated
 
@@ -15,6 +15,7 @@ from lattice_exchange.exchange.parties.accounts import (
     describe_account,
     describe_line,
 )
+from lattice_exchange.exchange.settlement.event_feed import EventFeed
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import (
@@ -25,6 +26,7 @@ from lattice_exchange.protocol.api import (
     SchemaInfo,
     SigningKeyInfo,
 )
+from lattice_exchange.protocol.api_events import EventPage
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
 from lattice_exchange.protocol.signatures import compute_key_id
 
@@ -100,6 +102,13 @@ async def list_statement(
     return Page(list(map(describe_line, page.items)), page.next_cursor)
 
 
+@implement_route(api_routes.LIST_EVENTS)
+async def list_events(call: ApiCall, cursor: Cursor = None, limit: PageSize = 100) -> EventPage:
+    """List the caller's events that follow `cursor`, oldest first. `latest` skips the past."""
+    feed = EventFeed(call.services.store, call.services.ledger, call.services.archive)
+    return await feed.list_events(call.identity, cursor, limit)
+
+
 def _describe_listing(
     services: ApiServices, listing: Listing, buyer_id: str | None
 ) -> CatalogueEntry:
@@ -128,4 +137,5 @@ ENDPOINTS = [
     list_sellers,
     get_account,
     list_statement,
+    list_events,
 ]

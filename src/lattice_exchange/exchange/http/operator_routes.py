@@ -260,7 +260,7 @@ async def get_metrics(call: ApiCall) -> bytes:
 
 async def _confirm_transfer(call: ApiCall, party: Party, transfer: Transfer) -> Account:
     await call.services.archive.wait_after_commit(transfer.receipt.journal_sequence)
-    (entry,) = await call.services.ledger.get_entries([transfer.receipt.journal_sequence])
+    ((entry, _),) = await call.services.ledger.get_entries([transfer.receipt.journal_sequence])
     await log_transfer(call.services.directory, entry)
     return describe_account(party, transfer.account)
 
