@@ -6,7 +6,10 @@ import itertools
 import pytest
 
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.pricing import candidates, offers
+from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
+from lattice_exchange.valuation.valuator import Valuator
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
 BUDGET_CENTS = 1_000_000
@@ -16,16 +19,42 @@ draw_records = GaussianClasses().draw_records
 
 
 @pytest.fixture(scope="module")
-def request_quote():
-    """A function that quotes three complementary and eight small sellers for one task."""
+def market():
+    """Three complementary and eight small sellers."""
     sellers = {
         seller_id: draw_records(8_000, 10 + index, range(4 * index, 4 * index + 4))
         for index, seller_id in enumerate(COMPLEMENTARY_IDS)
     }
     sellers |= {f"s{index}": draw_records(600, 30 + index, [0, 1]) for index in range(8)}
-    market = InProcessMarket(draw_records(600, 1)).add_sellers(**sellers)
-    task = TaskData(*draw_records(500, 2), *draw_records(3_000, 3), ModelSpec())
-    return functools.partial(market.request_quote, market.create_valuator(task))
+    return InProcessMarket(draw_records(600, 1)).add_sellers(**sellers)
+
+
+@pytest.fixture(scope="module")
+def task(market):
+    data = TaskData(*draw_records(500, 2), *draw_records(3_000, 3), ModelSpec())
+    return prepare_task(market.context, data)
+
+
+@pytest.fixture(scope="module")
+def request_quote(market, task):
+    return functools.partial(market.request_quote, Valuator(task))
+
+
+@pytest.mark.parametrize("runner_up_count", [2, 5])
+def test_search_of_a_large_market_without_gain_prices_the_runners_up_only(
+    market, task, monkeypatch, runner_up_count
+):
+    monkeypatch.setattr(candidates, "MAX_EXHAUSTIVE_COUNT", 4)
+    monkeypatch.setattr(candidates, "PAGE_SIZE", 3)
+    monkeypatch.setattr(candidates, "_LEADER_COUNT", 1)
+    monkeypatch.setattr(candidates, "_RUNNER_UP_COUNT", runner_up_count)
+    monkeypatch.setattr(offers, "_MIN_PRICED_GAIN", 100)
+
+    quote = market.request_quote(Valuator(task), max_seller_count=1)
+
+    assert quote.no_sale_reason == "no_gain"
+    assert quote.omitted_counts["no_gain"] - runner_up_count in (1, 2)
+    assert sum(quote.omitted_counts.values()) == len(market.evidence)
 
 
 def test_named_complementary_sellers_are_sold(request_quote):

@@ -123,7 +123,7 @@ class Valuator:
     def _search_pages(
         self, builder: OfferBuilder, seller_ids: Sequence[str], request: ValuationRequest
     ) -> SearchResult:
-        """Search one page of candidates at a time, until a mix is affordable."""
+        """Search one page of candidates at a time, until a mix is affordable or none gains."""
         reasons: dict[str, str] = {}
         prices = []
         for candidates in iterate_candidates(builder, seller_ids, request.max_seller_count):
@@ -131,8 +131,9 @@ class Valuator:
             reasons |= result.reasons
             if result.shares:
                 return replace(result, reasons=reasons)
-            if result.cheapest_price_cents is not None:
-                prices.append(result.cheapest_price_cents)
+            if result.cheapest_price_cents is None:
+                break
+            prices.append(result.cheapest_price_cents)
         return SearchResult({}, 0, 0.0, reasons, min(prices, default=None))
 
     def _describe_offer(

@@ -83,6 +83,10 @@ class Screening:
         """Return the `count` screened sellers with the highest gains, best first."""
         return sorted(self.gains, key=lambda key: (-self.gains[key].gain, key))[:count]
 
+    def order_sellers(self) -> IntArray:
+        """Return the indices of `features.seller_ids` by the regression's gain, best first."""
+        return np.argsort(-self._fit_gains()[0][:, 0], kind="stable")
+
     def approximate_gains(self) -> dict[str, SoloGain]:
         """Return `gains`, and the regression's values for all other sellers.
 

@@ -112,7 +112,8 @@ def _search_within_budget(
     seller_ids, has_budget = candidates.seller_ids, budget_cents < math.inf
     credit_gains = _estimate_credit_gains(builder, seller_ids) if max_gain < 100 else {}
     shortlist_count = max(_SHORTLIST_COUNT, request.max_seller_count or 0)
-    ranked = rank_sellers(seller_ids if has_budget else seller_ids[: candidates.leader_count])
+    leaders = rank_sellers(seller_ids[: candidates.leader_count])
+    ranked = rank_sellers(seller_ids) if has_budget else leaders
     screened = [profiles[key] for key in candidates.screened_ids[:_SCREENED_COUNT]]
     credited = [profiles[key] for key in credit_gains][:shortlist_count]
     shortlisted = *ranked[:shortlist_count], *screened, *credited
@@ -131,12 +132,11 @@ def _search_within_budget(
     if credited:
         selection.add_mix(credited[:max_seller_count])
     if not selection.finalists:
-        # An empty quote states its cause and the cheapest price, so it has to price every seller.
-        ranked = rank_sellers(seller_ids)
-        for profile in ranked:
+        # An empty quote states its cause and the cheapest price, so it prices more sellers.
+        for profile in ranked + rank_sellers([] if has_budget else candidates.runner_up_ids):
             selection.add_mix([profile])
         # Sellers with complementary classes gain only together, so the shortlist can miss them.
-        for mix in _list_nested_mixes(builder, ranked):
+        for mix in _list_nested_mixes(builder, leaders):
             selection.add_mix(mix)
     finalists = list(selection.finalists.values())
     if not finalists:
