@@ -1,27 +1,45 @@
-"""A market of any size: a few simulated sellers, and copies with displaced class means."""
+"""A market of any size: a few simulated sellers, and others with displaced moments.
 
-import asyncio
+Its nodes run the real index, profile cache and copy tests, on profiles that need no evidence.
+"""
+
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
 from lattice_exchange.datasets.transform import quantize_rows
-from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, SnapshotBuilder
-from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior, ProfileInputs
-from lattice_exchange.exchange.workers.cache_files import CacheDirectory, save_object
+from lattice_exchange.exchange.errors import WorkerCrashError
+from lattice_exchange.exchange.market import market_jobs
+from lattice_exchange.exchange.market.copy_tests import CopyTester
+from lattice_exchange.exchange.market.market_index import IndexBuilder, MarketIndex
+from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, build_snapshot
+from lattice_exchange.exchange.market.peer_queries import (
+    EntryRequest,
+    ProfileRequest,
+    decode_request,
+)
+from lattice_exchange.exchange.market.profile_builder import LazyPrior, ProfileInputs, ProfileQuery
+from lattice_exchange.exchange.market.profile_cache import ProfileCache
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
+from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import simulate_sketch
+from lattice_exchange.store.base import Store
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
 from lattice_exchange.valuation.statistics.distance import Embedding
+from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates
 from lattice_exchange.valuation.tasks.task import PreparedTask, prepare_task
 from lattice_exchange.valuation.types import TaskData
 from testing.cheating.populations import Population
 
-_DISPLACEMENT_DEVIATION = 0.1
+PRIOR = LazyPrior("", None)
+# In deviations of an entry's error, so that two sellers of one template are no copies.
+_DISPLACEMENT = 2.0
 
 
 class InlineWorkers:
@@ -38,59 +56,170 @@ class InlineWorkers:
     run_urgent = run_job
 
 
-class SyntheticCache:
-    """The cache files of a market of any size, built by the node's `SnapshotBuilder`."""
+class SyntheticListings:
+    """The ledger's catalogue, and the profile of each commitment that it has listed."""
 
-    def __init__(self, directory: Path, population: Population, site_count: int) -> None:
-        self._population, self._directory = population, CacheDirectory(directory)
-        self._templates = self._simulate_profiles(site_count)
-        self._prior = Prior("", *map(self._directory.allocate_file, ("context", "prior")))
+    def __init__(self) -> None:
+        self.catalogue = Catalogue(0, {})
+        self.profiles: dict[str, SellerProfile] = {}
+
+    def list_profiles(self, *profiles: SellerProfile) -> None:
+        """List each of `profiles` under a new commitment. An equal profile is a reissue."""
+        version, listings = self.catalogue.version, dict(self.catalogue.listings)
+        for profile in profiles:
+            version += 1
+            listings[profile.seller_id] = Listing(profile.seller_id, str(version), *[version] * 4)
+            self.profiles[str(version)] = profile
+        self.catalogue = Catalogue(version, listings)
+
+    def delist_seller(self, seller_id: str) -> None:
+        """Remove the seller's listing, if it has one."""
+        listings = {key: x for key, x in self.catalogue.listings.items() if key != seller_id}
+        self.catalogue = Catalogue(self.catalogue.version + 1, listings)
+
+    def get_listed_profiles(self) -> list[SellerProfile]:
+        """Return the profiles of `catalogue`."""
+        return [self.profiles[x.commitment_id] for x in self.catalogue.listings.values()]
+
+    def create_query(self, listing: Listing) -> ProfileQuery:
+        """Describe the profile of `listing`."""
+        profile = self.profiles[listing.commitment_id]
+        inputs = ProfileInputs(
+            profile.seller_id, profile.evidence_id, (), profile.listing_sequence, ""
+        )
+        return ProfileQuery(inputs, listing.commitment_id)
+
+
+class SyntheticNode:
+    """The market cache of one node. It is also its own `ProfileBuilder` and `Peers`.
+
+    Attributes:
+        owner: The node that it asks about every seller, if any.
+        crashing_ids: The sellers whose profile it cannot build.
+    """
+
+    def __init__(
+        self,
+        listings: SyntheticListings,
+        store: Store,
+        directory: Path,
+        capacity_bytes: int = 2**30,
+    ) -> None:
+        self._listings, self._directory = listings, CacheDirectory(directory / "cache")
         self.workers = InlineWorkers()
+        self.profile_cache = ProfileCache(
+            self, self, directory / "profiles", capacity_bytes, NodeMetrics()
+        )
+        self.index_builder = IndexBuilder(store, self.profile_cache, self.workers, self._directory)
+        self.copy_tester = CopyTester(store, self, self, self.workers, self._directory)
+        self._context_file = self._directory.allocate_file("context")
+        save_object(None, self._context_file)
+        self.index: MarketIndex | None = None
+        self.snapshot: MarketSnapshot | None = None
+        self.owner: SyntheticNode | None = None
+        self.crashing_ids: set[str] = set()
+
+    async def refresh_index(self, catalogue: Catalogue | None = None) -> MarketIndex:
+        """Index `catalogue`, or the current one."""
+        catalogue = catalogue or self._listings.catalogue
+        queries = {
+            seller_id: self._listings.create_query(listing)
+            for seller_id, listing in catalogue.listings.items()
+            if self.index is None
+            or self.index.catalogue.listings.get(seller_id) is not listing
+            or not self.index.profiles[seller_id].is_valid
+        }
+        self.index = await self.index_builder.update_index(self.index, catalogue, PRIOR, queries)
+        return self.index
+
+    async def refresh_snapshot(self, catalogue: Catalogue | None = None) -> MarketSnapshot:
+        """Return the snapshot of `catalogue`, once this node's results are in the store."""
+        index = await self.refresh_index(catalogue)
+        copies = await self.copy_tester.list_copies(index)
+        self.snapshot = await build_snapshot(
+            self.snapshot, index, copies, self._context_file, self.profile_cache, self._directory
+        )
+        for node in filter(None, (self, self.owner)):
+            await node.index_builder.published.wait_for_writes()
+            await node.copy_tester.published.wait_for_writes()
+        return self.snapshot
+
+    async def run_build(
+        self, job: Callable, query: ProfileQuery, _prior: LazyPrior, file: CacheFile, **_: bool
+    ) -> object:
+        """Implement `ProfileBuilder`."""
+        self.workers.job_counts[job.__name__] += 1
+        if query.inputs.seller_id in self.crashing_ids:
+            raise WorkerCrashError("2 workers exited")
+        save_profile = market_jobs.save_profile if job is market_jobs.write_profile else save_object
+        return save_profile(self._listings.profiles[query.commitment_id], file)
+
+    async def fetch_content(
+        self, _key: str, query: bytes, _timeout_seconds: float, *, skip_self: bool = False
+    ) -> bytes | None:
+        """Implement `Peers`."""
+        if (owner := self.owner) is None or skip_self:
+            return None
+        match request := decode_request(query):
+            case ProfileRequest():
+                return await owner.profile_cache.answer_request(request, PRIOR)
+            case EntryRequest():
+                return await owner.index_builder.answer_request(request, PRIOR)
+        return await owner.copy_tester.answer_request(request, owner.index, owner.refresh_index)
+
+
+class ProfileGenerator:
+    """Draws any number of profiles from a few `templates`."""
+
+    def __init__(self, templates: Sequence[SellerProfile], random: np.random.Generator) -> None:
+        self._templates, self._random = templates, random
 
     def draw_profile(self, index: int) -> SellerProfile:
         """Return a new table of the seller with `index`."""
-        profile, random = self._templates[index % len(self._templates)], self._population.random
-        means, points = profile.fingerprint.means, profile.embedding.points.copy()
-        offsets = _DISPLACEMENT_DEVIATION * random.standard_normal(means.values.shape, np.float32)
-        points[:, : offsets.shape[2]] += offsets[:, 0]
+        profile = self._templates[index % len(self._templates)]
+        fingerprint, points = profile.fingerprint, profile.embedding.points.copy()
+        means, weighted = self._displace(fingerprint.means), fingerprint.weighted_covariances
+        points[:, : means.values.shape[2]] += (means.values - fingerprint.means.values)[:, 0]
         return replace(
             profile,
             seller_id=f"s{index:05d}",
             listing_sequence=index,
-            evidence_id=random.bytes(8).hex(),
+            evidence_id=self._random.bytes(8).hex(),
             fingerprint=replace(
-                profile.fingerprint, means=replace(means, values=means.values + offsets)
+                fingerprint,
+                means=means,
+                covariances=self._displace(fingerprint.covariances),
+                weighted_covariances=weighted
+                and replace(weighted, estimates=self._displace(weighted.estimates)),
             ),
             embedding=Embedding(points, np.sum(points**2, axis=1, dtype=np.float64)),
         )
 
-    def save_profile(self, profile: SellerProfile) -> CachedProfile:
-        """Write `profile` to a cache file."""
-        file = self._directory.allocate_file("profile")
-        save_object(profile, file)
-        return CachedProfile(
-            ProfileInputs(profile.seller_id, profile.evidence_id, (), 0, ""), file, ()
-        )
+    def draw_copy(self, source: SellerProfile, index: int) -> SellerProfile:
+        """Return a table of the seller with `index` that has the records of `source`."""
+        counts = {"class_row_counts": source.class_row_counts, "erased_share": source.erased_share}
+        return replace(self.draw_profile(index), fingerprint=source.fingerprint, **counts)
 
-    def build_snapshot(
-        self, previous: MarketSnapshot | None, profiles: dict[str, CachedProfile]
-    ) -> MarketSnapshot:
-        """Return the snapshot of `profiles`."""
-        builder = SnapshotBuilder(self.workers, self._directory)
-        return asyncio.run(builder.build_snapshot(previous, self._prior, profiles))
+    def _displace(self, estimates: MomentEstimates) -> MomentEstimates:
+        deviations = _DISPLACEMENT * np.sqrt(estimates.variances, dtype=np.float32)[..., None]
+        offsets = deviations * self._random.standard_normal(estimates.values.shape, np.float32)
+        return replace(estimates, values=estimates.values + offsets)
 
-    def prepare_task(self) -> PreparedTask:
-        """Return a logistic task of a new site."""
-        sample_site = self._population.draw_site()
-        data = TaskData(*sample_site(500), *sample_site(3_000), ModelSpec("logistic_regression"))
-        return prepare_task(self._population.context, data)
 
-    def _simulate_profiles(self, count: int) -> list[SellerProfile]:
-        context, sketches = self._population.context, []
-        for _ in range(count):
-            features, labels = self._population.draw_site()(20_000)
-            table = quantize_rows(context.transform.project_rows(features)), labels
-            sketches.append(simulate_sketch(table, context.class_count, self._population.random))
-        prior = fit_market_prior(context, sketches)
-        fields = {"seller_id": "", "commitment_id": "", "listing_sequence": 0, "pilots": []}
-        return [build_seller_profile(context, prior, sketch=item, **fields) for item in sketches]
+def simulate_templates(population: Population, count: int) -> list[SellerProfile]:
+    """Return the profiles of `count` sites, without pilots."""
+    context, sketches = population.context, []
+    for _ in range(count):
+        features, labels = population.draw_site()(20_000)
+        table = quantize_rows(context.transform.project_rows(features)), labels
+        sketches.append(simulate_sketch(table, context.class_count, population.random))
+    prior = fit_market_prior(context, sketches)
+    fields = {"seller_id": "", "commitment_id": "", "listing_sequence": 0, "pilots": []}
+    return [build_seller_profile(context, prior, sketch=item, **fields) for item in sketches]
+
+
+def prepare_site_task(population: Population) -> PreparedTask:
+    """Return a logistic task of a new site."""
+    sample_site = population.draw_site()
+    data = TaskData(*sample_site(500), *sample_site(3_000), ModelSpec("logistic_regression"))
+    return prepare_task(population.context, data)

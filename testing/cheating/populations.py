@@ -8,13 +8,13 @@ from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.evidence import Table, simulate_sketch
 from lattice_exchange.simulation.families import FAMILIES
-from lattice_exchange.valuation.statistics.clones import find_copy_pairs, find_offset_copy_pairs
+from lattice_exchange.valuation.market.profile_blocks import concatenate_fields
+from lattice_exchange.valuation.statistics.clones import are_copies
 from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.statistics.copy_screen import CopyStatistics, screen_pairs
 from lattice_exchange.valuation.statistics.fingerprints import (
     Fingerprint,
-    MomentEstimates,
     build_fingerprint,
-    pool_covariances,
 )
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from testing.cheating.fabrication import Records, jitter_copies, shift_records
@@ -55,11 +55,14 @@ class Population:
         return build_fingerprint(released, denoise_moments(released, reference), reference)
 
 
+def list_candidate_pairs(fingerprints: list[Fingerprint]) -> list[tuple[int, int]]:
+    """Screen all pairs of `fingerprints`."""
+    statistics = concatenate_fields(list(map(CopyStatistics.from_fingerprint, fingerprints)))
+    is_candidate = screen_pairs(*[CopyStatistics(*statistics)] * 2)
+    return list(map(tuple, np.argwhere(np.triu(is_candidate, 1)).tolist()))
+
+
 def list_copy_pairs(fingerprints: list[Fingerprint]) -> list[tuple[int, int]]:
     """Test all pairs of `fingerprints`."""
-    means = MomentEstimates.concatenate_tables([item.means for item in fingerprints])
-    pooled = MomentEstimates.concatenate_tables(list(map(pool_covariances, fingerprints)))
-    arguments = np.arange(len(fingerprints)), fingerprints.__getitem__
-    return sorted(
-        {*find_copy_pairs(means, *arguments), *find_offset_copy_pairs(pooled, *arguments)}
-    )
+    pairs = list_candidate_pairs(fingerprints)
+    return [(x, y) for x, y in pairs if are_copies(fingerprints[x], fingerprints[y])]

@@ -9,7 +9,12 @@ from lattice_exchange.exchange.audits import audit_log, challenges, outcome, rep
 from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.gateway import consent, liveness, presence, rosters
-from lattice_exchange.exchange.market import evidence, market_cache, mixture_store
+from lattice_exchange.exchange.market import (
+    evidence,
+    market_cache,
+    mixture_store,
+    published_results,
+)
 from lattice_exchange.exchange.parties import directory, transfer_log
 from lattice_exchange.exchange.quotes import valuation_jobs
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
@@ -60,6 +65,7 @@ DOCUMENT_TYPES = {
     "evidence/pilot/*": PilotResult,
     "issued/*": SignedDocument,
     "key-ring/*": KeyRing,
+    "index/*": published_results._PublishedResult,
     "ledger/account/*": ledger_types.Account,
     "ledger/activity/*": ledger_types.BuyerActivity,
     "ledger/buyer-history/*": list[tuple[int, str]],

@@ -78,7 +78,7 @@ RAW_DECODER_COUNTS = {
     "store.replication.transport": 2,
     # No version: a pipe to a child process, a cache keyed by code or version, or package data.
     "embedding.checkpoint": 1,
-    "exchange.market.profile_cache": 2,
+    "exchange.market.peer_queries": 2,
     "exchange.workers.aligned_pickles": 2,
     "exchange.workers.worker_process": 2,
     "seller.node.worker": 1,

@@ -43,6 +43,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         worker_count: Valuation processes; each uses at most one core.
         result_cache_bytes_per_worker: Shared memory for intermediate results of valuations. It is
             allocated at start-up.
+        profile_cache_bytes: Disk space for sellers' profiles, of which each takes about 1.3 MB at
+            768 features. The others are fetched from other nodes, or built, when they are needed.
         max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
         request_timeout_seconds: Deadline of a synchronous quote or ranking.
         max_connection_count: Open API connections, above which idle ones are closed.
@@ -75,6 +77,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     market: MarketConfig = MarketConfig()
     worker_count: PositiveInt = 2
     result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = DEFAULT_CACHE_BYTES
+    profile_cache_bytes: PositiveInt = 2 * 2**30
     max_queue_seconds: PositiveFloat = 2.5
     request_timeout_seconds: PositiveFloat = 120.0
     max_connection_count: PositiveInt = 8_192

@@ -44,8 +44,17 @@ class NodeMetrics:
         self.queued_jobs = Gauge(
             "lattice_queued_jobs", "Jobs that wait for a worker.", registry=self.registry
         )
+        self.profile_cache_bytes = Gauge(
+            "lattice_profile_cache_bytes", "Size of the cached profiles.", registry=self.registry
+        )
+        self.profile_loads = Counter(
+            "lattice_profile_loads",
+            "Profiles that entered the cache.",
+            ["source"],
+            registry=self.registry,
+        )
         self.cached_profiles = Gauge(
-            "lattice_cached_profiles", "Sellers in the market cache.", registry=self.registry
+            "lattice_cached_profiles", "Sellers in the market index.", registry=self.registry
         )
 
     def record_job(self, function_name: str, queue_seconds: float, run_seconds: float) -> None:

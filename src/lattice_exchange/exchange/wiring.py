@@ -31,9 +31,9 @@ from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
-from lattice_exchange.exchange.market.market_snapshots import SnapshotBuilder
 from lattice_exchange.exchange.market.mixture_store import MixtureStore
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
+from lattice_exchange.exchange.market.profile_builder import ProfileBuilder
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY, SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
@@ -131,15 +131,18 @@ class ExchangeNode:
             self.ledger,
             self.evidence,
             self.schemas,
-            SnapshotBuilder(self.workers, cache_directory),
+            self.workers,
+            cache_directory,
             ProfileCache(
-                self.evidence,
-                self.workers,
+                ProfileBuilder(self.evidence, self.workers),
                 self.peer_cache,
                 Path(config.data_directory) / "profiles",
+                config.profile_cache_bytes,
+                self.metrics,
             ),
             PilotOffers(self.evidence, self.presence),
         )
+        self.peer_cache.register_handler(self.market_cache.answer_peer_query)
         self.selector = SellerSelector(
             self.ledger, self.directory, self.presence_feed, self.market_cache
         )
@@ -203,7 +206,7 @@ class ExchangeNode:
         self.tls_files = TlsFiles(config.ca_file, config.certificate_file, config.key_file)
         self.router = SellerRouter(store, self.presence, self.tls_files)
         self.peer_transfers = PeerTransfers(self.router)
-        self.peer_cache = PeerCache(self.presence, self.router, compute_code_fingerprint())
+        self.peer_cache = PeerCache(self.presence, self.peer_transfers, compute_code_fingerprint())
 
     def _build_chunk_storage(self, chunk_store: ChunkStore) -> None:
         files = ChunkDirectory(Path(self.config.data_directory) / "chunks")
@@ -333,7 +336,6 @@ class ExchangeNode:
             credentials=self.credentials,
             handle_request=self.seller_requests.handle_request,
             audit_locally=self.possession_auditor.audit_locally,
-            answer_cache_query=self.market_cache.answer_peer_query,
         )
 
     def _build_settlement(self) -> None:
@@ -431,6 +433,7 @@ class ExchangeNode:
         if await self.schemas.find_schema() is not None:
             snapshot = await self.market_cache.refresh_snapshot()
             self.metrics.cached_profiles.set(len(snapshot.profiles))
+            self.market_cache.start_prefetch()
 
     async def refresh_restored_pilots(self) -> None:
         """Refresh the market cache if a heartbeat, which causes no event, has restored pilots."""

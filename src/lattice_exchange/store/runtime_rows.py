@@ -3,7 +3,15 @@
 from lattice_exchange.store.base import FEED_PREFIX, Document, Put, encode_emptied_feed
 from lattice_exchange.store.leases import LEASE_PREFIXES
 
-RUNTIME_PREFIXES = (*LEASE_PREFIXES, FEED_PREFIX, "archiver/", "consent/", "node/", "presence/")
+RUNTIME_PREFIXES = (
+    *LEASE_PREFIXES,
+    FEED_PREFIX,
+    "archiver/",
+    "consent/",
+    "index/",
+    "node/",
+    "presence/",
+)
 
 
 def omit_runtime_document(document: Document) -> Document | None:

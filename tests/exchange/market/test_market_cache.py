@@ -4,6 +4,7 @@ import asyncio
 import gc
 import os
 from collections import Counter
+from functools import partial
 from pathlib import Path
 from unittest.mock import AsyncMock
 
@@ -11,8 +12,10 @@ import msgspec
 import pytest
 
 from lattice_exchange.exchange.errors import WorkerCrashError
-from lattice_exchange.exchange.market import profile_cache
+from lattice_exchange.exchange.market import peer_queries
+from lattice_exchange.exchange.market.mapped_market import report_missing_profiles
 from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
+from lattice_exchange.exchange.market.worker_state import load_market
 from lattice_exchange.exchange.wiring import ExchangeNode
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
@@ -44,6 +47,15 @@ async def restart_cache(node):
     return restarted, counts
 
 
+async def load_file(node, seller_id):
+    return await (await node.market_cache.refresh_snapshot()).load_profile_file(seller_id)
+
+
+@report_missing_profiles
+def list_class_counts(files):
+    return [len(profile.class_row_counts) for profile in load_market(files).profiles.values()]
+
+
 async def wait_for_selection(node, expected_reasons):
     async def has_expected_reasons():
         await node.directory.refresh_state()
@@ -61,25 +73,30 @@ async def test_a_restart_rebuilds_only_a_damaged_profile_and_deletes_foreign_fil
     for _ in range(3):
         await market.add_listed_seller()
     node = market.nodes[0]
-    profiles = (await node.market_cache.refresh_snapshot()).profiles
-    damaged_path = Path(profiles["seller-1"].file)
+    damaged_path = Path(await load_file(node, "seller-1"))
+    await node.market_cache.index_builder.published.wait_for_writes()
+    await node.market_cache.copy_tester.published.wait_for_writes()
     os.truncate(damaged_path, 4_096)
     (damaged_path.parent / "other-code-version").write_bytes(b"")
 
     restarted, counts = await restart_cache(node)
+    snapshot = restarted.market_cache.snapshot
+    assert counts.keys() == {"write_context", "write_block"}
+    run_job = partial(asyncio.to_thread, list_class_counts, snapshot.files)
+    class_counts = await snapshot.run_with_profiles(snapshot.profiles, run_job)
     gc.collect()
 
-    assert (counts["verify_profile"], counts["write_profile"]) == (3, 1)
-    reloaded = restarted.market_cache.snapshot.profiles
-    assert {Path(item.file) for item in reloaded.values()} == set(damaged_path.parent.iterdir())
-    assert [item.class_indices for item in reloaded.values()] == [(0, 1)] * 3
+    assert (class_counts, counts["write_profile"]) == ([2] * 3, 1)
+    paths = {Path(await snapshot.load_profile_file(seller_id)) for seller_id in snapshot.profiles}
+    assert paths == set(damaged_path.parent.iterdir())
+    assert [item.class_indices for item in snapshot.profiles.values()] == [(0, 1)] * 3
 
 
 @run_with_market()
 async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_file(market):
     sellers = [await market.add_listed_seller() for _ in range(2)]
     node = market.nodes[0]
-    old_path = Path((await node.market_cache.refresh_snapshot()).profiles["seller-0"].file)
+    old_path = Path(await load_file(node, "seller-0"))
     counts = count_jobs(node)
 
     commitment_id = await append_segment(sellers[0])
@@ -105,7 +122,7 @@ async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(mark
     snapshot = await node.market_cache.refresh_snapshot()
     files = await node.market_cache.load_profile_files([purchased], snapshot)
 
-    assert files[seller.seller_id] is snapshot.profiles[seller.seller_id].file
+    assert files[seller.seller_id] is await snapshot.load_profile_file(seller.seller_id)
     profile = load_object(files[seller.seller_id])
     assert None not in (profile.pilots.linear, profile.pilots.mlp)
 
@@ -113,7 +130,7 @@ async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(mark
 @run_with_market()
 async def test_a_profile_that_crashes_workers_is_omitted_and_retried(market, monkeypatch):
     monkeypatch.setattr(
-        "lattice_exchange.exchange.market.profile_cache._CRASH_RETRY_DELAY_SECONDS", 0
+        "lattice_exchange.exchange.market.market_index._CRASH_RETRY_DELAY_SECONDS", 0
     )
     node = market.nodes[0]
     # A fifth seller is too little growth to refit the prior, which would rebuild every profile.
@@ -163,7 +180,7 @@ async def test_a_reissue_runs_no_job_and_keeps_every_file(market):
 
 async def replace_shared_table(market):
     """Extend a table once all nodes share profiles. Return the nodes, its owner first."""
-    seller = await market.add_listed_seller()
+    seller, _ = [await market.add_listed_seller() for _ in range(2)]
     for node in market.nodes:
         await node.market_cache.refresh_snapshot()
     version, key = market.nodes[0].peer_cache.cache_version, seller.seller_id
@@ -178,15 +195,16 @@ async def replace_shared_table(market):
 
 
 @run_with_market(node_count=3)
-async def test_only_the_owner_builds_a_profile(market, monkeypatch):
-    monkeypatch.setattr(profile_cache, "_URGENT_FETCH_TIMEOUT_SECONDS", 1e6)
+async def test_only_the_owner_builds_a_profile_and_tests_it_for_copies(market, monkeypatch):
+    monkeypatch.setattr(peer_queries, "_URGENT_TIMEOUT_SECONDS", 1e6)
     nodes = await replace_shared_table(market)
     counts = list(map(count_jobs, nodes))
 
-    snapshots = [await node.market_cache.refresh_snapshot() for node in reversed(nodes)]
+    files = [await load_file(node, "seller-0") for node in reversed(nodes)]
 
     assert [item["write_profile"] for item in counts] == [1, 0, 0]
-    assert len({load_object(x.profiles["seller-0"].file).evidence_id for x in snapshots}) == 1
+    assert [item["screen_copies"] for item in counts] == [1, 0, 0]
+    assert len({load_object(file).evidence_id for file in files}) == 1
 
 
 @pytest.mark.parametrize("fault", ["dead", "silent", "damaged", "upgraded"])
@@ -197,14 +215,27 @@ async def test_a_node_builds_a_profile_that_its_owner_does_not_provide(market, f
     if fault == "dead":
         await market.crash_node(market.nodes.index(owner))
     elif fault == "silent":
-        owner.gateway.answer_cache_query = lambda _: asyncio.Event().wait()
+        owner.peer_cache.register_handler(lambda _: asyncio.Event().wait())
     elif fault == "damaged":
-        owner.gateway.answer_cache_query = AsyncMock(
-            return_value=msgspec.msgpack.encode([[0], b"truncated"])
+        owner.peer_cache.register_handler(
+            AsyncMock(return_value=msgspec.msgpack.encode([[0], b"truncated"]))
         )
     else:
         owner.presence.cache_version = "other code"
+        owner.router.transfer_handlers.clear()
 
     snapshot = await node.market_cache.refresh_snapshot()
 
     assert (counts["write_profile"], snapshot.profiles["seller-0"].class_indices) == (1, (0, 1))
+
+
+@run_with_market(node_count=2)
+async def test_an_owner_without_a_profile_takes_it_from_the_next_node(market, monkeypatch):
+    monkeypatch.setattr(peer_queries, "_URGENT_TIMEOUT_SECONDS", 1e6)
+    owner, node = await replace_shared_table(market)
+    await load_file(node, "seller-0")
+    os.unlink(await load_file(owner, "seller-0"))
+    counts = [count_jobs(owner), count_jobs(node)]
+
+    assert load_object(await load_file(owner, "seller-0")).seller_id == "seller-0"
+    assert counts == [{}, {}]

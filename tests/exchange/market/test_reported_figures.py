@@ -57,14 +57,15 @@ async def replace_pilots(market, seller, name):
 async def measure_quotes(market, seller, task_ids):
     """Return the figures of each task's quote, and the pilots' sizes that the valuation read."""
     node, figures = market.nodes[0], []
-    profile = (await node.market_cache.refresh_snapshot()).profiles[seller.seller_id]
+    snapshot = await node.market_cache.refresh_snapshot()
+    profile = snapshot.profiles[seller.seller_id]
     for task_id in task_ids:
         request = QuoteRequest(task_id, [seller.seller_id])
         quote = decode_document(await node.quote_service.create_quote(BUYER_ID, request), Quote)
         assert quote.price_cents > 0
         assert sorted(quote.pilot_ids) == sorted(profile.inputs.solo_pilot_ids)
         figures += [quote.price_cents, quote.predicted_gain, quote.deliverable_gain]
-    pilots = load_object(profile.file).pilots
+    pilots = load_object(await snapshot.load_profile_file(seller.seller_id)).pilots
     return [*figures, pilots.linear.effective_row_count, pilots.mlp.effective_row_count]
 
 

@@ -1,5 +1,6 @@
 """Caches and payments that outlive a restore of the store, or an upgrade."""
 
+import os
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -37,7 +38,7 @@ from tests.exchange.market.test_delivery import (
     wait_for_delivery,
     wait_for_heartbeat,
 )
-from tests.exchange.market.test_market_cache import restart_cache
+from tests.exchange.market.test_market_cache import load_file, restart_cache
 
 
 @run_with_market()
@@ -57,7 +58,7 @@ async def test_cached_profile_of_a_lost_pilot_result_is_not_reused(market):
     await node.market_cache.refresh_snapshot()
     await write_backup(node.store, backup_file)
     await node.evidence.record_pilot("solo", result, None)
-    await node.market_cache.refresh_snapshot()
+    lost_path = os.fspath(await load_file(node, seller.seller_id))
 
     store = await SqliteStore.open(market.directory / "restored.db")
     try:
@@ -66,11 +67,14 @@ async def test_cached_profile_of_a_lost_pilot_result_is_not_reused(market):
         restarted, job_counts = await restart_cache(
             SimpleNamespace(config=node.config, store=store)
         )
+        path = os.fspath(await load_file(restarted, seller.seller_id))
+        await restarted.market_cache.close()
     finally:
         await store.close()
 
     assert restarted.evidence.get_solo_pilot_ids(seller.commitment_id) == (result.pilot_id,)
-    assert job_counts["write_profile"] == 1
+    assert job_counts["write_profile"] == 2  # A backup has no index, so the donor needs one too.
+    assert path != lost_path
 
 
 @run_with_market(hold_seconds=60.0)

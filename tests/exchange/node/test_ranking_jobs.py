@@ -81,6 +81,7 @@ def rank_sellers(market, monkeypatch):
         monkeypatch.setattr(quote_jobs, "load_market", lambda _: market.snapshot)
         listings = {key: SimpleNamespace(commitment_id=key) for key in market.evidence}
         snapshot = MagicMock(blocks=market.snapshot.blocks, listings=listings)
+        snapshot.run_with_profiles = lambda _seller_ids, run_job: run_job()
         selection = SellerSelection(snapshot, tuple(sorted(market.evidence)), [])
         unused_names = "directory", "schemas", "signer", "quote_store", "metrics"
         service = QuoteService(

@@ -111,7 +111,6 @@ class Gateway:
     credentials: Credentials
     handle_request: Callable[[SellerSession, Message], Awaitable[Message]]
     audit_locally: Callable[[relay_messages.AuditRequest], Awaitable[Message]]
-    answer_cache_query: Callable[[bytes], Awaitable[bytes | None]]
 
     def __post_init__(self) -> None:
         self._connections: dict[SellerSession, GatewayConnection] = {}
@@ -430,8 +429,6 @@ class Gateway:
         match request:
             case relay_messages.AuditRequest():
                 return await self.audit_locally(request)
-            case relay_messages.CacheRequest(cache_version=self.presence.cache_version):
-                return relay_messages.CacheReply(await self.answer_cache_query(request.query))
             case relay_messages.TransferRequest() if (
                 request.service in self.router.transfer_handlers
             ):

@@ -4,42 +4,54 @@ The owner builds it once for all nodes. If it is late or lost, the caller builds
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
+from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
 from lattice_exchange.exchange.gateway.presence import PresenceView
-from lattice_exchange.exchange.gateway.relay_messages import CacheReply, CacheRequest
-from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import RefusedError
 
 _MAX_ATTEMPT_COUNT = 2
 
 
 @dataclass(frozen=True)
 class PeerCache:
-    """Uses only the nodes that have a complete cache and run the code `cache_version`."""
+    """Uses only the nodes that have a complete index and run the code `cache_version`."""
 
     presence: PresenceView
-    router: SellerRouter
+    transfers: PeerTransfers
     cache_version: str
+
+    def register_handler(self, answer_query: Callable[[bytes], Awaitable[bytes | None]]) -> None:
+        """Answer the other nodes' `fetch_content` with `answer_query`."""
+        self.transfers.register_handler(self._service, lambda query, _: answer_query(query))
 
     def announce_cache(self) -> None:
         """Make this node the owner of its share."""
         self.presence.cache_version = self.cache_version
 
-    async def fetch_content(self, key: str, query: bytes, timeout_seconds: float) -> bytes | None:
-        """Return the answer of the owner of `key`, or None if this node should build it."""
-        request = CacheRequest(self.cache_version, query)
+    async def fetch_content(
+        self, key: str, query: bytes, timeout_seconds: float, *, skip_self: bool = False
+    ) -> bytes | None:
+        """Return the answer of the owner of `key`, or None if this node should build it.
+
+        With `skip_self`, only an owner asks: it asks the node that would be the owner without it.
+        """
+        urls = self.presence.rank_nodes(key, self.cache_version)[:_MAX_ATTEMPT_COUNT]
+        if skip_self:
+            urls = urls[1:] if self.presence.gateway_url in urls[:1] else []
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
-                for url in self.presence.rank_nodes(key, self.cache_version)[:_MAX_ATTEMPT_COUNT]:
+                for url in urls:
                     if url == self.presence.gateway_url:
                         break
-                    with suppress(ConnectionError, RefusedError, LatticeError):
-                        if channel := await self.router.find_peer_channel(url):
-                            reply = await channel.send_request(
-                                request, CacheReply, timeout_seconds=timeout_seconds
-                            )
-                            return reply.content
+                    with suppress(LatticeError):
+                        return await self.transfers.call_peer(
+                            url, self._service, query, timeout_seconds=timeout_seconds
+                        )
         return None
+
+    @property
+    def _service(self) -> str:
+        return f"market/{self.cache_version}"

@@ -5,15 +5,12 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from lattice_exchange.exchange.gateway.relay_messages import TransferReply, TransferRequest
-from lattice_exchange.exchange.gateway.router import SellerRouter
+from lattice_exchange.exchange.gateway.router import TRANSFER_PATH, SellerRouter
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 
 TransferHandler = Callable[[bytes, bytes], Awaitable[bytes | None]]
 """Returns the reply to the `query` and `content` of `PeerTransfers.call_peer`."""
-
-# The router keeps one connection for each URL, and the gateway ignores the path.
-_TRANSFER_PATH = "/transfers"
 
 
 class PeerTransfers:
@@ -46,7 +43,7 @@ class PeerTransfers:
         with suppress(ConnectionError, TimeoutError, RefusedError):
             async with asyncio.timeout(timeout_seconds):
                 # After a failure, only the relays' connection has been dialled again.
-                channel = await find_channel(gateway_url + _TRANSFER_PATH)
+                channel = await find_channel(gateway_url + TRANSFER_PATH)
                 if channel := channel or await find_channel(gateway_url):
                     reply = await channel.send_request(
                         request, TransferReply, timeout_seconds=timeout_seconds

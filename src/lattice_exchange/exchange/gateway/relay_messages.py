@@ -45,19 +45,6 @@ class AuditVerdict(Message, frozen=True):
     passed_audit_id: str = ""
 
 
-class CacheRequest(Message, frozen=True):
-    """Ask for recomputable content, as the code `cache_version` builds it. Reply: `CacheReply`."""
-
-    cache_version: str
-    query: bytes
-
-
-class CacheReply(Message, frozen=True):
-    """`content` is None if the node cannot provide it."""
-
-    content: bytes | None
-
-
 class TransferRequest(Message, frozen=True):
     """Call the handler of `service` in `PeerTransfers`. Reply: `TransferReply`."""
 
@@ -73,14 +60,7 @@ class TransferReply(Message, frozen=True):
 
 
 _DECODER = msgspec.msgpack.Decoder(
-    AnyMessage
-    | RelayedRequest
-    | AuditRequest
-    | AuditVerdict
-    | CacheRequest
-    | CacheReply
-    | TransferRequest
-    | TransferReply
+    AnyMessage | RelayedRequest | AuditRequest | AuditVerdict | TransferRequest | TransferReply
 )
 
 

@@ -31,6 +31,8 @@ from lattice_exchange.protocol.tls import TlsFiles, create_client_context
 from lattice_exchange.store.base import Store
 
 DIAL_INTERVAL_SECONDS = 0.5
+# There is one connection for each URL, and the gateway ignores the path.
+TRANSFER_PATH = "/transfers"
 
 _PEER_TIMEOUT_SECONDS = 3.0
 
@@ -119,7 +121,9 @@ class SellerRouter:
         Otherwise all nodes would dial the owner of a new profile at once.
         """
         urls = {item.gateway_url for item in self._presence.peer_announcements.values()}
-        if missing_urls := list(urls - {"", self._presence.gateway_url, *self._peer_channels}):
+        urls -= {"", self._presence.gateway_url}
+        urls |= {url + TRANSFER_PATH for url in urls}
+        if missing_urls := list(urls - self._peer_channels.keys()):
             await self.find_peer_channel(random.choice(missing_urls))
 
     async def close(self) -> None:

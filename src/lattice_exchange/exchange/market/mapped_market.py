@@ -1,16 +1,30 @@
-"""A worker's view of the market's cache files. A profile is mapped when it is first used."""
+"""A worker's view of the market's cache files. Each is mapped when it is first used.
 
+The node holds only some profiles. A job that needs others ends with `MissingProfiles`, and the node
+runs it again once it has fetched them. Its earlier steps are then in the result cache.
+"""
+
+import os
 import resource
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import wraps
+from typing import ParamSpec, TypeVar, overload
 
 from cachetools import LRUCache
+from cachetools.func import ttl_cache
 
 from lattice_exchange.exchange.workers.cache_files import load_object
+from lattice_exchange.valuation.market.market import Market, MarketSummary
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
 
-_MAX_MAPPED_PROFILE_COUNT = 4_096
+ParametersT = ParamSpec("ParametersT")
+ResultT = TypeVar("ResultT")
+
+# Every job checks each mapping for damage, twice.
+_MAX_MAPPED_PROFILE_COUNT = 512
+_RELEASE_INTERVAL_SECONDS = 1.0
 
 
 def _compute_mapping_limit() -> int:
@@ -27,10 +41,51 @@ _mapped_blocks: dict[str, ProfileBlock] = {}
 
 @dataclass(frozen=True)
 class MarketPaths:
-    """The path of each seller's profile, by seller ID, and of each block."""
+    """The path of each block, and where each seller's profile is if the node holds it."""
 
     profiles: dict[str, str]
     blocks: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class MissingProfiles:
+    """The result of a job that needs the profiles of `seller_ids`."""
+
+    seller_ids: Sequence[str]
+
+
+class _MissingProfilesError(Exception):
+    """Its arguments are the seller IDs."""
+
+
+def report_missing_profiles(
+    job: Callable[ParametersT, ResultT],
+) -> Callable[ParametersT, ResultT | MissingProfiles]:
+    """Decorate each job that reads the profiles of a `MappedMarket`."""
+
+    @wraps(job)
+    def run_job(*args: ParametersT.args, **kwargs: ParametersT.kwargs) -> ResultT | MissingProfiles:
+        try:
+            return job(*args, **kwargs)
+        except _MissingProfilesError as error:
+            return MissingProfiles(error.args)
+
+    return run_job
+
+
+class MappedMarket(Market):
+    """A market whose arrays all workers share."""
+
+    def __init__(self, summary: MarketSummary, paths: MarketPaths) -> None:
+        for path in _mapped_blocks.keys() - paths.blocks:
+            del _mapped_blocks[path]
+        super().__init__(_LazyProfiles(paths.profiles), summary, _LazyBlocks(paths.blocks))
+        self._paths = paths.profiles
+
+    def require_profiles(self, seller_ids: Iterable[str]) -> None:
+        """End the job unless the node holds all these profiles."""
+        if missing_ids := [key for key in seller_ids if not _is_available(self._paths[key])]:
+            raise _MissingProfilesError(*missing_ids)
 
 
 class _LazyProfiles(Mapping[str, SellerProfile]):
@@ -40,7 +95,13 @@ class _LazyProfiles(Mapping[str, SellerProfile]):
     def __getitem__(self, seller_id: str) -> SellerProfile:
         path = self._paths[seller_id]
         if (profile := _mapped_profiles.get(path)) is None:
-            profile = _mapped_profiles[path] = load_object(path)
+            try:
+                profile = _mapped_profiles[path] = load_object(path)
+            except OSError as error:
+                # A damaged file has been deleted by now, and its error has no number.
+                if isinstance(error, FileNotFoundError) or error.errno is None:
+                    raise _MissingProfilesError(seller_id) from None
+                raise
         return profile
 
     def __contains__(self, seller_id: object) -> bool:
@@ -53,11 +114,33 @@ class _LazyProfiles(Mapping[str, SellerProfile]):
         return len(self._paths)
 
 
-def map_market_files(paths: MarketPaths) -> tuple[Mapping[str, SellerProfile], list[ProfileBlock]]:
-    """Return the profiles and blocks at `paths`, and release the mappings of all others."""
-    for path in set(_mapped_profiles).difference(paths.profiles.values()):
+class _LazyBlocks(Sequence[ProfileBlock]):
+    def __init__(self, paths: Sequence[str]) -> None:
+        self._paths = paths
+
+    @overload
+    def __getitem__(self, index: int) -> ProfileBlock: ...
+
+    @overload
+    def __getitem__(self, index: slice) -> Sequence[ProfileBlock]: ...
+
+    def __getitem__(self, index: int | slice) -> ProfileBlock | Sequence[ProfileBlock]:
+        if isinstance(index, slice):
+            return _LazyBlocks(self._paths[index])
+        if (path := self._paths[index]) not in _mapped_blocks:
+            _mapped_blocks[path] = load_object(path)
+        return _mapped_blocks[path]
+
+    def __len__(self) -> int:
+        return len(self._paths)
+
+
+@ttl_cache(maxsize=1, ttl=_RELEASE_INTERVAL_SECONDS)
+def release_deleted_profiles() -> None:
+    """Unmap the profiles that the node has evicted, whose space is otherwise not freed."""
+    for path in [path for path in _mapped_profiles if not os.path.exists(path)]:
         del _mapped_profiles[path]
-    blocks = {path: _mapped_blocks.get(path) or load_object(path) for path in paths.blocks}
-    _mapped_blocks.clear()
-    _mapped_blocks.update(blocks)
-    return _LazyProfiles(paths.profiles), list(blocks.values())
+
+
+def _is_available(path: str) -> bool:
+    return path in _mapped_profiles or os.path.exists(path)

@@ -1,4 +1,4 @@
-"""The sellers' profiles, built from stored evidence and shared with the workers through files.
+"""Follows the listings and their evidence, and turns them into snapshots for the workers.
 
 The cache may lag behind the ledger. It never decides which commitment is current: a quote compares
 each cached commitment with a fresh read of the catalogue.
@@ -8,29 +8,30 @@ import asyncio
 import hashlib
 import math
 import time
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Sequence, Set
 
 import msgspec
-from cachetools import LRUCache
 
+from lattice_exchange.exchange.background import map_concurrently
 from lattice_exchange.exchange.errors import WorkerCrashError
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import market_jobs
+from lattice_exchange.exchange.market.copy_tests import CopyTester
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.exchange.market.market_snapshots import (
-    MAX_URGENT_CHANGE_COUNT,
-    MarketSnapshot,
-    SnapshotBuilder,
+from lattice_exchange.exchange.market.market_index import IndexBuilder, IndexedProfile, MarketIndex
+from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, build_snapshot
+from lattice_exchange.exchange.market.peer_queries import (
+    EntryRequest,
+    ProfileRequest,
+    decode_request,
 )
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
-from lattice_exchange.exchange.market.profile_cache import (
-    CachedProfile,
-    LazyPrior,
-    Prior,
-    ProfileCache,
-)
+from lattice_exchange.exchange.market.profile_builder import LazyPrior, Prior
+from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
-from lattice_exchange.exchange.workers.cache_files import CacheFile
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -40,7 +41,7 @@ from lattice_exchange.store.batching import CoalescedCall
 _PRIOR_SAMPLE_KEY = "market/prior-sample"
 _PRIOR_REFIT_GROWTH = 1.25
 _MAX_PRIOR_SAMPLE_SIZE = 128
-_MAX_PURCHASED_PROFILE_COUNT = 512
+_MAX_CONCURRENT_PREFETCH_COUNT = 4
 
 
 class _PriorSample(msgspec.Struct, frozen=True):
@@ -56,7 +57,7 @@ class _PriorSample(msgspec.Struct, frozen=True):
 
 
 class MarketCache:
-    """Loads only the profiles whose segments, pilots or prior changed. A reissue changes no file.
+    """Indexes only the sellers whose segments, pilots or prior changed. A reissue changes no file.
 
     Attributes:
         snapshot: The latest version, or None until the first `refresh_snapshot` has finished.
@@ -69,7 +70,8 @@ class MarketCache:
         ledger: Ledger,
         evidence: EvidenceStore,
         schemas: SchemaRegistry,
-        builder: SnapshotBuilder,
+        workers: WorkerPool,
+        directory: CacheDirectory,
         profile_cache: ProfileCache,
         pilot_offers: PilotOffers,
     ) -> None:
@@ -77,30 +79,36 @@ class MarketCache:
         self._ledger = ledger
         self._evidence = evidence
         self._schemas = schemas
-        self._builder = builder
-        self._workers = builder.workers
-        self._directory = builder.directory
+        self._workers = workers
+        self._directory = directory
         self._profile_cache = profile_cache
         self._pilot_offers = pilot_offers
+        self.index_builder = IndexBuilder(store, profile_cache, workers, directory)
+        self.copy_tester = CopyTester(
+            store, profile_cache.builder, profile_cache.peers, workers, directory
+        )
         self._context_file: CacheFile | None = None
         self._context_lock = asyncio.Lock()
         self._prior: LazyPrior | None = None
-        self._profiles: dict[str, CachedProfile] = {}
-        self._purchased_profiles: LRUCache[tuple[object, ...], CachedProfile] = LRUCache(
-            _MAX_PURCHASED_PROFILE_COUNT
-        )
-        self._listings: Mapping[str, Listing] = {}
-        self._are_pilots_withheld: dict[str, bool] = {}  # In each of `_profiles`.
-        self._piloted_segment_count = 0
-        self._source_versions: tuple[int, int, set[str]] | None = None
+        self._index: MarketIndex | None = None
+        # What `_index` was built from.
+        self._withheld_ids: set[str] = set()
+        self._evidence_version = self._piloted_segment_count = 0
         self._retry_at = math.inf
+        # An owner answers with its next index, which must not wait for other owners' copy tests.
+        self._refresh_index = CoalescedCall(self._rebuild_index)
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
+        self._prefetches: KeyedTasks[None] = KeyedTasks("prefetch_profiles")
         self.snapshot: MarketSnapshot | None = None
         self.has_lost_files = False
 
     async def refresh_snapshot(self) -> MarketSnapshot:
         """Return a snapshot with all listings and evidence committed before this call."""
         return await self._shared_rebuild()
+
+    def start_prefetch(self) -> None:
+        """Fit the prior in the background, and load all profiles if the cache can hold them."""
+        self._prefetches.start_task(None, self._prefetch_profiles)
 
     async def get_context_file(self) -> CacheFile:
         """Return the file of the market's context, building it on first use."""
@@ -119,23 +127,23 @@ class MarketCache:
         pilot_ids = () if is_withheld else self._evidence.get_solo_pilot_ids(listing.commitment_id)
         return profile is not None and profile.inputs.solo_pilot_ids == pilot_ids
 
-    def has_withheld_pilots(self, listing: Listing, profile: CachedProfile) -> bool:
+    def has_withheld_pilots(self, listing: Listing, profile: IndexedProfile) -> bool:
         """Return whether `profile` was built with pilots that are no longer on sale."""
         has_pilots = bool(profile.inputs.solo_pilot_ids)
         return has_pilots and self._pilot_offers.are_pilots_withheld(listing)
 
     def has_restored_pilots(self) -> bool:
         """Return whether the snapshot was built without pilots that are on sale again."""
-        if self.snapshot is None or self._source_versions is None:
-            return False
-        listings, (_, _, withheld_ids) = self.snapshot.listings, self._source_versions
-        return not all(self._pilot_offers.are_pilots_withheld(listings[x]) for x in withheld_ids)
+        listings = self._index.catalogue.listings if self._index else {}
+        return not all(
+            self._pilot_offers.are_pilots_withheld(listings[key]) for key in self._withheld_ids
+        )
 
     def get_stalled_seller_ids(self) -> Set[str]:
         """Return a superset of the sellers for which `find_stall_reason` has a reason."""
         return self._evidence.stalled_seller_ids
 
-    def find_stall_reason(self, listing: Listing, profile: CachedProfile) -> str | None:
+    def find_stall_reason(self, listing: Listing, profile: IndexedProfile) -> str | None:
         """Return a reason to omit `listing`, if a stalled audit keeps pilots from `profile`."""
         has_pilots = bool(profile.inputs.solo_pilot_ids)
         return None if has_pilots else self._pilot_offers.find_stall_reason(listing)
@@ -147,63 +155,122 @@ class MarketCache:
 
         The profiles have the prior of `snapshot`. Evidence that cannot be valued has none.
         """
-        profiles = await asyncio.gather(*(self._load_purchased(x, snapshot) for x in sellers))
-        return {profile.inputs.seller_id: profile.file for profile in profiles if profile.file}
+        files = await asyncio.gather(*(self._load_purchased(x, snapshot) for x in sellers))
+        return {x.seller_id: file for x, file in zip(sellers, files, strict=True) if file}
 
     async def answer_peer_query(self, query: bytes) -> bytes | None:
-        """Return the profile that another node asks for, or None."""
-        prior = self._prior
-        return None if prior is None else await self._profile_cache.answer_query(query, prior)
+        """Return the answer to another node's `PeerRequest`, or None."""
+        if (prior := self._prior) is None:
+            return None
+        try:
+            match request := decode_request(query):
+                case ProfileRequest():
+                    return await self._profile_cache.answer_request(request, prior)
+                case EntryRequest():
+                    if request.query.inputs.prior_sample_id != prior.sample_id:
+                        prior = await self._update_prior(await self._ledger.get_catalogue())
+                    return await self.index_builder.answer_request(request, prior)
+            return await self.copy_tester.answer_request(request, self._index, self._refresh_index)
+        except LatticeError:
+            return None
 
     async def close(self) -> None:
         """Cancel the running builds."""
+        await self._prefetches.close()
         await self._shared_rebuild.close()
+        await self._refresh_index.close()
+        await self.copy_tester.close()
+        await self.index_builder.close()
         await self._profile_cache.close()
 
     async def _load_purchased(
         self, seller: SoldEvidence, snapshot: MarketSnapshot
-    ) -> CachedProfile:
-        seller_id, prior = seller.seller_id, snapshot.prior
-        key = (seller.commitment_id, seller.segment_ids, seller.pilot_ids, prior.sample_id)
-        if (cached := self._purchased_profiles.get(key)) and not cached.needs_rebuild():
-            return cached
+    ) -> CacheFile | None:
+        seller_id, prior = seller.seller_id, snapshot.index.prior
         listing = snapshot.listings.get(seller_id) or await self._ledger.get_listing(seller_id)
         if listing is None:
             raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"{seller_id=} was never listed")
-        profile = await self._profile_cache.load_profile(
+        query = await self._profile_cache.builder.create_query(
             msgspec.structs.replace(listing, commitment_id=seller.commitment_id),
-            LazyPrior(prior.sample_id, lambda: asyncio.sleep(0, prior)),
-            is_urgent=True,
+            prior.sample_id,
             segment_ids=seller.segment_ids,
             pilot_ids=seller.pilot_ids,
         )
-        if math.isfinite(profile.retry_at):
-            raise WorkerCrashError(f"workers exited while building the profile of {seller_id=}")
-        self._purchased_profiles[key] = profile
-        return profile
+        try:
+            return await self._profile_cache.load_file(query, prior, is_urgent=True)
+        except LatticeError as error:
+            if error.code is ErrorCode.UNAVAILABLE or isinstance(error, WorkerCrashError):
+                raise
+            return None
+
+    async def _prefetch_profiles(self) -> None:
+        """A market that fits then costs no quote a fetch, whichever owners are lost."""
+
+        async def load_profile(seller_id: str) -> None:
+            if self.snapshot and (x := self.snapshot.profiles.get(seller_id)) and x.is_valid:
+                await self.snapshot.load_profile_file(seller_id, is_urgent=False)
+
+        prefetched, cache = None, self._profile_cache
+        while (snapshot := self.snapshot) and snapshot is not prefetched:
+            prefetched = snapshot
+            await snapshot.index.prior.get_prior()
+            if sum(x.size_bytes for x in snapshot.profiles.values()) <= cache.capacity_bytes:
+                cached_ids = cache.list_profile_ids()
+                ids = [
+                    key for key, x in snapshot.profiles.items() if x.profile_id not in cached_ids
+                ]
+                await map_concurrently(load_profile, ids, _MAX_CONCURRENT_PREFETCH_COUNT)
 
     async def _rebuild_snapshot(self) -> MarketSnapshot:
+        previous, cache = self.snapshot, self._profile_cache
+        self.has_lost_files = previous is not None and not previous.has_all_files()
+        index = await self._refresh_index()
+        if previous is not None and previous.index is index and not self.has_lost_files:
+            return previous
+        copies = await self.copy_tester.list_copies(index)
+        snapshot = self.snapshot = await build_snapshot(
+            previous, index, copies, await self.get_context_file(), cache, self._directory
+        )
+        self.has_lost_files = False
+        if previous is None or previous.profiles is not index.profiles:
+            old_ids = (
+                {x.profile_id for x in previous.profiles.values()}
+                if previous
+                else cache.list_profile_ids()
+            )
+            cache.discard_profiles(old_ids - {x.profile_id for x in index.profiles.values()})
+        cache.peers.announce_cache()
+        return snapshot
+
+    async def _rebuild_index(self) -> MarketIndex:
         catalogue = await self._ledger.get_catalogue()
         evidence_version = await self._evidence.refresh_index()
+        piloted_ids = self._evidence.piloted_segment_ids[self._piloted_segment_count :]
         withheld = filter(self._pilot_offers.are_pilots_withheld, catalogue.listings.values())
-        withheld_ids = {listing.seller_id for listing in withheld}
-        versions = (catalogue.version, evidence_version, withheld_ids)
-        is_outdated = versions != self._source_versions or self._retry_at <= time.monotonic()
-        self.has_lost_files = self.snapshot is not None and not (
-            self.snapshot.has_all_files() and self.snapshot.prior.has_all_files()
-        )
-        if self.snapshot is None or is_outdated or self.has_lost_files:
-            prior = await self._update_prior(catalogue)
-            await self._update_profiles(catalogue.listings, prior, withheld_ids)
-            snapshot = await self._builder.build_snapshot(
-                self.snapshot, await prior.get_prior(), dict(self._profiles)
+        withheld_ids, previous = {listing.seller_id for listing in withheld}, self._index
+        if (
+            previous is not None
+            and previous.catalogue.version == catalogue.version
+            and (evidence_version, withheld_ids) == (self._evidence_version, self._withheld_ids)
+            and self._retry_at > time.monotonic()
+            and not previous.list_lost_ids()
+        ):
+            return previous
+        prior = await self._update_prior(catalogue)
+        queries = {
+            listing.seller_id: await self._profile_cache.builder.create_query(
+                listing,
+                prior.sample_id,
+                pilot_ids=() if listing.seller_id in withheld_ids else None,
             )
-            self.snapshot = snapshot.replace_listings(catalogue.listings)
-            self._source_versions, self.has_lost_files = versions, False
-            self._retry_at = min((p.retry_at for p in self._profiles.values()), default=math.inf)
-            self._profile_cache.delete_unused_files()
-            self._profile_cache.peers.announce_cache()
-        return self.snapshot
+            for listing in self._list_outdated(catalogue, prior, set(piloted_ids), withheld_ids)
+        }
+        index = await self.index_builder.update_index(previous, catalogue, prior, queries)
+        self._index, self._withheld_ids = index, withheld_ids
+        self._evidence_version = evidence_version
+        self._piloted_segment_count += len(piloted_ids)
+        self._retry_at = min((x.retry_at for x in index.profiles.values()), default=math.inf)
+        return index
 
     async def _update_prior(self, catalogue: Catalogue) -> LazyPrior:
         commitment_ids = (await self._select_prior_sample(catalogue)).commitment_ids
@@ -225,60 +292,26 @@ class MarketCache:
                         self._directory.allocate_file("prior"),
                     )
                     await self._workers.run_job(market_jobs.write_prior, context, sketches, file)
-                    prior = Prior(sample_id, context, file)
+                    prior = Prior(context, file)
                 return prior
 
         return LazyPrior(sample_id, get_prior)
 
-    async def _update_profiles(
-        self, listings: Mapping[str, Listing], prior: LazyPrior, withheld_ids: set[str]
-    ) -> None:
-        """Keep each profile as it is built, so that a store outage loses no finished work."""
-
-        async def update_profile(listing: Listing, is_urgent: bool) -> None:
-            pilot_ids = () if listing.seller_id in withheld_ids else None
-            profile = await self._profile_cache.load_profile(
-                listing, prior, is_urgent=is_urgent, pilot_ids=pilot_ids
-            )
-            self._are_pilots_withheld[listing.seller_id] = listing.seller_id in withheld_ids
-            self._remove_profile(listing.seller_id)
-            self._profiles[listing.seller_id] = profile
-            if profile.file:
-                profile.file.set_retained(True)
-
-        for seller_id in self._profiles.keys() - listings.keys():
-            self._remove_profile(seller_id)
-        piloted_ids = self._evidence.piloted_segment_ids[self._piloted_segment_count :]
-        outdated = self._list_outdated(listings, prior, set(piloted_ids), withheld_ids)
-        is_urgent = len(outdated) <= MAX_URGENT_CHANGE_COUNT
-        updates = [update_profile(listing, is_urgent) for listing in outdated]
-        for outcome in await asyncio.gather(*updates, return_exceptions=True):
-            if outcome is not None:
-                raise outcome
-        self._listings = listings
-        self._piloted_segment_count += len(piloted_ids)
-
     def _list_outdated(
-        self,
-        listings: Mapping[str, Listing],
-        prior: LazyPrior,
-        piloted_ids: set[str],
-        withheld_ids: set[str],
+        self, catalogue: Catalogue, prior: LazyPrior, piloted_ids: set[str], withheld_ids: set[str]
     ) -> list[Listing]:
-        get_segment_ids = self._evidence.get_segment_ids
+        if (index := self._index) is None or index.prior.sample_id != prior.sample_id:
+            return list(catalogue.listings.values())
+        get_segment_ids, now = self._evidence.get_segment_ids, time.monotonic()
+        toggled_ids = withheld_ids ^ self._withheld_ids
         return [
             listing
-            for seller_id, listing in listings.items()
-            if self._listings.get(seller_id) is not listing
-            or (cached := self._profiles[seller_id]).needs_rebuild()
-            or cached.inputs.prior_sample_id != prior.sample_id
-            or self._are_pilots_withheld[seller_id] != (seller_id in withheld_ids)
+            for seller_id, listing in catalogue.listings.items()
+            if index.catalogue.listings.get(seller_id) is not listing
+            or index.profiles[seller_id].retry_at <= now
+            or seller_id in toggled_ids
             or (piloted_ids and not piloted_ids.isdisjoint(get_segment_ids(listing.commitment_id)))
         ]
-
-    def _remove_profile(self, seller_id: str) -> None:
-        if (profile := self._profiles.pop(seller_id, None)) and profile.file:
-            profile.file.set_retained(False)
 
     async def _select_prior_sample(self, catalogue: Catalogue) -> _PriorSample:
         """Return the stored sample, without ended segments, or a larger one after growth."""

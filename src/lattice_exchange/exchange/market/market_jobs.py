@@ -1,7 +1,8 @@
 """The worker jobs that build the market's cache files."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from functools import partial
+from typing import NamedTuple
 
 from lattice_exchange.audit.release import (
     ListingSketch,
@@ -11,17 +12,22 @@ from lattice_exchange.audit.release import (
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
-from lattice_exchange.exchange.market.mapped_market import MarketPaths, map_market_files
+from lattice_exchange.exchange.market.index_entries import IndexEntry
 from lattice_exchange.exchange.market.worker_state import load_shared_object
 from lattice_exchange.exchange.workers.cache_files import (
     FilePath,
-    is_file_intact,
     load_object,
+    read_object,
     save_object,
 )
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.seller_messages import derive_table_id
-from lattice_exchange.valuation.market.market import CopyPairs, summarize_market, update_copy_pairs
+from lattice_exchange.valuation.market.market import (
+    Copy,
+    SellerPair,
+    find_copy,
+    list_candidate_pairs,
+)
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
@@ -30,6 +36,22 @@ from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.statistics.segments import add_sketches, find_copied_segments
 from lattice_exchange.valuation.types import ReleasedSketch
+
+
+class ProfileSources(NamedTuple):
+    """One seller's stored evidence, and the files that its profile is built with.
+
+    Attributes:
+        content_id: Becomes the profile's `commitment_id`, so that the file outlives a reissue.
+    """
+
+    context_file: FilePath
+    prior_file: FilePath
+    seller_id: str
+    content_id: str
+    listing_sequence: int
+    sketch: ListingSketch
+    solo_pilots: Sequence[PilotResult]
 
 
 def write_context(schema: Schema, reference: Dataset, output_file: FilePath) -> None:
@@ -54,65 +76,67 @@ def find_copies(context_file: FilePath, sketches: Sequence[Sketch]) -> list[int]
     return find_copied_segments(released, context.reference_moments)
 
 
-def write_profile(
-    context_file: FilePath,
-    prior_file: FilePath,
-    seller_id: str,
-    content_id: str,
-    listing_sequence: int,
-    sketch: ListingSketch,
-    solo_pilots: Sequence[PilotResult],
-    output_file: FilePath,
-) -> tuple[int, ...]:
-    """Build one seller's profile from its stored evidence, and return its class indices.
+def write_profile(sources: ProfileSources, output_file: FilePath) -> IndexEntry:
+    """Build one seller's profile from its stored evidence, and call `save_profile`."""
+    return save_profile(_build_profile(sources), output_file)
 
-    Its `commitment_id` is `content_id`, so that the file outlives a reissue.
-    """
-    context = load_shared_object(context_file)
+
+def save_profile(profile: SellerProfile, output_file: FilePath) -> IndexEntry:
+    """Save what valuations read of `profile`, and return its entry in the index."""
+    save_object(profile.remove_copy_evidence(), output_file)
+    return IndexEntry.from_profile(profile, output_file)
+
+
+def write_whole_profile(sources: ProfileSources, output_file: FilePath) -> None:
+    """Save one seller's profile for `confirm_copies`."""
+    save_object(_build_profile(sources), output_file)
+
+
+def write_block(
+    block_files: Sequence[FilePath],
+    kept_ids: Set[str],
+    entries: Sequence[IndexEntry],
+    output_file: FilePath,
+) -> None:
+    """Stack the entries of `kept_ids` in `block_files`, and `entries`, into one block."""
+    parts = [*_select_sellers(block_files, kept_ids), *(x.decode_block() for x in entries)]
+    save_object(ProfileBlock.concatenate_blocks(parts), output_file)
+
+
+def screen_copies(
+    tested_files: Sequence[FilePath], tested_ids: Set[str], block_files: Sequence[FilePath]
+) -> set[SellerPair]:
+    """Return the candidate pairs of `tested_ids`, in `tested_files`, and those in `block_files`."""
+    tested = ProfileBlock.concatenate_blocks(_select_sellers(tested_files, tested_ids))
+    return list_candidate_pairs(tested, map(load_object, block_files))
+
+
+def confirm_copies(pairs: Sequence[SellerPair], files: Mapping[str, FilePath]) -> list[Copy]:
+    """Return the copies among `pairs`, given each seller's file from `write_whole_profile`."""
+    profiles = {seller_id: read_object(file) for seller_id, file in files.items()}
+    return list(filter(None, (find_copy(profiles[x], profiles[y]) for x, y in pairs)))
+
+
+def _build_profile(sources: ProfileSources) -> SellerProfile:
+    context, sketch = load_shared_object(sources.context_file), sources.sketch
     segments = build_segment_sketches(sketch, context.class_count)
     build_profile = partial(
         build_seller_profile,
         context,
-        load_shared_object(prior_file),
-        seller_id=seller_id,
-        commitment_id=content_id,
-        listing_sequence=listing_sequence,
+        load_shared_object(sources.prior_file),
+        seller_id=sources.seller_id,
+        commitment_id=sources.content_id,
+        listing_sequence=sources.listing_sequence,
         sketch=build_released_sketch(sketch, context.class_count),
-        pilots=solo_pilots,
+        pilots=sources.solo_pilots,
         segments=list(zip(sketch.segment_sequences, segments, strict=False)),
-        pilot_sketches=_build_pilot_sketches(sketch, segments, solo_pilots),
+        pilot_sketches=_build_pilot_sketches(sketch, segments, sources.solo_pilots),
     )
-    profile = build_profile_with_counts(build_profile, sketch.stored_counts)
-    save_object(profile, output_file)
-    return _get_class_indices(profile)
+    return build_profile_with_counts(build_profile, sketch.stored_counts)
 
 
-def verify_profile(file: FilePath) -> tuple[int, ...] | None:
-    """Return the class indices of a profile from an earlier run, or None if `file` is damaged."""
-    return _get_class_indices(load_object(file)) if is_file_intact(file) else None
-
-
-def write_block(profile_files: Sequence[FilePath], output_file: FilePath) -> None:
-    """Stack the profiles into one block."""
-    save_object(ProfileBlock.from_profiles(list(map(load_object, profile_files))), output_file)
-
-
-def find_market_copies(paths: MarketPaths, changed_ids: Set[str]) -> CopyPairs:
-    """Return the pairs of copies in the blocks of `paths` that include one of `changed_ids`."""
-    return update_copy_pairs(frozenset(), changed_ids, *map_market_files(paths))
-
-
-def write_market(
-    paths: MarketPaths,
-    previous_pairs: CopyPairs,
-    changed_ids: Set[str],
-    output_file: FilePath,
-) -> CopyPairs:
-    """Summarize the market, and return its pairs of copies. See `update_copy_pairs`."""
-    profiles, blocks = map_market_files(paths)
-    copy_pairs = update_copy_pairs(previous_pairs, changed_ids, profiles, blocks)
-    save_object((summarize_market(profiles, blocks, copy_pairs), paths), output_file)
-    return copy_pairs
+def _select_sellers(block_files: Sequence[FilePath], seller_ids: Set[str]) -> list[ProfileBlock]:
+    return [load_object(file).select_sellers(seller_ids) for file in block_files]
 
 
 def _build_pilot_sketches(
@@ -127,7 +151,3 @@ def _build_pilot_sketches(
         for table_id in pilot.commitment_ids
         if table_id in counts and any(x.counts.any() for x in segments[: counts[table_id]])
     }
-
-
-def _get_class_indices(profile: SellerProfile) -> tuple[int, ...]:
-    return tuple(profile.moments.counts.nonzero()[0].tolist())

@@ -1,30 +1,26 @@
-"""Immutable versions of the market's cache files, each derived from the one before."""
+"""The immutable versions of the market that valuations run on."""
 
 import asyncio
 import os
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
 
-from lattice_exchange.exchange.market import market_jobs
-from lattice_exchange.exchange.market.mapped_market import MarketPaths
-from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior
+from lattice_exchange.exchange.background import gather_or_cancel
+from lattice_exchange.exchange.market.mapped_market import MarketPaths, MissingProfiles
+from lattice_exchange.exchange.market.market_index import CachedBlock, IndexedProfile, MarketIndex
+from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.worker_state import MarketFiles
-from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
-from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
 from lattice_exchange.ledger.types import Listing
-from lattice_exchange.valuation.market.market import CopyPairs
-from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE, split_into_blocks
+from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.market.market import Copy, MarketSummary, summarize_market
 
-# A change of so few profiles takes tens of milliseconds, and a quote may be waiting for it.
-MAX_URGENT_CHANGE_COUNT = 4
+ResultT = TypeVar("ResultT")
 
-_BLOCKS_PER_COPY_TEST = 2
-
-
-@dataclass(frozen=True)
-class _CachedBlock:
-    seller_ids: Sequence[str]
-    file: CacheFile
+# A job is refused if it reports this often that profiles are missing which were loaded for it.
+_MAX_LOSS_COUNT = 3
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,113 +28,102 @@ class MarketSnapshot:
     """One version of the market. Its files exist for as long as it is referenced.
 
     Attributes:
-        version: Exceeds that of the previous snapshot if any of `profiles` has changed.
-        listings: The listing that each of `profiles` is the evidence of.
+        version: Exceeds that of the previous snapshot.
     """
 
     version: int
+    index: MarketIndex
+    summary: MarketSummary
     files: MarketFiles
-    profiles: Mapping[str, CachedProfile]
-    prior: Prior
-    blocks: Sequence[_CachedBlock]
-    copy_pairs: CopyPairs
-    listings: Mapping[str, Listing] = field(default_factory=dict)
+    profile_cache: ProfileCache
 
-    def replace_listings(self, listings: Mapping[str, Listing]) -> "MarketSnapshot":
-        """Return the next version, with the same files."""
-        return replace(self, version=self.version + 1, listings=listings)
+    @property
+    def profiles(self) -> Mapping[str, IndexedProfile]:
+        """Those of `index`, by seller ID."""
+        return self.index.profiles
+
+    @property
+    def listings(self) -> Mapping[str, Listing]:
+        """The listing that each of `profiles` is the evidence of."""
+        return self.index.catalogue.listings
+
+    @property
+    def blocks(self) -> Sequence[CachedBlock]:
+        """Those of `index`, in the order of `Market.blocks`."""
+        return self.index.blocks
 
     def has_all_files(self) -> bool:
-        """Return False if a file of the sellers was deleted, for example because it was damaged."""
-        files = [self.files.market, *(block.file for block in self.blocks)]
-        files += [profile.file for profile in self.profiles.values() if profile.file]
+        """Return False if a file was deleted, for example because it was damaged."""
+        files = [self.files.context, self.files.market, *(block.file for block in self.blocks)]
         return all(map(os.path.exists, files))
 
-    def find_profile(self, listing: Listing) -> CachedProfile | None:
+    def find_profile(self, listing: Listing) -> IndexedProfile | None:
         """Return the profile of the commitment of `listing`, or None if it has another one."""
         cached = self.listings.get(listing.seller_id)
         is_same = cached is not None and cached.commitment_id == listing.commitment_id
         return self.profiles[listing.seller_id] if is_same else None
 
+    async def load_profile_file(self, seller_id: str, *, is_urgent: bool = True) -> CacheFile:
+        """Return the file of a valid profile. It is not evicted while it is referenced."""
+        query = self.profiles[seller_id].query
+        return await self.profile_cache.load_file(query, self.index.prior, is_urgent=is_urgent)
 
-@dataclass(frozen=True)
-class SnapshotBuilder:
-    """Rebuilds only the blocks of changed profiles, and tests only those profiles for copies."""
-
-    workers: WorkerPool
-    directory: CacheDirectory
-
-    async def build_snapshot(
+    async def run_with_profiles(
         self,
-        previous: MarketSnapshot | None,
-        prior: Prior,
-        profiles: Mapping[str, CachedProfile],
-    ) -> MarketSnapshot:
-        """Return the snapshot of `profiles`. `previous` saves work and does not affect results."""
-        old_profiles = previous.profiles if previous else {}
-        changed_ids = {key for key, item in profiles.items() if old_profiles.get(key) is not item}
-        changed_ids |= old_profiles.keys() - profiles.keys()
-        if previous and not changed_ids and previous.prior == prior and previous.has_all_files():
-            return previous
-        files = {seller_id: item.file for seller_id, item in profiles.items() if item.file}
-        is_urgent = len(changed_ids) <= MAX_URGENT_CHANGE_COUNT
-        run_job = self.workers.run_urgent if is_urgent else self.workers.run_job
-        old_blocks = previous.blocks if previous else ()
-        kept_blocks, new_blocks = self._plan_blocks(old_blocks, files, changed_ids)
-        await asyncio.gather(
-            *(
-                run_job(
-                    market_jobs.write_block, [files[key] for key in block.seller_ids], block.file
-                )
-                for block in new_blocks
-            )
-        )
-        blocks = [*kept_blocks, *new_blocks]
-        market_file = self.directory.allocate_file("market")
+        seller_ids: Collection[str],
+        run_job: Callable[[], Awaitable[ResultT | MissingProfiles]],
+    ) -> ResultT:
+        """Run a job on `files` until it misses no profile.
+
+        Args:
+            seller_ids: Those that the job values. If they fit in one mix, they are loaded first.
+        """
+        files: dict[str, CacheFile] = {}
+        missing_ids, loss_count = seller_ids if len(seller_ids) <= MAX_MIX_SIZE else (), 0
+        while loss_count < _MAX_LOSS_COUNT:
+            for seller_id in missing_ids:
+                if file := self.profile_cache.find_file(self.profiles[seller_id].profile_id):
+                    files[seller_id] = file
+                else:
+                    files.pop(seller_id, None)
+            if absent_ids := [seller_id for seller_id in missing_ids if seller_id not in files]:
+                loaded = await gather_or_cancel(map(self.load_profile_file, absent_ids))
+                files.update(zip(absent_ids, loaded, strict=True))
+            if not isinstance(result := await run_job(), MissingProfiles):
+                return result
+            missing_ids = result.seller_ids
+            loss_count += files.keys() >= set(missing_ids)
+        raise LatticeError(ErrorCode.UNAVAILABLE, "the node's disk does not keep cached profiles")
+
+
+async def build_snapshot(
+    previous: MarketSnapshot | None,
+    index: MarketIndex,
+    copies: Iterable[Copy],
+    context_file: CacheFile,
+    profile_cache: ProfileCache,
+    directory: CacheDirectory,
+) -> MarketSnapshot:
+    """Return the snapshot after `previous`. It shares its files if only listings have changed."""
+    valid = {key: profile for key, profile in index.profiles.items() if profile.is_valid}
+    summary = summarize_market(
+        copies,
+        {seller_id: profile.inputs.listing_sequence for seller_id, profile in valid.items()},
+        frozenset(seller_id for seller_id, profile in valid.items() if profile.is_reference_copy),
+    )
+    if (
+        previous is not None
+        and previous.profiles is index.profiles
+        and previous.summary == summary
+        and previous.has_all_files()
+    ):
+        files = previous.files
+    else:
         paths = MarketPaths(
-            {seller_id: os.fspath(file) for seller_id, file in files.items()},
-            tuple(os.fspath(block.file) for block in blocks),
+            {key: profile_cache.get_path(profile.profile_id) for key, profile in valid.items()},
+            tuple(os.fspath(block.file) for block in index.blocks),
         )
-        if previous is None:
-            known_pairs, changed_ids = await self._find_all_copies(paths, blocks), set()
-        else:
-            known_pairs = previous.copy_pairs
-        copy_pairs = await run_job(
-            market_jobs.write_market, paths, known_pairs, changed_ids, market_file
-        )
-        market_files = MarketFiles(prior.context_file, market_file)
-        version = previous.version + 1 if previous else 0
-        return MarketSnapshot(version, market_files, profiles, prior, blocks, copy_pairs)
-
-    async def _find_all_copies(
-        self, paths: MarketPaths, blocks: Sequence[_CachedBlock]
-    ) -> CopyPairs:
-        """Test groups of blocks in parallel, each against itself and the blocks before it."""
-
-        async def test_group(start: int) -> CopyPairs:
-            end = start + _BLOCKS_PER_COPY_TEST
-            return await self.workers.run_job(
-                market_jobs.find_market_copies,
-                replace(paths, blocks=paths.blocks[:end]),
-                {seller_id for block in blocks[start:end] for seller_id in block.seller_ids},
-            )
-
-        starts = range(0, len(blocks), _BLOCKS_PER_COPY_TEST)
-        return frozenset().union(*await asyncio.gather(*map(test_group, starts)))
-
-    def _plan_blocks(
-        self, blocks: Sequence[_CachedBlock], files: Mapping[str, CacheFile], changed_ids: set[str]
-    ) -> tuple[Sequence[_CachedBlock], Sequence[_CachedBlock]]:
-        """Keep the full blocks without a changed seller, and put the other sellers in new ones."""
-        kept_blocks = [
-            block
-            for block in blocks
-            if len(block.seller_ids) == BLOCK_SIZE
-            and changed_ids.isdisjoint(block.seller_ids)
-            and block.file.exists()
-        ]
-        other_ids = sorted(set(files).difference(*(block.seller_ids for block in kept_blocks)))
-        return kept_blocks, [
-            _CachedBlock(seller_ids, self.directory.allocate_file("block"))
-            for seller_ids in split_into_blocks(other_ids)
-        ]
+        files = MarketFiles(context_file, directory.allocate_file("market"))
+        await asyncio.to_thread(save_object, (summary, paths), files.market)
+    version = previous.version + 1 if previous else 0
+    return MarketSnapshot(version, index, summary, files, profile_cache)

@@ -1,273 +1,176 @@
-"""Each seller's profile as a file, named by a hash of the evidence that determines it.
+"""The recently used profiles of a node, as files that are named by their inputs.
 
-A node takes the file from its previous run or from the peer that owns the seller. It builds the
-file only if it is that owner, or if neither has an intact copy.
+A node fetches a missing profile from the seller's owner. It builds the file only if it is that
+owner, or if the owner does not provide an intact copy in time. The files outlive the process.
 """
 
 import asyncio
-import hashlib
-import math
-import time
-from collections.abc import Awaitable, Callable
+import os
+import uuid
+from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple, Protocol
 from weakref import WeakValueDictionary
 
-import msgspec
-import structlog
-from cachetools import TTLCache
+from cachetools import LRUCache
 
-from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import market_jobs
-from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.index_entries import IndexEntry
+from lattice_exchange.exchange.market.peer_queries import Peers, ProfileRequest, ask_owner
+from lattice_exchange.exchange.market.profile_builder import LazyPrior, ProfileBuilder, ProfileQuery
+from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.cache_files import (
     CacheFile,
-    PersistentCacheDirectory,
+    compute_code_fingerprint,
     is_content_intact,
     read_verified_content,
 )
-from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.ledger.types import Listing
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-_CRASH_RETRY_DELAY_SECONDS = 60.0
-_MAX_CONCURRENT_COPY_COUNT = 32
-# A quote may be waiting for an urgent profile.
-_URGENT_FETCH_TIMEOUT_SECONDS = 1.0
-_FETCH_TIMEOUT_SECONDS = 10.0
-# How long a profile that was built for a peer is kept for the others, and for this node's snapshot.
-_SHARING_SECONDS = 30.0
-
-_logger = structlog.get_logger()
+# With more, the last ones would time out behind the first, and be built instead.
+_MAX_CONCURRENT_FETCH_COUNT = 32
 
 
-class Peers(Protocol):
-    """The other nodes' caches."""
+class _RetainedFiles(LRUCache[str, CacheFile]):
+    """An evicted file is deleted once no job references it."""
 
-    def announce_cache(self) -> None: ...
-
-    async def fetch_content(
-        self, key: str, query: bytes, timeout_seconds: float
-    ) -> bytes | None: ...
-
-
-class Prior(NamedTuple):
-    """The files that a profile is built with. `sample_id` identifies the prior's commitments."""
-
-    sample_id: str
-    context_file: CacheFile
-    file: CacheFile
-
-    def has_all_files(self) -> bool:
-        """Return False if a file was deleted."""
-        return self.context_file.exists() and self.file.exists()
-
-
-class LazyPrior(NamedTuple):
-    """A prior that is fitted only if a profile has to be built."""
-
-    sample_id: str
-    get_prior: Callable[[], Awaitable[Prior]]
-
-
-class ProfileInputs(NamedTuple):
-    """Everything that determines a seller's profile.
-
-    Attributes:
-        content_id: A hash of the segment versions that a commitment lists. A reissue keeps it.
-        pilot_results_id: A hash of the results of `solo_pilot_ids`.
-    """
-
-    seller_id: str
-    content_id: str
-    solo_pilot_ids: tuple[str, ...]
-    listing_sequence: int
-    prior_sample_id: str
-    pilot_results_id: str = ""
-
-
-class _ProfileQuery(NamedTuple):
-    """`commitment_id` is any commitment whose `segment_ids` have the `content_id` of `inputs`."""
-
-    inputs: ProfileInputs
-    commitment_id: str
-    is_urgent: bool
-    segment_ids: tuple[str, ...] | None = None
-
-
-class _ProfileCopy(NamedTuple):
-    class_indices: tuple[int, ...]
-    content: memoryview
-
-
-@dataclass(frozen=True, eq=False)
-class CachedProfile:
-    """One seller's profile.
-
-    Attributes:
-        file: None if the seller's evidence cannot be valued.
-        retry_at: Monotonic time after which a failed build is tried again.
-    """
-
-    inputs: ProfileInputs
-    file: CacheFile | None
-    class_indices: tuple[int, ...]
-    retry_at: float = math.inf
-
-    def needs_rebuild(self) -> bool:
-        """Return whether the file is lost, or a failed build is due again."""
-        return not self.file.exists() if self.file else self.retry_at <= time.monotonic()
+    def __delitem__(self, profile_id: str) -> None:
+        self[profile_id].set_retained(False)
+        super().__delitem__(profile_id)
 
 
 class ProfileCache:
-    """Loads profiles for this node's snapshots, and serves them to its `peers`."""
+    """Holds at most `capacity_bytes` of profiles, besides those of running jobs."""
 
     def __init__(
-        self, evidence: EvidenceStore, workers: WorkerPool, peers: Peers, directory: Path
-    ) -> None:
-        self._evidence = evidence
-        self._workers = workers
-        self.peers = peers
-        self._directory = PersistentCacheDirectory(directory)
-        self._build_slots = asyncio.Semaphore(2 * workers.worker_count)
-        self._copy_slots = asyncio.Semaphore(_MAX_CONCURRENT_COPY_COUNT)
-        self._builds: KeyedTasks[CachedProfile] = KeyedTasks("profile build")
-        self._loaded: WeakValueDictionary[ProfileInputs, CachedProfile] = WeakValueDictionary()
-        self._shared: TTLCache[ProfileInputs, CachedProfile] = TTLCache(math.inf, _SHARING_SECONDS)
-
-    async def load_profile(
         self,
-        listing: Listing,
-        prior: LazyPrior,
-        *,
-        is_urgent: bool,
-        segment_ids: tuple[str, ...] | None = None,
-        pilot_ids: tuple[str, ...] | None = None,
-    ) -> CachedProfile:
-        """Return the profile of `listing`. It is the same object while its inputs are the same.
+        builder: ProfileBuilder,
+        peers: Peers,
+        directory: Path,
+        capacity_bytes: int,
+        metrics: NodeMetrics,
+    ) -> None:
+        self.builder = builder
+        self.peers = peers
+        self.capacity_bytes = capacity_bytes
+        self._metrics = metrics
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._directory = directory.resolve()
+        self._retained = _RetainedFiles(capacity_bytes, os.path.getsize)
+        # A path has one `CacheFile` at a time, or an old one would delete a newer one's file.
+        self._referenced: WeakValueDictionary[str, CacheFile] = WeakValueDictionary()
+        self._fetch_slots = asyncio.Semaphore(_MAX_CONCURRENT_FETCH_COUNT)
+        self._loads: KeyedTasks[CacheFile] = KeyedTasks("load_profile")
+        self._builds: KeyedTasks[tuple[CacheFile, IndexEntry]] = KeyedTasks("build_profile")
+        metrics.profile_cache_bytes.set_function(lambda: self._retained.currsize)
+        for name in os.listdir(self._directory):
+            file = self._get_file(name)
+            if name.startswith(compute_code_fingerprint()):
+                self._retain_file(name, file)
 
-        `segment_ids` and `pilot_ids` select a part of the evidence. None selects all.
-        """
-        commitment = await self._evidence.select_segments(listing.commitment_id, segment_ids)
-        if pilot_ids is None:
-            pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
-        inputs = ProfileInputs(
-            listing.seller_id,
-            _hash_value(msgspec.structs.replace(commitment, commitment_id="")),
-            pilot_ids,
-            self._evidence.compute_enrollment_sequence(listing.commitment_id),
-            prior.sample_id,
-            _hash_value(list(map(self._evidence.get_pilot_entry, pilot_ids))),
-        )
-        query = _ProfileQuery(inputs, listing.commitment_id, is_urgent, segment_ids)
-        return (
-            self._find_loaded(inputs)
-            or await self._find_copy(query)
-            or await self._build_once(query, prior)
+    def get_path(self, profile_id: str) -> str:
+        """Return where the profile is while this node holds it."""
+        return f"{self._directory}/{profile_id}"
+
+    def list_profile_ids(self) -> set[str]:
+        """Return the profiles within the capacity."""
+        return set(self._retained)
+
+    def find_file(self, profile_id: str) -> CacheFile | None:
+        """Return the profile if this node holds it. A worker verifies it when it maps it."""
+        file = self._retained.get(profile_id) or self._referenced.get(profile_id)
+        return file if file and file.exists() else None
+
+    async def load_file(
+        self, query: ProfileQuery, prior: LazyPrior, *, is_urgent: bool
+    ) -> CacheFile:
+        """Return the profile's file, which exists for as long as it is referenced."""
+        profile_id = query.inputs.compute_profile_id()
+        return self.find_file(profile_id) or await asyncio.shield(
+            self._loads.start_task(
+                (profile_id, is_urgent), self._load_missing, ProfileRequest(query, is_urgent), prior
+            )
         )
 
-    async def answer_query(self, encoded_query: bytes, prior: LazyPrior) -> bytes | None:
-        """Return the file that a peer's `load_profile` asks for, or None if this node cannot."""
-        query = msgspec.msgpack.decode(encoded_query, type=_ProfileQuery)
-        if query.inputs.prior_sample_id != prior.sample_id:
-            return None
-        profile = self._shared[query.inputs] = await self._build_once(query, prior)
-        if profile.file is not None:
-            with suppress(OSError):
-                content = await asyncio.to_thread(read_verified_content, profile.file)
-                return msgspec.msgpack.encode(
-                    _ProfileCopy(profile.class_indices, memoryview(content))
-                )
+    async def build_profile(
+        self, query: ProfileQuery, prior: LazyPrior, *, is_urgent: bool
+    ) -> tuple[CacheFile, IndexEntry]:
+        """Build the profile on this node. Concurrent calls share one job."""
+
+        async def run_build() -> tuple[CacheFile, IndexEntry]:
+            written = self._allocate_temporary_file()
+            entry = await self.builder.run_build(
+                market_jobs.write_profile, query, prior, written, is_urgent=is_urgent
+            )
+            return self._add_file(profile_id, written, "build"), entry
+
+        profile_id = query.inputs.compute_profile_id()
+        return await asyncio.shield(self._builds.start_task((profile_id, is_urgent), run_build))
+
+    async def answer_request(self, request: ProfileRequest, prior: LazyPrior) -> bytes | None:
+        """Return the content of the profile that a peer asks for, or None if this node cannot."""
+        inputs = request.query.inputs
+        file = self.find_file(inputs.compute_profile_id())
+        if not (file or request.is_cached_only) and inputs.prior_sample_id == prior.sample_id:
+            file = await self._load_as_owner(request, prior)
+        with suppress(OSError):
+            return await asyncio.to_thread(read_verified_content, file) if file else None
         return None
 
-    def delete_unused_files(self) -> None:
-        """Delete the files of earlier runs, and those built for peers, that no snapshot uses."""
-        self._directory.delete_unclaimed_files()
-        self._shared.expire()
+    def discard_profiles(self, profile_ids: Iterable[str]) -> None:
+        """Evict profiles that no listing has any more."""
+        for profile_id in profile_ids:
+            self._retained.pop(profile_id, None)
 
     async def close(self) -> None:
-        """Cancel the running builds."""
+        """Cancel the running fetches and builds."""
+        await self._loads.close()
         await self._builds.close()
 
-    def _find_loaded(self, inputs: ProfileInputs) -> CachedProfile | None:
-        profile = self._loaded.get(inputs)
-        return profile if profile and not profile.needs_rebuild() else None
+    async def _load_missing(self, request: ProfileRequest, prior: LazyPrior) -> CacheFile:
+        async with self._fetch_slots:
+            file = await self._fetch_file(request)
+        return file or await self._load_as_owner(request, prior)
 
-    async def _find_copy(self, query: _ProfileQuery) -> CachedProfile | None:
-        name = _hash_value(query.inputs)
-        async with self._copy_slots:
-            file = self._directory.claim_file(name)
-            if file and (profile := await self._verify_copy(query, file)):
-                return profile
-            reply = await self.peers.fetch_content(
-                query.inputs.seller_id,
-                msgspec.msgpack.encode(query),
-                _URGENT_FETCH_TIMEOUT_SECONDS if query.is_urgent else _FETCH_TIMEOUT_SECONDS,
-            )
-            if reply is None:
-                return None
-            copy = msgspec.msgpack.decode(reply, type=_ProfileCopy)
-            file = self._directory.allocate_file(name)
-            is_intact = await asyncio.to_thread(_write_if_intact, copy.content, file)
-            return self._add_profile(query, file, copy.class_indices) if is_intact else None
-
-    async def _verify_copy(self, query: _ProfileQuery, file: CacheFile) -> CachedProfile | None:
-        run_job = self._workers.run_urgent if query.is_urgent else self._workers.run_job
-        if (class_indices := await run_job(market_jobs.verify_profile, file)) is None:
-            return None
-        return self._add_profile(query, file, class_indices)
-
-    def _add_profile(
-        self, query: _ProfileQuery, file: CacheFile, class_indices: tuple[int, ...]
-    ) -> CachedProfile:
-        profile = self._loaded[query.inputs] = CachedProfile(query.inputs, file, class_indices)
-        return profile
-
-    async def _build_once(self, query: _ProfileQuery, prior: LazyPrior) -> CachedProfile:
-        async def build_in_slot() -> CachedProfile:
-            async with self._build_slots:
-                profile = self._loaded[query.inputs] = await self._build_profile(query, prior)
-            return profile
-
-        return self._find_loaded(query.inputs) or await asyncio.shield(
-            self._builds.start_task(query.inputs, build_in_slot)
+    async def _load_as_owner(self, request: ProfileRequest, prior: LazyPrior) -> CacheFile:
+        query, is_urgent = request.query, request.is_urgent
+        return (
+            await self._fetch_file(ProfileRequest(query, is_urgent, is_cached_only=True))
+            or self.find_file(query.inputs.compute_profile_id())
+            or (await self.build_profile(query, prior, is_urgent=is_urgent))[0]
         )
 
-    async def _build_profile(self, query: _ProfileQuery, lazy_prior: LazyPrior) -> CachedProfile:
-        inputs, prior = query.inputs, await lazy_prior.get_prior()
-        sketch = await self._evidence.get_sketch(query.commitment_id, query.segment_ids)
-        pilots = await self._evidence.get_pilot_results(inputs.solo_pilot_ids)
-        file = self._directory.allocate_file(_hash_value(inputs))
-        run_job = self._workers.run_urgent if query.is_urgent else self._workers.run_job
-        try:
-            class_indices = await run_job(
-                market_jobs.write_profile,
-                prior.context_file,
-                prior.file,
-                inputs.seller_id,
-                inputs.content_id,
-                inputs.listing_sequence,
-                sketch,
-                pilots,
-                file,
-            )
-        except LatticeError as error:
-            has_crashed = isinstance(error, WorkerCrashError)
-            if error.code is ErrorCode.UNAVAILABLE:
-                raise
-            # One seller's evidence must not block the market's other quotes.
-            _logger.error("profile_failed", seller_id=inputs.seller_id, error=str(error))
-            retry_delay_seconds = _CRASH_RETRY_DELAY_SECONDS if has_crashed else math.inf
-            return CachedProfile(inputs, None, (), time.monotonic() + retry_delay_seconds)
-        return CachedProfile(inputs, file, class_indices)
+    async def _fetch_file(self, request: ProfileRequest) -> CacheFile | None:
+        if (content := await ask_owner(self.peers, request)) is None:
+            return None
+        written = self._allocate_temporary_file()
+        if not await asyncio.to_thread(_write_if_intact, content, written):
+            return None
+        return self._add_file(request.query.inputs.compute_profile_id(), written, "peer")
+
+    def _allocate_temporary_file(self) -> CacheFile:
+        if not self._directory.is_dir():
+            self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        return CacheFile(self._directory / f"partial-{uuid.uuid4().hex}")
+
+    def _add_file(self, profile_id: str, written: CacheFile, source: str) -> CacheFile:
+        """Workers open a profile by its name, so it gets that name only when it is complete."""
+        self._metrics.profile_loads.labels(source).inc()
+        file = self._get_file(profile_id)
+        os.replace(written, file)
+        self._retain_file(profile_id, file)
+        return file
+
+    def _get_file(self, profile_id: str) -> CacheFile:
+        if (file := self._referenced.get(profile_id)) is None:
+            file = self._referenced[profile_id] = CacheFile(self._directory / profile_id)
+        return file
+
+    def _retain_file(self, profile_id: str, file: CacheFile) -> None:
+        with suppress(ValueError, OSError):  # It exceeds the capacity, or was deleted.
+            self._retained[profile_id] = file
+            file.set_retained(True)
 
 
-def _write_if_intact(content: memoryview, file: CacheFile) -> bool:
-    return is_content_intact(content) and Path(file).write_bytes(content) > 0
-
-
-def _hash_value(value: object) -> str:
-    return hashlib.sha256(msgspec.msgpack.encode(value)).hexdigest()[:32]
+def _write_if_intact(content: bytes, file: CacheFile) -> bool:
+    return is_content_intact(memoryview(content)) and Path(file).write_bytes(content) > 0

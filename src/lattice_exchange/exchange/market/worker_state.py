@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, cast
 
-from lattice_exchange.exchange.market.mapped_market import map_market_files
+from lattice_exchange.exchange.market.mapped_market import MappedMarket, release_deleted_profiles
 from lattice_exchange.exchange.workers.cache_files import FilePath, load_object
 from lattice_exchange.exchange.workers.scheduler import AFFINITY_CACHE_SIZE
 from lattice_exchange.exchange.workers.shared_cache import (
@@ -45,12 +45,15 @@ def load_shared_object(file: FilePath) -> Any:
     return load_object(file)
 
 
-@lru_cache(maxsize=2)
 def load_market(files: MarketFiles) -> Market:
-    """Return the market, whose arrays all workers share."""
-    summary, paths = load_object(files.market)
-    profiles, blocks = map_market_files(paths)
-    return Market(profiles, summary, blocks)
+    """Return the market. A job that reads its profiles needs `report_missing_profiles`."""
+    release_deleted_profiles()
+    return _map_market(files)
+
+
+@lru_cache(maxsize=2)
+def _map_market(files: MarketFiles) -> Market:
+    return MappedMarket(*load_object(files.market))
 
 
 def load_task(task_file: FilePath) -> PreparedTask:

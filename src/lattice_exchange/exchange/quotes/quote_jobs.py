@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from functools import partial
 
+from lattice_exchange.exchange.market.mapped_market import report_missing_profiles
 from lattice_exchange.exchange.market.worker_state import (
     MarketFiles,
     load_market,
@@ -15,6 +16,7 @@ from lattice_exchange.valuation.pricing.screening import SoloGain, get_solo_gain
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 
+@report_missing_profiles
 def value_request(
     files: MarketFiles,
     task_file: FilePath,
@@ -37,6 +39,7 @@ def compute_features(
     return [builder.get_features(blocks[index]) for index in block_indices]
 
 
+@report_missing_profiles
 def screen_sellers(
     files: MarketFiles, task_file: FilePath, seller_ids: Sequence[str]
 ) -> list[SoloGain]:
@@ -45,6 +48,7 @@ def screen_sellers(
     return [get_solo_gain(session, profiles[seller_id]) for seller_id in seller_ids]
 
 
+@report_missing_profiles
 def rank_sellers(
     files: MarketFiles,
     task_file: FilePath,

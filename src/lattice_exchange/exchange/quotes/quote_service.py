@@ -6,6 +6,7 @@ import os
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -178,7 +179,8 @@ class QuoteService:
                 )
                 _validate_min_gains(request, cached.task, valuation)
                 return valuation
-            return await self.workers.run_for_buyer(
+            run_job = partial(
+                self.workers.run_for_buyer,
                 cached.task.buyer_id,
                 os.fspath(cached.file),
                 quote_jobs.value_request,
@@ -195,6 +197,7 @@ class QuoteService:
                 self.selector.get_min_prices(),
                 validation_row_count=cached.task.validation_row_count,
             )
+            return await selection.snapshot.run_with_profiles(selection.available_ids, run_job)
 
     def _get_tariff(self) -> Tariff:
         settings = self.directory.settings
@@ -210,7 +213,8 @@ class QuoteService:
     ) -> tuple[Valuation, list[PricePoint]]:
         """Run a bulk job, because it prices as many mixes as a ranking does."""
         quote_request = request if isinstance(request, QuoteRequest) else None
-        return await self.workers.run_for_buyer(
+        run_job = partial(
+            self.workers.run_for_buyer,
             cached.task.buyer_id,
             os.fspath(cached.file),
             target_jobs.search_targets,
@@ -229,6 +233,7 @@ class QuoteService:
             validation_row_count=cached.task.validation_row_count,
             is_bulk=True,
         )
+        return await selection.snapshot.run_with_profiles(selection.available_ids, run_job)
 
     def _build_quote(
         self,

@@ -4,9 +4,11 @@ import asyncio
 import math
 import os
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import TypeVar
 
 from lattice_exchange.exchange.background import gather_or_cancel
+from lattice_exchange.exchange.market.mapped_market import MissingProfiles
 from lattice_exchange.exchange.quotes import quote_jobs
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection
 from lattice_exchange.exchange.tasks.task_service import CachedTask
@@ -73,28 +75,32 @@ class RankingBuilder:
 
     async def _run_jobs(
         self,
-        function: Callable[..., list[ResultT]],
-        items: Sequence[object],
+        function: Callable[..., list[ResultT] | MissingProfiles],
+        items: Sequence[str] | range,
         *arguments: object,
         max_job_size: int = _MAX_SELLERS_PER_JOB,
     ) -> list[ResultT]:
-        """Divide `items` among the slots. Only many `items` yield to quotes, as bulk jobs."""
-        task, task_file = self._cached.task, self._cached.file
+        """Divide seller IDs or block indices among the slots. Only many yield to quotes."""
+        task, task_file, snapshot = self._cached.task, self._cached.file, self._selection.snapshot
         job_size = min(max(math.ceil(len(items) / self._slot_count), 1), max_job_size)
 
         async def run_job(start: int) -> list[ResultT]:
+            job_items = items[start : start + job_size]
+            submit_job = partial(
+                self._workers.run_for_buyer,
+                task.buyer_id,
+                os.fspath(task_file),
+                function,
+                snapshot.files,
+                task_file,
+                job_items,
+                *arguments,
+                validation_row_count=task.validation_row_count,
+                is_bulk=len(items) > MAX_EXHAUSTIVE_COUNT,
+            )
+            seller_ids = [item for item in job_items if isinstance(item, str)]
             async with self._slots:
-                return await self._workers.run_for_buyer(
-                    task.buyer_id,
-                    os.fspath(task_file),
-                    function,
-                    self._selection.snapshot.files,
-                    task_file,
-                    items[start : start + job_size],
-                    *arguments,
-                    validation_row_count=task.validation_row_count,
-                    is_bulk=len(items) > MAX_EXHAUSTIVE_COUNT,
-                )
+                return await snapshot.run_with_profiles(seller_ids, submit_job)
 
         batches = await gather_or_cancel(map(run_job, range(0, len(items), job_size)))
         return [result for results in batches for result in results]

@@ -171,7 +171,7 @@ class SellerSelector:
         profile = snapshot.find_profile(listing) if snapshot else None
         if profile is None or self._market_cache.has_withheld_pilots(listing, profile):
             return _EVIDENCE_PENDING
-        return None if profile.file else "evidence_invalid"
+        return None if profile.is_valid else "evidence_invalid"
 
     async def _split_sellers(
         self,

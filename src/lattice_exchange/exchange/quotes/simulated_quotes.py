@@ -5,6 +5,7 @@ import os
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, replace
+from functools import partial
 
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -76,7 +77,8 @@ class SimulatedQuoteService:
             self.quotes.tasks.load_upload(task),
             self._inputs.load_releases(seller_ids, snapshot),
         )
-        return await self.quotes.workers.run_at_idle_priority(
+        run_job = partial(
+            self.quotes.workers.run_at_idle_priority,
             task.buyer_id,
             os.fspath(draft.cached.file),
             simulation_jobs.simulate_valuation,
@@ -89,3 +91,4 @@ class SimulatedQuoteService:
             progress_file,
             validation_row_count=task.validation_row_count,
         )
+        return await snapshot.run_with_profiles(seller_ids, run_job)

@@ -6,6 +6,7 @@ from functools import cache, partial
 from typing import NamedTuple
 
 from lattice_exchange.audit.release import build_released_sketch
+from lattice_exchange.exchange.market.mapped_market import report_missing_profiles
 from lattice_exchange.exchange.market.worker_state import (
     MarketFiles,
     load_market,
@@ -29,6 +30,7 @@ class ReleaseFiles(NamedTuple):
     mixtures: Sequence[FilePath]
 
 
+@report_missing_profiles
 def simulate_valuation(
     files: MarketFiles,
     task_file: FilePath,

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from lattice_exchange.exchange.market.mapped_market import report_missing_profiles
 from lattice_exchange.exchange.market.worker_state import MarketFiles, load_market, load_valuator
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.protocol.api_quotes import PricePoint
@@ -10,6 +11,7 @@ from lattice_exchange.valuation.target_search import TargetSearch
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 
+@report_missing_profiles
 def search_targets(
     files: MarketFiles,
     task_file: FilePath,

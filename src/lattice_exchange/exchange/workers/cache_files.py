@@ -86,31 +86,6 @@ class CacheDirectory:
         return CacheFile(self._path / f"{kind}-{uuid.uuid4().hex}")
 
 
-class PersistentCacheDirectory:
-    """Allocates files by key, and offers those that an earlier run of the same code retained."""
-
-    def __init__(self, path: Path) -> None:
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._path = path.resolve()
-        self._unclaimed_files = {
-            file_path.name.rpartition("-")[0]: CacheFile(file_path)
-            for file_path in list(self._path.iterdir())
-        }
-
-    def allocate_file(self, key: str) -> CacheFile:
-        """Return a new path for the content that `key` determines."""
-        self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        return CacheFile(self._path / f"{compute_code_fingerprint()}-{key}-{uuid.uuid4().hex}")
-
-    def claim_file(self, key: str) -> CacheFile | None:
-        """Return an earlier run's file for `key`, once. Check it with `is_file_intact`."""
-        return self._unclaimed_files.pop(f"{compute_code_fingerprint()}-{key}", None)
-
-    def delete_unclaimed_files(self) -> None:
-        """Delete the files of earlier runs that have not been claimed."""
-        self._unclaimed_files.clear()
-
-
 @cache
 def compute_code_fingerprint() -> str:
     """Return a digest of the NumPy version and of this package, which determine cached values."""
@@ -129,14 +104,6 @@ def save_object(value: object, path: FilePath) -> None:
             checksum = zlib.crc32(chunk, checksum)
             file.write(chunk)
         file.write(_CHECKSUM.pack(checksum))
-
-
-def is_file_intact(path: FilePath) -> bool:
-    """Return whether `path` is as `save_object` wrote it. A power loss can truncate a file."""
-    try:
-        return is_content_intact(Path(path).read_bytes())
-    except OSError:
-        return False
 
 
 def is_content_intact(content: bytes | memoryview) -> bool:

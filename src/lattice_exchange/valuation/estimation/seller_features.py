@@ -25,7 +25,7 @@ from lattice_exchange.valuation.estimation.scores import rank_in_histograms
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
 from lattice_exchange.valuation.market.seller_index import SellerIndex
-from lattice_exchange.valuation.statistics.distance import compute_distances
+from lattice_exchange.valuation.statistics.distance import Embedding, shorten_embedding
 
 POOLED_SCORE, AVERAGED_SCORE, FUSED_SCORE, LOG_ROW_COUNT, DISTANCE = range(5)
 """The first columns of `SellerFeatures.values`. Each score is that of the free model, moved towards
@@ -95,14 +95,13 @@ class FeatureBuilder:
         task, index = self._task, block.index
         step = max(_OUTPUTS_PER_PRODUCT // len(task.class_groups), 1)
         parts = (slice(start, start + step) for start in range(0, len(block.seller_ids), step))
-        target = task.validation_embedding, task.validation_moments.shares
         pooled_counts = task.merge_classes(index.class_row_counts.T).T + task.train_class_counts
         class_weights = np.bincount(task.scorer.labels, task.scorer.row_weights, task.class_count)
         values = np.column_stack(
             [
                 np.concatenate([self._score_sellers(index, sellers) for sellers in parts]),
                 np.log1p(index.class_row_counts.sum(axis=1)),
-                compute_distances(block.embeddings, *target),
+                index.estimate_distances(self._embedding, task.validation_moments.shares),
                 index.operator_gains,
                 index.sketch_error_rates,
                 np.log1p(pooled_counts) @ class_weights,
@@ -113,6 +112,10 @@ class FeatureBuilder:
         seed = xxh32_intdigest(task.scorer.labels.tobytes())
         keys = [xxh32_intdigest(seller_id.encode(), seed) for seller_id in block.seller_ids]
         return SellerFeatures(block.seller_ids, values, np.array(keys))
+
+    @cached_property
+    def _embedding(self) -> Embedding:
+        return shorten_embedding(self._task.validation_embedding)
 
     @cached_property
     def _sample(self) -> _RowSample:

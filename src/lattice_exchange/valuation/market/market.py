@@ -1,9 +1,8 @@
 """The listed sellers, and the evidence that concerns more than one of them."""
 
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
-from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,15 +10,29 @@ from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split_into_blocks
 from lattice_exchange.valuation.statistics.clones import (
     are_copies,
-    find_copy_pairs,
-    find_offset_copy_pairs,
     group_clones,
     repeats_listed_rows,
 )
-from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, MomentEstimates
+from lattice_exchange.valuation.statistics.copy_screen import screen_pairs
 
-CopyPairs = frozenset[tuple[str, str]]
-"""Pairs of sellers whose tables were made from the same records, each in the order of the IDs."""
+SellerPair = tuple[str, str]
+
+
+class Copy(NamedTuple):
+    """Two sellers whose tables were made from the same records.
+
+    Attributes:
+        is_appended: The seller `copy_id` enrolled first, but appended those records later.
+    """
+
+    copy_id: str
+    original_id: str
+    is_appended: bool
+
+    @property
+    def seller_ids(self) -> SellerPair:
+        """The copy and its original."""
+        return self.copy_id, self.original_id
 
 
 @dataclass(frozen=True)
@@ -40,7 +53,7 @@ class Market:
     """A snapshot of the evidence.
 
     Attributes:
-        profiles: Keyed by seller ID. A lookup may load a file, so work on all sellers uses
+        profiles: Keyed by seller ID. A lookup may fetch a file, so work on all sellers uses
             `blocks`, which hold each of them once.
     """
 
@@ -48,74 +61,57 @@ class Market:
     summary: MarketSummary
     blocks: Sequence[ProfileBlock]
 
-    @cached_property
-    def seller_ids(self) -> list[str]:
-        """All sellers, in the order of `blocks`."""
-        return _list_seller_ids(self.blocks)
+    def require_profiles(self, seller_ids: Iterable[str]) -> None:
+        """Announce lookups in `profiles`, so that a node fetches the missing ones together."""
 
 
 def build_market(profiles: Iterable[SellerProfile]) -> Market:
-    """Build a whole market in memory. A node applies the same steps to what has changed."""
-    listed = list(profiles)
-    profiles_by_id = {profile.seller_id: profile for profile in listed}
-    blocks = list(map(ProfileBlock.from_profiles, split_into_blocks(listed)))
-    copy_pairs = update_copy_pairs(frozenset(), profiles_by_id.keys(), profiles_by_id, blocks)
-    return Market(profiles_by_id, summarize_market(profiles_by_id, blocks, copy_pairs), blocks)
-
-
-def update_copy_pairs(
-    previous_pairs: CopyPairs,
-    changed_ids: Set[str],
-    profiles: Mapping[str, SellerProfile],
-    blocks: Sequence[ProfileBlock],
-) -> CopyPairs:
-    """Test the sellers that were added or changed against all, and forget those that were removed.
-
-    Args:
-        changed_ids: All sellers that were added, changed or removed since `previous_pairs`.
-    """
-    kept_pairs = frozenset(filter(changed_ids.isdisjoint, previous_pairs))
-    seller_ids = _list_seller_ids(blocks)
-    new_indices = np.flatnonzero([seller_id in changed_ids for seller_id in seller_ids])
-    if not len(new_indices):
-        return kept_pairs
-
-    def get_fingerprint(index: int) -> Fingerprint:
-        return profiles[seller_ids[index]].fingerprint
-
-    means = MomentEstimates.concatenate_tables([block.means for block in blocks])
-    pooled = MomentEstimates.concatenate_tables([block.pooled_covariances for block in blocks])
-    index_pairs = chain(
-        find_copy_pairs(means, new_indices, get_fingerprint),
-        find_offset_copy_pairs(pooled, new_indices, get_fingerprint),
+    """Build a whole market in memory. The nodes apply the same steps to what has changed."""
+    listed = {profile.seller_id: profile for profile in profiles}
+    entries = list(map(ProfileBlock.from_profile, listed.values()))
+    blocks = list(map(ProfileBlock.concatenate_blocks, split_into_blocks(entries)))
+    pairs = set[SellerPair]().union(
+        *(list_candidate_pairs(block, blocks[: index + 1]) for index, block in enumerate(blocks))
     )
-    id_pairs = ((seller_ids[first], seller_ids[second]) for first, second in index_pairs)
-    return kept_pairs | {(min(pair), max(pair)) for pair in id_pairs}
+    summary = summarize_market(
+        filter(None, (find_copy(listed[first], listed[second]) for first, second in pairs)),
+        {seller_id: profile.listing_sequence for seller_id, profile in listed.items()},
+        frozenset(key for key, profile in listed.items() if profile.is_reference_copy),
+    )
+    return Market(listed, summary, blocks)
+
+
+def list_candidate_pairs(tested: ProfileBlock, blocks: Iterable[ProfileBlock]) -> set[SellerPair]:
+    """Return the pairs of a seller of `tested` and another of `blocks` that need `find_copy`."""
+    pairs = (
+        (tested.seller_ids[row], block.seller_ids[column])
+        for block in blocks
+        for row, column in np.argwhere(screen_pairs(tested.copy_statistics, block.copy_statistics))
+    )
+    return {(min(pair), max(pair)) for pair in pairs if pair[0] != pair[1]}
+
+
+def find_copy(first: SellerProfile, second: SellerProfile) -> Copy | None:
+    """Decide which of two sellers is a copy of the other, if either is."""
+    if not are_copies(first.fingerprint, second.fingerprint):
+        return None
+    earlier, later = sorted((first, second), key=lambda x: (x.listing_sequence, x.seller_id))
+    is_appended = _has_appended_copy(earlier, later)
+    copy, original = (earlier, later) if is_appended else (later, earlier)
+    is_copy = _repeats_listed_rows(copy, original)
+    return Copy(copy.seller_id, original.seller_id, is_appended) if is_copy else None
 
 
 def summarize_market(
-    profiles: Mapping[str, SellerProfile], blocks: Sequence[ProfileBlock], copy_pairs: CopyPairs
+    copies: Iterable[Copy], listing_sequences: Mapping[str, int], reference_copy_ids: frozenset[str]
 ) -> MarketSummary:
-    """Decide which seller of each of `copy_pairs` is the copy, if either is."""
-    sequences = (sequence for block in blocks for sequence in block.listing_sequences)
-    sequences_by_id = dict(zip(_list_seller_ids(blocks), sequences, strict=True))
-    later_copy_pairs, appended_original_ids = [], {}
-    for pair in sorted(copy_pairs):
-        earlier_id, later_id = sorted(pair, key=sequences_by_id.__getitem__)
-        earlier, later = profiles[earlier_id], profiles[later_id]
-        if _has_appended_copy(earlier, later):
-            if _repeats_listed_rows(earlier, later):
-                appended_original_ids[earlier_id] = later_id
-        elif _repeats_listed_rows(later, earlier):
-            later_copy_pairs.append(pair)
-    original_ids = group_clones(later_copy_pairs, sequences_by_id)
-    for copy_id, original_id in appended_original_ids.items():
+    """Follow each of `copies` to the seller that listed its records first."""
+    ordered = sorted(copies, key=lambda copy: sorted(copy.seller_ids))
+    later_pairs = [copy.seller_ids for copy in ordered if not copy.is_appended]
+    original_ids = group_clones(later_pairs, listing_sequences)
+    for copy_id, original_id in dict(x.seller_ids for x in ordered if x.is_appended).items():
         original_ids.setdefault(copy_id, original_ids.get(original_id, original_id))
-    reference_copy_ids = frozenset[str]().union(*(block.reference_copy_ids for block in blocks))
-    return MarketSummary(
-        original_ids=original_ids,
-        reference_copy_ids=reference_copy_ids,
-    )
+    return MarketSummary(original_ids, reference_copy_ids)
 
 
 def _has_appended_copy(profile: SellerProfile, source: SellerProfile) -> bool:
@@ -134,7 +130,3 @@ def _repeats_listed_rows(copy: SellerProfile, original: SellerProfile) -> bool:
     erased_share = original.erased_share
     erased_count = original.class_row_counts.sum() * erased_share / (1 - erased_share)
     return repeats_listed_rows(copy.fingerprint, original.fingerprint, erased_count)
-
-
-def _list_seller_ids(blocks: Sequence[ProfileBlock]) -> list[str]:
-    return [seller_id for block in blocks for seller_id in block.seller_ids]

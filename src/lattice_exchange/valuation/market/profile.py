@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -125,6 +125,15 @@ class SellerProfile:
     def get_stored_profile(self) -> "SellerProfile":
         """Return the profile of the whole table, for a prediction that decides no price or rank."""
         return self.stored_profile or self
+
+    def remove_copy_evidence(self) -> "SellerProfile":
+        """Return the profile without the arrays that only the clone test reads."""
+        return replace(
+            self,
+            fingerprint=self.fingerprint.remove_covariances(),
+            table_splits=(),
+            stored_profile=self.stored_profile and self.stored_profile.remove_copy_evidence(),
+        )
 
     def get_sold_pilots(self) -> SellerPilots:
         """Return the pilots that are priced and delivered: none if one contradicts the sketch."""

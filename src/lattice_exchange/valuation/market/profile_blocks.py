@@ -1,20 +1,21 @@
-"""The fields of many profiles that concern the whole market, as contiguous arrays.
+"""The market's index: what work on all sellers needs of each profile, as contiguous arrays.
 
 A block is immutable. When a profile changes only its block is rebuilt, and results that were
 computed from the other blocks stay valid.
 """
 
 import hashlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from dataclasses import dataclass
-from typing import Self, TypeVar
+from functools import cached_property
+from typing import Any, Self, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.seller_index import SellerIndex
-from lattice_exchange.valuation.statistics.distance import Embedding
-from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates, pool_covariances
+from lattice_exchange.valuation.statistics.copy_screen import CopyStatistics
 
 ItemT = TypeVar("ItemT")
 
@@ -23,43 +24,76 @@ BLOCK_SIZE = 128
 
 @dataclass(frozen=True)
 class ProfileBlock:
-    """Up to `BLOCK_SIZE` sellers. Every field is in the order of `seller_ids`.
+    """Some sellers' entries. The first axis of every array is in the order of `seller_ids`."""
 
-    Attributes:
-        block_id: Changes whenever any other field does.
-        embeddings: The sellers' embeddings, stacked along a new first axis.
-    """
-
-    block_id: str
     seller_ids: tuple[str, ...]
-    listing_sequences: tuple[int, ...]
+    evidence_ids: tuple[str, ...]
     index: SellerIndex
-    embeddings: Embedding
-    means: MomentEstimates
-    pooled_covariances: MomentEstimates
-    reference_copy_ids: frozenset[str]
+    copy_statistics: CopyStatistics
 
     @classmethod
-    def from_profiles(cls, profiles: Sequence[SellerProfile]) -> Self:
-        """Stack `profiles`, which must not be empty."""
-        contents = repr([(p.seller_id, p.listing_sequence, p.evidence_id) for p in profiles])
-        return cls(
-            block_id=hashlib.sha256(contents.encode()).hexdigest()[:32],
-            seller_ids=tuple(profile.seller_id for profile in profiles),
-            listing_sequences=tuple(profile.listing_sequence for profile in profiles),
-            index=SellerIndex.from_profiles(profiles),
-            embeddings=Embedding(
-                np.stack([profile.embedding.points for profile in profiles]),
-                np.stack([profile.embedding.squared_norms for profile in profiles]),
-            ),
-            means=MomentEstimates.concatenate_tables([p.fingerprint.means for p in profiles]),
-            pooled_covariances=MomentEstimates.concatenate_tables(
-                [pool_covariances(profile.fingerprint) for profile in profiles]
-            ),
-            reference_copy_ids=frozenset(p.seller_id for p in profiles if p.is_reference_copy),
+    def from_profile(cls, profile: SellerProfile) -> Self:
+        """Return the entry of one seller."""
+        parts = (
+            SellerIndex.from_profile(profile),
+            CopyStatistics.from_fingerprint(profile.fingerprint),
+        )
+        return cls((profile.seller_id,), (profile.evidence_id,), *parts)
+
+    @classmethod
+    def from_arrays(
+        cls, seller_ids: Sequence[str], evidence_ids: Sequence[str], arrays: Sequence[NDArray[Any]]
+    ) -> Self:
+        """Invert `list_arrays`."""
+        count = len(SellerIndex._fields)
+        parts = SellerIndex(*arrays[:count]), CopyStatistics(*arrays[count:])
+        return cls(tuple(seller_ids), tuple(evidence_ids), *parts)
+
+    @classmethod
+    def concatenate_blocks(cls, blocks: Sequence[Self]) -> Self:
+        """Return the sellers of `blocks`, which must not be empty, in order."""
+        return cls.from_arrays(
+            [seller_id for block in blocks for seller_id in block.seller_ids],
+            [evidence_id for block in blocks for evidence_id in block.evidence_ids],
+            concatenate_fields([block.list_arrays() for block in blocks]),
+        )
+
+    @cached_property
+    def block_id(self) -> str:
+        """A cache key for all fields."""
+        return hashlib.sha256(repr((self.seller_ids, self.evidence_ids)).encode()).hexdigest()[:32]
+
+    def list_arrays(self) -> list[NDArray[Any]]:
+        """Return the fields of `index`, and then those of `copy_statistics`."""
+        return [*self.index, *self.copy_statistics]
+
+    def select_sellers(self, seller_ids: Set[str]) -> Self:
+        """Return the entries of those `seller_ids` that this block has."""
+        indices = [index for index, key in enumerate(self.seller_ids) if key in seller_ids]
+        if len(indices) == len(self.seller_ids):
+            return self
+        return self.from_arrays(
+            [self.seller_ids[index] for index in indices],
+            [self.evidence_ids[index] for index in indices],
+            [array[indices] for array in self.list_arrays()],
         )
 
 
 def split_into_blocks(items: Sequence[ItemT]) -> Iterator[Sequence[ItemT]]:
     """Yield consecutive slices of `items` that each fill a block, and then the remainder."""
     return (items[start : start + BLOCK_SIZE] for start in range(0, len(items), BLOCK_SIZE))
+
+
+def concatenate_fields(parts: Sequence[Sequence[NDArray[Any]]]) -> list[NDArray[Any]]:
+    """Join the corresponding arrays of `parts` along their first axis."""
+    return list(map(_concatenate_padded, zip(*parts, strict=True)))
+
+
+def _concatenate_padded(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
+    """Append zeros to the last axis of a seller that lacks a pilot or testable covariances."""
+    shape = max(array.shape[1:] for array in arrays)
+    result, start = np.zeros((sum(map(len, arrays)), *shape), arrays[0].dtype), 0
+    for array in arrays:
+        result[start:][tuple(map(slice, array.shape))] = array
+        start += len(array)
+    return result

@@ -1,21 +1,23 @@
 """The few kilobytes of each seller from which a task's shortlist is computed."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.statistics.distance import (
+    Embedding,
+    compute_distances,
+    shorten_embedding,
+)
 
 _MAX_CODE = np.iinfo(np.int8).max
 _MIN_WEIGHT_RANGE = 1e-20
 
 
-@dataclass(frozen=True)
-class SellerIndex:
+class SellerIndex(NamedTuple):
     """Sellers' linear teachers in 8 bits. The first axes are (seller_count, class_count).
 
     Attributes:
@@ -24,6 +26,7 @@ class SellerIndex:
         class_row_counts: Audited, and discounted by the duplicate allowance.
         operator_gains: Shape (seller_count,). See `SellerProfile.get_sold_operator_gain`.
         sketch_error_rates: Shape (seller_count,). See `SellerProfile`.
+        points: Those of `shorten_embedding`.
     """
 
     weight_codes: NDArray[np.int8]
@@ -32,30 +35,36 @@ class SellerIndex:
     class_row_counts: FloatArray
     operator_gains: FloatArray
     sketch_error_rates: FloatArray
+    points: NDArray[np.float16]
 
     @classmethod
-    def from_profiles(cls, profiles: Sequence[SellerProfile]) -> Self:
-        """Stack the entries of `profiles`, which must not be empty."""
-        teachers = [profile.teachers["logistic_regression"] for profile in profiles]
-        architecture = teachers[0].models[0].architecture
+    def from_profile(cls, profile: SellerProfile) -> Self:
+        """Return the index of one seller."""
+        teacher = profile.teachers["logistic_regression"]
+        architecture = teacher.models[0].architecture
         dimension, class_count = architecture.dimension, architecture.class_count
-        residual_width = max(len(x.residual_weights) for item in teachers for x in item.models)
-        layers = np.zeros((len(profiles), dimension + 1 + residual_width, class_count), np.float32)
-        for layer, teacher in zip(layers, teachers, strict=True):
-            layer[dimension] = teacher.class_offsets[:, 0]
-            for model in teacher.models:
-                layer[: dimension + 1] += model.parameters.reshape(dimension + 1, class_count)
-                layer[dimension + 1 :][: len(model.residual_weights)] += model.residual_weights
-        weights = np.delete(layers, dimension, axis=1).transpose(0, 2, 1)
+        residual_width = max(len(model.residual_weights) for model in teacher.models)
+        layer = np.zeros((dimension + 1 + residual_width, class_count), np.float32)
+        layer[dimension] = teacher.class_offsets[:, 0]
+        for model in teacher.models:
+            layer[: dimension + 1] += model.parameters.reshape(dimension + 1, class_count)
+            layer[dimension + 1 :][: len(model.residual_weights)] += model.residual_weights
+        weights = np.delete(layer, dimension, axis=0).T[None]
         steps = np.abs(weights).max(axis=2, initial=_MIN_WEIGHT_RANGE) / _MAX_CODE
         return cls(
             weight_codes=np.ascontiguousarray(np.rint(weights / steps[..., None]), np.int8),
             weight_steps=steps,
-            biases=layers[:, dimension].copy(),
-            class_row_counts=np.array([x.row_count * x.moments.shares for x in profiles]),
-            operator_gains=np.array([x.get_sold_operator_gain() for x in profiles]),
-            sketch_error_rates=np.array([x.sketch_error_rate for x in profiles]),
+            biases=layer[None, dimension].copy(),
+            class_row_counts=np.array([profile.row_count * profile.moments.shares]),
+            operator_gains=np.array([profile.get_sold_operator_gain()]),
+            sketch_error_rates=np.array([profile.sketch_error_rate]),
+            points=shorten_embedding(profile.embedding).points[None].astype(np.float16),
         )
+
+    def estimate_distances(self, other: Embedding, class_shares: FloatArray) -> FloatArray:
+        """Return each seller's distance to `other`, a result of `shorten_embedding`."""
+        points = self.points.astype(np.float32)
+        return compute_distances(Embedding(points, np.vecdot(points, points)), other, class_shares)
 
     def compute_logits(self, sellers: slice, rows: FloatArray) -> FloatArray:
         """Return shape (seller_count, class_count, row_count), from one matrix product.

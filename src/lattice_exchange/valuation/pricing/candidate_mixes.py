@@ -51,6 +51,7 @@ class CandidateMix:
 def shortlist_sellers(builder: OfferBuilder, eligible_ids: set[str]) -> set[str]:
     """Return the best sellers, a spread of weaker and cheaper ones, and those with credit."""
     first_page = next(iterate_candidates(builder, sorted(eligible_ids), None))
+    builder.market.require_profiles(first_page.seller_ids)
     profiles = (builder.market.profiles[seller_id] for seller_id in first_page.seller_ids)
     ranked = sorted(profiles, key=lambda x: (-builder.get_proxy_gain(x), x.seller_id))
     weaker = [

@@ -12,6 +12,8 @@ from lattice_exchange.valuation.pricing.offers import OfferBuilder
 from lattice_exchange.valuation.pricing.screening import MAX_EXHAUSTIVE_COUNT, screen_market
 
 PAGE_SIZE = 96
+# After the first page. A search that can afford none prices each candidate from its profile.
+_MAX_FURTHER_SELLER_COUNT = 4 * PAGE_SIZE
 # Leaders by the screening gain, and as many by the fused score. That does not grow with a seller's
 # size, and does not fall if the seller lacks classes that others can supply.
 _LEADER_COUNT = 12
@@ -37,11 +39,11 @@ class Candidates(NamedTuple):
 def iterate_candidates(
     builder: OfferBuilder, seller_ids: Sequence[str], max_seller_count: int | None
 ) -> Iterator[Candidates]:
-    """Yield all `seller_ids` in pages. A search needs a further page only if it can afford none."""
+    """Yield the best of `seller_ids` in pages. A search goes on only if it can afford none."""
     if len(seller_ids) > MAX_EXHAUSTIVE_COUNT:
         first_page, seller_ids = _select_first_page(builder, seller_ids, max_seller_count or 0)
         yield first_page
-    for start in range(0, len(seller_ids), PAGE_SIZE):
+    for start in range(0, min(len(seller_ids), _MAX_FURTHER_SELLER_COUNT), PAGE_SIZE):
         yield Candidates(seller_ids[start : start + PAGE_SIZE], PAGE_SIZE)
 
 

@@ -122,6 +122,7 @@ def screen_market(session: TaskSession, market: Market, seller_ids: Sequence[str
     parts = list(map(FeatureBuilder(session).get_features, market.blocks))
     screening = Screening(SellerFeatures.select_sellers(parts, seller_ids))
     for round_ids in screening.iterate_rounds():
+        market.require_profiles(round_ids)
         screening.gains |= {key: get_solo_gain(session, market.profiles[key]) for key in round_ids}
     return screening
 

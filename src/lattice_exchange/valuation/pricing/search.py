@@ -106,6 +106,7 @@ def _search_within_budget(
     profiles = builder.market.profiles
 
     def rank_sellers(seller_ids: Sequence[str]) -> list[SellerProfile]:
+        builder.market.require_profiles(seller_ids)
         ranked = (profiles[seller_id] for seller_id in seller_ids)
         return sorted(ranked, key=lambda profile: abs(max_gain - builder.get_proxy_gain(profile)))
 
@@ -155,6 +156,7 @@ def _search_within_budget(
 def _estimate_credit_gains(builder: OfferBuilder, seller_ids: Sequence[str]) -> dict[str, float]:
     """Return the points that the credit with each of `seller_ids` can pay for, largest first."""
     profiles = builder.market.profiles
+    builder.market.require_profiles(filter(builder.credits.get, seller_ids))
     gains = {
         seller_id: min(
             cents / max(builder.tariff.cents_per_point, 1),

@@ -8,17 +8,16 @@ Where the means agree but have too few entries to be significant, the covariance
 test ignores the means, which an offset for each class makes those of an independent sample.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.valuation.statistics.fingerprints import (
     Fingerprint,
     MomentDifferences,
-    MomentEstimates,
     build_fingerprint,
 )
 from lattice_exchange.valuation.statistics.moments import ClassMoments
@@ -41,64 +40,12 @@ _MIN_REFERENCE_SIGNIFICANCE = 3.5
 # The covariances of a categorical feature only repeat its means, so they may confirm nothing weaker
 # than this ratio, which 31 independent entries reach in 7 of a million pairs.
 _MAX_CONFIRMABLE_RATIO = 0.25
-# Pairs whose two largest classes disagree by this many times the expected variance are not tested.
-_MAX_CANDIDATE_RATIO = 2.0
 # Below this precision of the means, their agreement is no reason to load the covariances.
 _MIN_MEAN_PRECISION = 1.0
-# Pooled covariances that differ by more than these multiples of their variances are not tested.
-_SCREEN_NOISE_FACTOR, _SCREEN_SAMPLING_FACTOR = 1.3, 0.7
 # A ratio this many deviations below 0 shows a sketch that lacks its noise, instead of a copy.
 _MAX_NOISE_DEFICIT = 3.5
 # A seller's erased counts can lag behind its erasures.
 _ERASED_COUNT_FACTOR = 1.1
-_MAX_ROW_COUNT = 256
-_MAX_PAIR_COUNT = 2_048
-
-
-def find_copy_pairs(
-    means: MomentEstimates, new_indices: IntArray, get_fingerprint: Callable[[int], Fingerprint]
-) -> Iterator[tuple[int, int]]:
-    """Yield each pair of copies that includes a table at `new_indices`, lower index first.
-
-    A pair's result depends on its two tables alone, so pairs of older tables need no new test.
-
-    Args:
-        means: The class means of all tables.
-        get_fingerprint: Returns the table at an index. It is called only if the means agree.
-    """
-    for first, second in _iterate_candidates(means, new_indices):
-        differences = MomentDifferences.from_estimates(
-            means.select_tables(first), means.select_tables(second)
-        )
-        for index in np.flatnonzero(_have_similar_means(differences)):
-            pair = int(first[index]), int(second[index])
-            if are_copies(get_fingerprint(pair[0]), get_fingerprint(pair[1])):
-                yield min(pair), max(pair)
-
-
-def find_offset_copy_pairs(
-    pooled: MomentEstimates, new_indices: IntArray, get_fingerprint: Callable[[int], Fingerprint]
-) -> Iterator[tuple[int, int]]:
-    """Like `find_copy_pairs` for tables whose means differ, given their `pool_covariances`."""
-    (values,), is_untested = pooled.values, pooled.counts[0] > 0
-    (margins,) = values.shape[1] * (
-        _SCREEN_NOISE_FACTOR * pooled.noise_variances
-        + _SCREEN_SAMPLING_FACTOR * pooled.sampling_variances
-    )
-    new_indices = new_indices[is_untested[new_indices]]
-    if not len(new_indices):
-        return
-    # Centering keeps the small distances between large vectors exact enough in float32.
-    values = values - values[is_untested].mean(axis=0)
-    excesses = np.vecdot(values, values) - margins
-    for start in range(0, len(new_indices), _MAX_ROW_COUNT):
-        indices = new_indices[start : start + _MAX_ROW_COUNT]
-        is_candidate = excesses[indices, None] + excesses < 2 * values[indices] @ values.T
-        for row, index in zip(is_candidate, indices.tolist(), strict=True):
-            is_untested[index] = False
-            for other in np.flatnonzero(row & is_untested).tolist():
-                if _match_covariances(get_fingerprint(index), get_fingerprint(other), _COPY_LIMITS):
-                    yield min(index, other), max(index, other)
 
 
 def group_clones(
@@ -117,6 +64,18 @@ def group_clones(
 def are_copies(first: Fingerprint, second: Fingerprint, limits: _Limits = _COPY_LIMITS) -> bool:
     """Return whether two tables agree better than independent samples of one population."""
     return any(test(first, second, limits) for test in (_match_means, _match_covariances))
+
+
+def have_similar_means(means: MomentDifferences) -> BoolArray:
+    """Return for each pair whether its `means` allow `are_copies` to find a match by them."""
+    unshifted, shifted = _compute_mean_ratios(means)
+    return _is_similar(*unshifted) | _is_similar(*shifted)
+
+
+def compute_max_ratios(precisions: FloatArray) -> FloatArray:
+    """Return the ratios at and above which covariances of these `precisions` show no copy."""
+    significant_ratios = 1 - _COPY_LIMITS.min_significance / np.sqrt(precisions)
+    return np.asarray(np.minimum(significant_ratios, _COPY_LIMITS.max_ratio))
 
 
 def repeats_listed_rows(copy: Fingerprint, original: Fingerprint, erased_count: float) -> bool:
@@ -228,63 +187,7 @@ def _compute_mean_ratios(means: MomentDifferences) -> list[tuple[FloatArray, Flo
     return [means.compute_ratios(), means.remove_shift_and_scale().compute_ratios()]
 
 
-def _have_similar_means(means: MomentDifferences) -> BoolArray:
-    unshifted, shifted = _compute_mean_ratios(means)
-    return _is_similar(*unshifted) | _is_similar(*shifted)
-
-
 def _is_similar(
     ratios: FloatArray, precisions: FloatArray, limits: _Limits = _COPY_LIMITS
 ) -> BoolArray:
     return np.asarray((ratios < limits.max_ratio) & (precisions > _MIN_MEAN_PRECISION))
-
-
-def _iterate_candidates(
-    means: MomentEstimates, new_indices: IntArray
-) -> Iterator[tuple[IntArray, IntArray]]:
-    """Yield batches of the pairs that pass `_screen_pairs` both ways, each pair once."""
-    is_untested = np.ones(means.counts.shape[1], bool)
-    for start in range(0, len(new_indices), _MAX_ROW_COUNT):
-        indices = new_indices[start : start + _MAX_ROW_COUNT]
-        new_means = means.select_tables(indices)
-        is_candidate = _screen_pairs(new_means, means) & _screen_pairs(means, new_means).T
-        for row, index in zip(is_candidate, indices, strict=True):
-            is_untested[index] = False
-            row &= is_untested
-        rows, columns = np.nonzero(is_candidate)
-        for offset in range(0, len(rows), _MAX_PAIR_COUNT):
-            batch = slice(offset, offset + _MAX_PAIR_COUNT)
-            yield indices[rows[batch]], columns[batch]
-
-
-def _screen_pairs(rows: MomentEstimates, columns: MomentEstimates) -> BoolArray:
-    """Return whether each table of `columns` agrees with each of `rows` on its largest classes.
-
-    The direction from one class mean to another depends on neither a shift nor a scale.
-    """
-    class_count = len(rows.counts)
-    lower_classes, upper_classes = np.sort(np.argsort(rows.counts, axis=0)[-2:], axis=0)
-    pair_codes = lower_classes * class_count + upper_classes
-    is_candidate = np.empty((len(pair_codes), columns.counts.shape[1]), bool)
-    for pair_code in np.unique(pair_codes):
-        indices = np.flatnonzero(pair_codes == pair_code)
-        classes = divmod(pair_code, class_count)
-        row_directions, row_margins = _compute_directions(rows, classes, indices)
-        directions, margins = _compute_directions(columns, classes, slice(None))
-        squared_sines = 1 - (row_directions @ directions.T) ** 2
-        is_candidate[indices] = squared_sines < row_margins[:, None] + margins
-    return is_candidate
-
-
-def _compute_directions(
-    means: MomentEstimates, classes: tuple[int, int], tables: IntArray | slice
-) -> tuple[FloatArray, FloatArray]:
-    """Return unit vectors between two class means, and the squared angles that errors explain."""
-    first, second = ((label, tables) for label in classes)
-    contrasts = (means.values[first] - means.values[second]).astype(np.float64)
-    squared_norms = np.vecdot(contrasts, contrasts) + 1e-30
-    variances = means.variances
-    errors = contrasts.shape[1] * (variances[first] + variances[second]) / squared_norms
-    has_both = (means.counts[first] > 0) & (means.counts[second] > 0)
-    margins = np.where(has_both, _MAX_CANDIDATE_RATIO * errors, np.inf)
-    return contrasts / np.sqrt(squared_norms)[:, None], margins

@@ -5,6 +5,7 @@ symmetric square root of a covariance. The bound is exact when the covariances c
 and Lim, 2019). It is Euclidean in (mean, root), so it needs no transport plan and no cost matrix.
 """
 
+import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -13,6 +14,9 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.statistics.moments import ClassMoments, compute_matrix_roots
+
+# The entries of a root that `shorten_embedding` keeps. Up to 32 features, that is all of them.
+_SHORT_ROOT_SIZE = 528
 
 
 @dataclass(frozen=True)
@@ -61,6 +65,21 @@ def embed_moments(moments: ClassMoments) -> Embedding:
     roots = compute_matrix_roots(covariances) - np.eye(means.shape[1])
     triangles = roots[:, rows, columns] * np.where(rows == columns, 1, np.sqrt(2))
     points = np.ascontiguousarray(np.hstack([means, triangles]), dtype=np.float32)
+    return Embedding(points, np.sum(points**2, axis=1, dtype=np.float64))
+
+
+def shorten_embedding(embedding: Embedding) -> Embedding:
+    """Return points whose distances are within a few percent of those of `embedding`.
+
+    The means stay. The roots' entries are summed in groups with random signs (a count sketch).
+    """
+    class_count, size = embedding.points.shape
+    means, roots = np.hsplit(embedding.points, [(math.isqrt(8 * size + 9) - 3) // 2])
+    if roots.shape[1] <= _SHORT_ROOT_SIZE:
+        return embedding
+    signs = np.random.default_rng(0).choice(np.array([-1, 1], np.float32), roots.shape[1])
+    roots = np.pad(roots * signs, ((0, 0), (0, -roots.shape[1] % _SHORT_ROOT_SIZE)))
+    points = np.hstack([means, roots.reshape(class_count, -1, _SHORT_ROOT_SIZE).sum(axis=1)])
     return Embedding(points, np.sum(points**2, axis=1, dtype=np.float64))
 
 

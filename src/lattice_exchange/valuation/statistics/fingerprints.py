@@ -1,6 +1,5 @@
 """A table's released moments with their variances, and the statistics that compare two tables."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Self
 
@@ -12,7 +11,7 @@ from lattice_exchange.valuation.statistics.sketch import NoisyMoments
 
 # Covariances matter where the means have few entries, so wider tables use their leading features.
 _MAX_COVARIANCE_DIMENSION = 48
-_MIN_VARIANCE = 1e-12
+MIN_VARIANCE = 1e-12
 # With less, even an exact copy is under five standard deviations from an independent table.
 _MIN_WEIGHTED_PRECISION = 25.0
 
@@ -33,12 +32,6 @@ class MomentEstimates:
     noise_variances: FloatArray
     sampling_variances: FloatArray
 
-    @classmethod
-    def concatenate_tables(cls, parts: Sequence[Self]) -> Self:
-        """Return the tables of all `parts`, in order."""
-        fields = zip(*(vars(part).values() for part in parts), strict=True)
-        return cls(*(np.concatenate(arrays, axis=1) for arrays in fields))
-
     def select_tables(self, indices: IntArray) -> Self:
         """Return the tables at `indices`."""
         return type(self)(*(array[:, indices] for array in vars(self).values()))
@@ -46,7 +39,7 @@ class MomentEstimates:
     @property
     def variances(self) -> FloatArray:
         """The total variance of one entry of `values`."""
-        return np.maximum(self.noise_variances + self.sampling_variances, _MIN_VARIANCE)
+        return np.maximum(self.noise_variances + self.sampling_variances, MIN_VARIANCE)
 
 
 @dataclass(frozen=True)
@@ -54,6 +47,7 @@ class WeightedCovariances:
     """One table's whole covariances, weighted towards the directions with the most variance.
 
     Attributes:
+        estimates: Their values are relative to the reference set's, which suits quantization.
         anisotropy: The factor by which unequal variances of the entries raise a ratio's deviation.
         rank: The effective number of directions in which a class's rows vary.
     """
@@ -79,6 +73,11 @@ class Fingerprint:
     anisotropy: float
     sample_counts: FloatArray
     weighted_covariances: WeightedCovariances | None
+
+    def remove_covariances(self) -> Self:
+        """Return the fingerprint without the entries that only the clone test reads."""
+        covariances = replace(self.covariances, values=self.covariances.values[..., :0])
+        return replace(self, covariances=covariances, weighted_covariances=None)
 
     def scale_sampling_variances(self, factors: FloatArray) -> Self:
         """Multiply the sampling variances of each class by its entry of `factors`."""
@@ -131,16 +130,12 @@ def build_fingerprint(
     return Fingerprint(means, covariances, float(anisotropy), sample_counts, weighted)
 
 
-def pool_covariances(fingerprint: Fingerprint) -> MomentEstimates:
-    """Average the leading covariances over all classes. The count is 0 if no test can follow."""
-    covariances, is_testable = fingerprint.covariances, bool(fingerprint.weighted_covariances)
-    shares = (covariances.counts / covariances.counts.sum()).T
-    return MomentEstimates(
-        np.tensordot(shares, covariances.values, axes=1).astype(np.float32),
-        np.array([[is_testable * covariances.counts.sum()]]),
-        shares**2 @ covariances.noise_variances,
-        shares**2 @ covariances.sampling_variances,
-    )
+def compute_class_precisions(
+    entry_counts: FloatArray | IntArray, noise_variances: FloatArray, sampling_variances: FloatArray
+) -> FloatArray:
+    """Return the inverse variance of each class's ratio. See `MomentDifferences`."""
+    sampling = np.maximum(sampling_variances, MIN_VARIANCE)
+    return np.asarray(entry_counts / 2 * (sampling / (sampling + noise_variances)) ** 2)
 
 
 def _list_entries(matrices: FloatArray, width: int) -> FloatArray:
@@ -166,19 +161,19 @@ def _weight_covariances(
     directions = np.einsum("cij,cj->ci", weights, released.means)
     mean_terms = np.vecdot(directions, released.means) * weight_traces
     noise += 2 * released.mean_variances * (mean_terms + np.vecdot(directions, directions))
-    squared_traces = np.einsum("cii->c", matrices, dtype=np.float64) ** 2 + _MIN_VARIANCE
+    squared_traces = np.einsum("cii->c", matrices, dtype=np.float64) ** 2 + MIN_VARIANCE
     squared_norms = (matrices.astype(np.float64) ** 2).sum(axis=(1, 2)) - noise
-    ranks = np.clip(squared_traces / np.maximum(squared_norms, _MIN_VARIANCE), 1, dimension)
+    ranks = np.clip(squared_traces / np.maximum(squared_norms, MIN_VARIANCE), 1, dimension)
     sampling = squared_traces * (1 - 1 / ranks) / np.maximum(sample_counts, 1)
-    signal_shares = (sample_counts > 0) * sampling / np.maximum(sampling + noise, _MIN_VARIANCE)
-    noise_ranks = weight_traces**2 / np.maximum(weight_norms, _MIN_VARIANCE)
+    signal_shares = (sample_counts > 0) * sampling / np.maximum(sampling + noise, MIN_VARIANCE)
+    noise_ranks = weight_traces**2 / np.maximum(weight_norms, MIN_VARIANCE)
     spreads = signal_shares / ranks + (1 - signal_shares) / np.maximum(noise_ranks, 1)
     precisions = (signal_shares / spreads / 2) ** 2
     if precisions.sum() < _MIN_WEIGHTED_PRECISION:
         return None
     entry_count = dimension * (dimension + 1)
     estimates = MomentEstimates(
-        _list_entries(matrices, dimension),
+        _list_entries(matrices - roots @ reference.covariances @ roots, dimension),
         released.counts[:, None],
         noise[:, None] / entry_count,
         sampling[:, None] / entry_count,
@@ -229,17 +224,16 @@ class MomentDifferences:
         the sampling variance: 0 for copies, and 1 or more for independent tables.
         """
         mean_squares = np.vecdot(self.values, self.values) / self.values.shape[2]
-        sampling = np.maximum(self.sampling_variances, _MIN_VARIANCE)
+        sampling = np.maximum(self.sampling_variances, MIN_VARIANCE)
         ratios = (mean_squares - self.noise_variances) / sampling
         precisions = self.compute_class_precisions()
-        totals = np.maximum(precisions.sum(axis=0), _MIN_VARIANCE)
+        totals = np.maximum(precisions.sum(axis=0), MIN_VARIANCE)
         return (precisions * ratios).sum(axis=0) / totals, totals * self.residual_shares
 
     def compute_class_precisions(self) -> FloatArray:
         """Return each class's weight in `compute_ratios`, of shape (class_count, pair_count)."""
-        sampling = np.maximum(self.sampling_variances, _MIN_VARIANCE)
-        signal_shares = sampling / (sampling + self.noise_variances)
-        return np.asarray(self.is_shared * self.values.shape[2] / 2 * signal_shares**2)
+        entry_counts = self.is_shared * self.values.shape[2]
+        return compute_class_precisions(entry_counts, self.noise_variances, self.sampling_variances)
 
     def remove_shift_and_scale(self) -> Self:
         """Subtract from each pair's differences the best offset and factor common to all classes.
@@ -247,15 +241,15 @@ class MomentDifferences:
         An offset of the means is a shift of the rows, and one of the covariances is added noise.
         A factor is a rescaling, which the clipping of noisier rows also causes.
         """
-        variances = np.maximum(self.noise_variances + self.sampling_variances, _MIN_VARIANCE)
+        variances = np.maximum(self.noise_variances + self.sampling_variances, MIN_VARIANCE)
         weights = self.is_shared / variances
-        weights = (weights / np.maximum(weights.sum(axis=0), _MIN_VARIANCE)).astype(np.float32)
+        weights = (weights / np.maximum(weights.sum(axis=0), MIN_VARIANCE)).astype(np.float32)
         values, averages = (
             array - np.einsum("cp,cpe->pe", weights, array)
             for array in (self.values, self.averages)
         )
         energies = (weights * np.vecdot(averages, averages)).sum(axis=0)
-        slopes = (weights * np.vecdot(values, averages)).sum(axis=0) / (energies + _MIN_VARIANCE)
+        slopes = (weights * np.vecdot(values, averages)).sum(axis=0) / (energies + MIN_VARIANCE)
 
         def propagate_variances(variances: FloatArray) -> FloatArray:
             return np.asarray(variances * (1 - 2 * weights) + (weights**2 * variances).sum(axis=0))

@@ -1,0 +1,74 @@
+"""What a node asks of a seller's owner, the first node in that seller's rendezvous order."""
+
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from lattice_exchange.exchange.market.profile_builder import ProfileQuery
+
+ValueT = TypeVar("ValueT")
+
+# A quote may be waiting for an urgent answer.
+_URGENT_TIMEOUT_SECONDS = 1.0
+_TIMEOUT_SECONDS = 10.0
+
+
+class Peers(Protocol):
+    """The other nodes' caches. See `PeerCache`."""
+
+    def announce_cache(self) -> None: ...
+
+    async def fetch_content(
+        self, key: str, query: bytes, timeout_seconds: float, *, skip_self: bool = False
+    ) -> bytes | None: ...
+
+
+class _Request(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    query: ProfileQuery
+    is_urgent: bool
+
+
+class ProfileRequest(_Request, frozen=True):
+    """The answer is the profile's file. With `is_cached_only`, the peer builds none."""
+
+    is_cached_only: bool = False
+
+
+class EntryRequest(_Request, frozen=True):
+    """The answer is the seller's `IndexEntry`."""
+
+
+class CopyTestRequest(_Request, frozen=True):
+    """The answer is a `CopyTest` of the seller's table, at `min_catalogue_version` or later."""
+
+    min_catalogue_version: int
+
+
+PeerRequest = ProfileRequest | EntryRequest | CopyTestRequest
+
+
+async def ask_owner(peers: Peers, request: PeerRequest) -> bytes | None:
+    """Return the owner's answer, or None if this node has to compute it.
+
+    An owner asks the next node for a cached profile, because that was the owner before it.
+    """
+    return await peers.fetch_content(
+        request.query.inputs.seller_id,
+        msgspec.msgpack.encode(request),
+        _URGENT_TIMEOUT_SECONDS if request.is_urgent else _TIMEOUT_SECONDS,
+        skip_self=isinstance(request, ProfileRequest) and request.is_cached_only,
+    )
+
+
+def decode_request(content: bytes) -> PeerRequest:
+    """Decode a request from a node with the same code."""
+    request: PeerRequest = msgspec.msgpack.decode(content, type=PeerRequest)
+    return request
+
+
+def decode_answer(content: bytes | None, value_type: type[ValueT]) -> ValueT | None:
+    """Decode a value that the same code has encoded. Return None if it is absent or damaged."""
+    try:
+        return None if content is None else msgspec.msgpack.decode(content, type=value_type)
+    except msgspec.DecodeError:
+        return None

@@ -1,0 +1,129 @@
+"""What determines a seller's profile, and its build from the stored evidence."""
+
+import asyncio
+import hashlib
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.market_jobs import ProfileSources
+from lattice_exchange.exchange.workers.cache_files import CacheFile, compute_code_fingerprint
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.types import Listing
+
+ResultT = TypeVar("ResultT")
+
+
+class Prior(NamedTuple):
+    """The files that a profile is built with."""
+
+    context_file: CacheFile
+    file: CacheFile
+
+    def has_all_files(self) -> bool:
+        """Return False if a file was deleted."""
+        return self.context_file.exists() and self.file.exists()
+
+
+class LazyPrior(NamedTuple):
+    """A prior that is fitted only if it is needed. `sample_id` identifies its commitments."""
+
+    sample_id: str
+    get_prior: Callable[[], Awaitable[Prior]]
+
+
+class ProfileInputs(NamedTuple):
+    """Everything that determines a seller's profile.
+
+    Attributes:
+        content_id: A hash of the segment versions that a commitment lists. A reissue keeps it.
+        pilot_results_id: A hash of the results of `solo_pilot_ids`.
+    """
+
+    seller_id: str
+    content_id: str
+    solo_pilot_ids: tuple[str, ...]
+    listing_sequence: int
+    prior_sample_id: str
+    pilot_results_id: str = ""
+
+    def compute_profile_id(self) -> str:
+        """Hash the inputs and the code. Processors round differently, so the bytes may vary."""
+        return f"{compute_code_fingerprint()}-{_hash_value(self)}"
+
+    def compute_table_id(self) -> str:
+        """Hash only what the test for copies depends on."""
+        return self._replace(solo_pilot_ids=(), pilot_results_id="").compute_profile_id()
+
+
+class ProfileQuery(NamedTuple):
+    """`commitment_id` is any commitment whose `segment_ids` have the `content_id` of `inputs`."""
+
+    inputs: ProfileInputs
+    commitment_id: str
+    segment_ids: tuple[str, ...] | None = None
+
+
+class ProfileBuilder:
+    """Reads a seller's evidence and runs a job on it, at most two for each worker at a time."""
+
+    def __init__(self, evidence: EvidenceStore, workers: WorkerPool) -> None:
+        self._evidence = evidence
+        self._workers = workers
+        # Indexed by `is_urgent`.
+        self._slots = [asyncio.Semaphore(2 * workers.worker_count) for _ in range(2)]
+
+    async def create_query(
+        self,
+        listing: Listing,
+        prior_sample_id: str,
+        *,
+        segment_ids: tuple[str, ...] | None = None,
+        pilot_ids: tuple[str, ...] | None = None,
+    ) -> ProfileQuery:
+        """Describe the profile of `listing`.
+
+        `segment_ids` and `pilot_ids` select a part of the evidence. None selects all.
+        """
+        commitment = await self._evidence.select_segments(listing.commitment_id, segment_ids)
+        if pilot_ids is None:
+            pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
+        inputs = ProfileInputs(
+            listing.seller_id,
+            _hash_value(msgspec.structs.replace(commitment, commitment_id="")),
+            pilot_ids,
+            self._evidence.compute_enrollment_sequence(listing.commitment_id),
+            prior_sample_id,
+            _hash_value(list(map(self._evidence.get_pilot_entry, pilot_ids))),
+        )
+        return ProfileQuery(inputs, listing.commitment_id, segment_ids)
+
+    async def run_build(
+        self,
+        job: Callable[[ProfileSources, CacheFile], ResultT],
+        query: ProfileQuery,
+        lazy_prior: LazyPrior,
+        output_file: CacheFile,
+        *,
+        is_urgent: bool,
+    ) -> ResultT:
+        """Return the result of `job` on the evidence of `query`."""
+        inputs, prior = query.inputs, await lazy_prior.get_prior()
+        async with self._slots[is_urgent]:
+            sources = ProfileSources(
+                prior.context_file,
+                prior.file,
+                inputs.seller_id,
+                inputs.content_id,
+                inputs.listing_sequence,
+                await self._evidence.get_sketch(query.commitment_id, query.segment_ids),
+                await self._evidence.get_pilot_results(inputs.solo_pilot_ids),
+            )
+            run_job = self._workers.run_urgent if is_urgent else self._workers.run_job
+            return await run_job(job, sources, output_file)
+
+
+def _hash_value(value: object) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(value)).hexdigest()[:32]
