@@ -10,12 +10,12 @@ A reviewer who wrote none of this code read it, and then used it on one node wit
 - Empty rescaling attributes or an empty `VOILUTFunction` made a DICOM file unreadable.
 - A sheet with both `c.png` and `visit/c.png` was refused as ambiguous.
 - A score of 67.3 did not meet `target_score=100 * 0.673`, or 67.3 as float32.
+- A seller with only the class that the buyer and all other sellers lack was never sold, although it led the screening with 7.4 points. Neither the cap nor the shortlist
+  was the cause. The fusion centers a seller's logits on its own classes, which erases a single one. It is now compared with the reference set's other classes:
+  with 10 reference rows a class, a pair's margin in AUROC rose from 1.9 to 3.3 points. With 100 it stays 0.3, because the free model already has that class.
 
 ## Open
 
-- **A seller of one class.** In process, 70 sellers and the buyer lacked one of six classes. A small seller with all classes, or with that one and
-  another, was bought. One with only that class was not: for AUROC its screening gain was 7.4 points and it led the screening, but the search sold 1.2.
-  The comparison with a market of 21 sellers and with the named pair timed out, so the cause may be the price cap and not the shortlist.
 - **The logistic baseline.** Of 280 fits (14 kinds of table, 2 or 5 classes, `C` from 1e-8 to 1e8, with and without class weights), 254 were within
   0.5 points of scikit-learn. 19 others had balanced weights and `C=1e-8`, and differed by up to 43 points. That starts at `C=1e-5`, where the default
   solver stops early: 48 of 48 fits agreed with `newton-cholesky` at `tol=1e-14`. The last 7 had `C` of 1,000 or more, and differed by up to 2.1.

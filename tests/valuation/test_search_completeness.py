@@ -106,3 +106,19 @@ def test_budget_search_is_as_good_as_an_affordable_named_mix():
     ]
 
     assert max(losses) < 1.0
+
+
+@pytest.mark.parametrize("metric", ["auroc", "accuracy"])
+def test_search_buys_the_seller_that_has_only_the_class_that_all_others_lack(metric):
+    draw_records, common_classes = GaussianClasses(6, 16, 0.45).draw_records, range(5)
+    sellers = {f"s{seed}": draw_records(2_000, seed, common_classes) for seed in range(10, 13)}
+    market = InProcessMarket(draw_records(60, 1))
+    market.add_sellers(**sellers, single_class=draw_records(1_500, 9, [5]))
+    train, validation = draw_records(150, 2, common_classes), draw_records(2_000, 3)
+    valuator = market.create_valuator(TaskData(*train, *validation, ModelSpec(), metric))
+
+    quote = market.request_quote(valuator, max_seller_count=4)
+
+    assert "single_class" in [line.seller_id for line in quote.lines]
+    other_quote = market.request_quote(valuator, list(sellers))
+    assert quote.deliverable_gain > other_quote.deliverable_gain + 0.5

@@ -225,7 +225,10 @@ def _build_seller_sources(
     """A seller's models replace the free logits of a class only as far as it has that class."""
     sources = np.array([free_logits, free_logits, *logits])
     sources[2:] -= _compute_log_priors(class_counts)
-    _center_logits(sources[1:], class_counts)
+    # Centering on a single class would erase its logit. The sketch's model has the reference set's
+    # rows of the other classes, so that class is compared with those.
+    has_contrast = np.count_nonzero(class_counts) > 1
+    _center_logits(sources[1:], class_counts if has_contrast else free.class_counts[:, 0])
     sources[1:] *= class_counts[:, None] / (class_counts[:, None] + free.class_counts)
     if len(logits) > 1 and (is_rare := find_unsketched_rare_classes(free, class_counts)).any():
         # No proof shows whether the seller has these classes, so they get weights of their own.
