@@ -10,6 +10,7 @@ from sklearn.metrics import roc_auc_score
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.models import logistic
 from lattice_exchange.models.logistic import LogisticTrainer, append_bias_column, train_logistic
+from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
@@ -48,6 +49,24 @@ def test_accuracy_matches_scikit_learn(row_count, width, class_count, l2_penalty
     accuracy = np.mean((append_bias_column(features) @ weights.T).argmax(axis=1) == labels)
     expected_accuracy = fit_estimator(*train, l2_penalty).score(features, labels)
     assert accuracy == pytest.approx(expected_accuracy, abs=0.01)
+
+
+@pytest.mark.parametrize("l2_penalty", [1e4, 1e5, 1e6, 1e8, 1e12])
+@pytest.mark.parametrize("class_count", [2, 5])
+def test_balanced_weights_under_a_strong_penalty_predict_as_scikit_learn(class_count, l2_penalty):
+    features, labels = draw_rows(600, 32, class_count, 1)
+    is_kept = (labels > 0) | (np.arange(len(labels)) < 100)
+    features, labels = features[is_kept] - features[is_kept].mean(axis=0), labels[is_kept]
+    row_weights = (len(labels) / class_count / np.bincount(labels)[labels]).astype(np.float32)
+    inputs = append_bias_column(draw_rows(4_000, 32, class_count, 2)[0])
+
+    weights = train_logistic(
+        features, labels, class_count, l2_penalty=l2_penalty, row_weights=row_weights
+    )
+
+    estimator = LogisticRegression(C=1 / l2_penalty, class_weight="balanced")
+    expected = estimator.fit(features.astype(float), labels).predict(inputs[:, :-1].astype(float))
+    assert np.mean(compute_softmax(weights @ inputs.T).argmax(axis=0) == expected) > 0.99
 
 
 @pytest.mark.parametrize("l2_penalty", [1e6, 1e9, 1e12])

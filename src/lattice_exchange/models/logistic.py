@@ -43,6 +43,11 @@ _MAX_UNWHITENED_ITERATION_COUNT, _MAX_UNWHITENED_PRODUCT_COUNT = 2_000, 2 * 10**
 _LARGE_TABLE_LOSS_PER_PARAMETER = 0.25
 # Weights that move the logits by less would vanish beside the float32 biases.
 _MIN_LOGIT_DEVIATION = 1e-3
+# With logits of under 100 times that and classes of equal mass, the biases decide many predictions,
+# and scikit-learn can meet its tolerance before it has fitted them.
+_MIN_EARLY_STOP_EXCESS = 0.01
+# From here on it stops after one iteration, and float32 losses could not guide the line search.
+_MAX_FOLLOWED_EXCESS = 100.0
 
 
 def append_bias_column(features: FloatArray) -> FloatArray:
@@ -166,7 +171,15 @@ class LogisticTrainer:
         """
         penalty = get_effective_penalty(l2_penalty, self._class_count)
         if penalty > 1:
-            penalty = min(penalty, self._compute_max_penalty(row_weights))
+            excess = penalty / self._compute_max_penalty(row_weights)
+            if excess > _MIN_EARLY_STOP_EXCESS and not self._has_class_prior(row_weights):
+                followed_excess = min(excess, _MAX_FOLLOWED_EXCESS)
+                followed_penalty = penalty * followed_excess / excess
+                fit = self._fit_unwhitened(followed_penalty, row_weights, _GRADIENT_TOLERANCE)
+                # If float32 losses end the path first, scikit-learn continues to the minimum.
+                if fit.has_converged:
+                    return fit.weights * np.float32(max(followed_excess, 1))
+            penalty /= max(excess, 1)
         min_loss = self._compute_min_loss(penalty)
         fit = self._fit_whitened(penalty, row_weights, None, _LOSS_TOLERANCE, min_loss)
         if fit.has_converged and fit.loss >= min_loss:
@@ -193,6 +206,11 @@ class LogisticTrainer:
         """Return weights whose objective is within about `loss_tolerance` a row of its minimum."""
         penalty = get_effective_penalty(l2_penalty, self._class_count)
         return self._fit_whitened(penalty, row_weights, initial_weights, loss_tolerance).weights
+
+    def _has_class_prior(self, row_weights: FloatArray | None) -> bool:
+        """Return whether the classes' masses differ enough to exceed scikit-learn's tolerance."""
+        masses = np.bincount(self._labels, row_weights, self._class_count)
+        return bool(np.abs(masses / masses.sum() - 1 / len(masses)).max() > _GRADIENT_TOLERANCE)
 
     def _compute_min_loss(self, penalty: float) -> float:
         """Return the objective below which scikit-learn may stop far from the minimum."""
@@ -226,7 +244,12 @@ class LogisticTrainer:
         loss += penalty / 2 * float(np.sum(weights[:, :-1] ** 2, dtype=float))
         return loss, gradient, probabilities
 
-    def _fit_unwhitened(self, penalty: float, row_weights: FloatArray | None) -> _Fit:
+    def _fit_unwhitened(
+        self,
+        penalty: float,
+        row_weights: FloatArray | None,
+        max_gradient: float = _MAX_ACCEPTED_GRADIENT,
+    ) -> _Fit:
         """Run L-BFGS in scikit-learn's coordinates, from its start and to its tolerance.
 
         Where many models meet the tolerance, the solver's path selects one. A whitened path gives
@@ -258,7 +281,7 @@ class LogisticTrainer:
                 "ftol": 0,
             },
         )
-        has_converged = bool(np.abs(result.jac).max() <= _MAX_ACCEPTED_GRADIENT)
+        has_converged = bool(np.abs(result.jac).max() <= max_gradient)
         return _Fit(pack_floats(build_weights(result.x)), has_converged, result.fun * row_count)
 
     def _fit_whitened(

@@ -112,6 +112,19 @@ def test_uploads_of_one_buyer_block_no_other_work(is_large):
     run_with_pool(run_beside_uploads)
 
 
+def test_only_a_large_upload_job_has_the_longer_time_limit(monkeypatch):
+    monkeypatch.setattr(
+        "lattice_exchange.exchange.workers.worker_pool.LARGE_UPLOAD_TIMEOUT_SECONDS", 0.05
+    )
+
+    async def run_slow_jobs(pool):
+        await pool.run_upload_job("buyer", time.sleep, 0.2)
+        with pytest.raises(LatticeError, match=r"time limit of 0\.05 s"):
+            await pool.run_upload_job("buyer", time.sleep, 3_600, is_large=True)
+
+    run_with_pool(run_slow_jobs)
+
+
 def test_upload_does_not_wait_for_valuations_and_replaces_its_killed_worker():
     async def run_beside_valuation(pool):
         valuation = asyncio.create_task(pool.run_for_buyer("buyer", "task", time.sleep, 3_600))

@@ -29,7 +29,6 @@ from lattice_exchange.exchange.workers.fork_server import ForkServer
 from lattice_exchange.exchange.workers.scheduler import Job, JobKind, Scheduler
 from lattice_exchange.exchange.workers.temporary_workers import TemporaryWorkers
 from lattice_exchange.exchange.workers.worker_process import (
-    CALL_TIMEOUT_SECONDS,
     WorkerExitedError,
     WorkerFactory,
     WorkerMemoryError,
@@ -60,6 +59,8 @@ MAX_LARGE_UPLOAD_JOB_COUNT = 4
 _WORKERS_PER_LOW_PRIORITY_WORKER = 4
 # A separate worker's result cache is sized by validation rows, and must also hold models.
 _MIN_CACHED_ROW_COUNT = 8_192
+# The largest table with 128 classes takes 7 s for each of several hundred passes on AVX2.
+LARGE_UPLOAD_TIMEOUT_SECONDS = 7_200.0
 # The jobs on an upload cache no results, so their workers get the smallest cache.
 _UPLOAD_CACHED_ROW_COUNT = 16
 
@@ -244,6 +245,8 @@ class WorkerPool:
                 self._upload_slots[is_large].acquire_slot(buyer_id),
                 workers.acquire_worker(buyer_id, key, _UPLOAD_CACHED_ROW_COUNT) as worker,
             ):
+                if is_large:
+                    worker.timeout_seconds = LARGE_UPLOAD_TIMEOUT_SECONDS
                 yield worker
 
         prefix = "large_" if is_large else ""
@@ -440,7 +443,7 @@ def _build_crash_error(
     elif exit_count < _MAX_EXIT_COUNT:
         return None
     elif isinstance(error, WorkerTimeoutError):
-        cause = f"exceeded a worker's time limit of {CALL_TIMEOUT_SECONDS:g} s"
+        cause = f"exceeded a worker's time limit of {error.args[0]:g} s"
     else:
         cause = f"ended {exit_count} workers in a row, most likely by exhausting their memory"
     return WorkerCrashError(

@@ -23,7 +23,7 @@ from cachetools.func import ttl_cache
 from lattice_exchange.exchange.workers.cache_files import verify_mappings
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-CALL_TIMEOUT_SECONDS = 600.0
+_DEFAULT_TIMEOUT_SECONDS = 600.0
 _LENGTH_PREFIX = struct.Struct("<Q")
 _READ_BUFFER_BYTES = 2**22
 _VMSTAT_PATH = Path("/proc/vmstat")
@@ -42,7 +42,7 @@ class WorkerMemoryError(WorkerExitedError):
 
 
 class WorkerTimeoutError(WorkerExitedError):
-    """The call exceeded `CALL_TIMEOUT_SECONDS`."""
+    """The call exceeded the worker's `timeout_seconds`, which is the error's argument."""
 
 
 def _skip_setup(*_descriptors: int) -> None:
@@ -67,6 +67,7 @@ class WorkerProcess:
         self._reader = reader
         self._writer = writer
         self._process: psutil.Process | None = None
+        self.timeout_seconds = _DEFAULT_TIMEOUT_SECONDS
 
     @classmethod
     async def connect(cls, connection: socket.socket) -> Self:
@@ -83,12 +84,12 @@ class WorkerProcess:
             raise WorkerUnusableError
         oom_kill_count = _read_recent_oom_kill_count()
         try:
-            async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
+            async with asyncio.timeout(self.timeout_seconds):
                 self._writer.writelines([_LENGTH_PREFIX.pack(len(request)), request])
                 prefix = await self._reader.readexactly(_LENGTH_PREFIX.size)
                 response = await self._reader.readexactly(*_LENGTH_PREFIX.unpack(prefix))
         except TimeoutError as error:
-            raise WorkerTimeoutError from error
+            raise WorkerTimeoutError(self.timeout_seconds) from error
         except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
             _read_recent_oom_kill_count.cache_clear()
             if _read_recent_oom_kill_count() > oom_kill_count:
