@@ -18,7 +18,6 @@ from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import CHECK_INTERVAL_SECONDS
 from lattice_exchange.client.messages import Failure, Request, Response
 from lattice_exchange.client.quote_limiter import QuoteLimiter
-from lattice_exchange.client.routing import Node, select_node
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.errors import ErrorCode
 from testing.virtual_time import VirtualTimeLoop
@@ -35,7 +34,7 @@ class SimulatedNode:
     delay_seconds: float = 0.003
     work_seconds: float = 0.05
     failure: Failure | None = None
-    queue_seconds: float | None = None
+    task_node_url: str = ""
     max_pending_count: float = math.inf
     pending_count: int = 0
     dead_connection_count: int = 0
@@ -75,7 +74,7 @@ class SimulatedMarket:
         if latency_seconds > timeout_seconds:
             return Failure(ErrorCode.UNAVAILABLE, "timeout", is_ambiguous=True, is_silent=True)
         is_served = node.failure is None or (is_probe and node.failure is RATE_LIMITED)
-        return Response(b"", node.queue_seconds) if is_served else node.failure
+        return Response(b"", node.task_node_url) if is_served else node.failure
 
     def discard_connections(self, api_url):
         self.nodes[int(api_url)].dead_connection_count = 0
@@ -194,61 +193,36 @@ def test_calls_during_retry_after_are_refused_without_a_request(runner):
     assert market.count_attempts() < len(errors) / 10
 
 
-def test_calls_leave_the_only_node_that_limits_their_rate(runner):
+def test_refusals_of_one_node_neither_move_its_tasks_nor_hold_back_the_others(runner):
     market = SimulatedMarket(runner, retry_seconds=0)
+    market.run_load(10)
+    expected_counts = [len(node.attempt_times) for node in market.nodes]
     market.nodes[0].failure = RATE_LIMITED
 
-    assert max(market.run_load(10)) < 0.2
+    outcomes = market.run_load(10)
+
+    assert sum(isinstance(x, RateLimitError) for x in outcomes) == expected_counts[0]
     assert len(market.nodes[0].attempt_times) < 10
+    assert [len(node.attempt_times) for node in market.nodes[1:]] == expected_counts[1:]
 
 
-def route_tasks(queue_seconds, request_count=0):
-    """Return the index of each task's node, given each node's reported delay."""
-    nodes = [Node(str(index), request_count=request_count) for index in range(len(queue_seconds))]
-    for node, seconds in zip(nodes, queue_seconds, strict=True):
-        node.record_queue_delay(seconds, now=0.0)
-    return [int(select_node(nodes, f"task-{index}", now=0.0).api_url) for index in range(300)]
+def test_calls_go_to_the_node_that_a_response_names_while_it_is_healthy(market):
+    market.update_nodes(task_node_url="2")
+    market.run_load(2)
+
+    call_count = len(market.run_load(2))
+    assert [len(node.attempt_times) for node in market.nodes] == [0, 0, call_count]
+
+    market.nodes[2].delay_seconds = math.inf
+    assert max(market.run_load(2)) < 1.0
 
 
-def test_backlog_at_every_node_keeps_each_task_at_its_node():
-    assert route_tasks([3.0, 2.7, 2.8], request_count=40) == route_tasks([0, 0, 0])
+def test_named_node_is_ignored_unless_the_caller_has_given_its_url(market):
+    market.update_nodes(task_node_url="https://unlisted")
+    market.run_load(2)
 
-
-def test_longer_queue_sheds_the_same_tasks_and_then_more():
-    idle_indices, moved_tasks = route_tasks([0, 0, 0]), []
-    for seconds in (0.1, 0.25, 1.0):
-        indices = route_tasks([seconds, 0, 0])
-        moved_tasks.append({x for x, index in enumerate(indices) if index != idle_indices[x]})
-
-    assert set() < moved_tasks[0] < moved_tasks[1] < moved_tasks[2]
-    assert moved_tasks[2] == {task for task, index in enumerate(idle_indices) if index == 0}
-
-
-def test_task_stays_at_the_node_that_prepared_it_until_the_queue_there_is_long():
-    nodes = [Node(str(index)) for index in range(3)]
-
-    def select_nodes(queue_seconds):
-        nodes[0].record_queue_delay(queue_seconds, now=0.0)
-        return {select_node(nodes, f"task-{x}", 0.0, {nodes[0]}) for x in range(100)}
-
-    assert select_nodes(0.4) == {nodes[0]}
-    assert select_nodes(1.5) == set(nodes[1:])
-
-
-def test_only_a_busy_client_takes_a_task_beyond_its_second_node():
-    queue_seconds = [6.0] * 5 + [0.0]
-
-    assert route_tasks(queue_seconds).count(5) < 150
-    assert set(route_tasks(queue_seconds, request_count=32)) == {5}
-
-
-def test_calls_spill_from_a_node_whose_queue_other_clients_have_filled(market):
-    market.nodes[0].queue_seconds = 3.0
-    market.run_load(1)
-
-    market.run_load(1)
-
-    assert market.nodes[0].attempt_times == []
+    assert len(market.run_load(2)) == market.count_attempts()
+    assert all(node.attempt_times for node in market.nodes)
 
 
 def test_excess_quotes_wait_in_order_and_send_almost_no_further_request(runner):

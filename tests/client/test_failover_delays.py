@@ -27,6 +27,7 @@ def simulate_uploads(market, get_seconds, results):
     async def send_request(api_url, request, *arguments, **options):
         if not request.route.is_upload:
             return await send_probe(api_url, request, *arguments, **options)
+        market.nodes[int(api_url)].attempt_times.append(get_loop_time())
         for _ in range(10 * get_seconds(api_url)):
             request.upload_progress.record_chunk(get_loop_time())
             await asyncio.sleep(0.1)
@@ -102,7 +103,7 @@ def test_upload_is_copied_only_if_another_link_has_more_bandwidth(
         market.nodes[0].delay_seconds = delay_seconds
         simulate_uploads(market, transfer_seconds.get, [])
         market.run(market.measure_call(index, CREATE_TASK))
-        attempt_counts.append(sum(node.unreported_count for node in market.dispatcher.nodes))
+        attempt_counts.append(market.count_attempts())
 
     assert max(attempt_counts) == expected_attempt_count
 
@@ -114,7 +115,7 @@ def test_upload_on_a_full_uplink_is_not_copied(runner):
 
     market.run(market.measure_call(0, CREATE_TASK))
 
-    assert sum(node.unreported_count for node in market.dispatcher.nodes) == 1
+    assert market.count_attempts() == 1
 
 
 def test_upload_that_is_always_reset_fails(runner):

@@ -103,17 +103,6 @@ def test_refused_quote_does_not_visit_every_node_during_overload(market):
     assert market.count_attempts() == initial_count + 1
 
 
-@pytest.mark.parametrize(("idle_seconds", "max_seconds"), [(0, 30.0), (60, 0.2)])
-def test_refused_quote_moves_again_after_overload(market, idle_seconds, max_seconds):
-    start_overload(market)
-    run_sparse_load(market, 1)
-    market.update_nodes(delay_seconds=0.003, work_seconds=0.05)
-    next(node for node in market.nodes if node.attempt_times).failure = RATE_LIMITED
-    market.run(asyncio.sleep(idle_seconds))
-
-    assert market.run(market.measure_call()) < max_seconds
-
-
 class SilentWebSocket:
     async def send_frame(self, _message, _message_type):
         pass

@@ -8,12 +8,12 @@ import httpx
 import pytest
 
 from lattice_exchange.exchange.errors import RateLimitError
-from lattice_exchange.exchange.http.load_shedding import MAX_PENDING_COUNT as MAX_NODE_PENDING_COUNT
-from lattice_exchange.exchange.http.load_shedding import (
-    ValuationAdmission,
-    shed_excess_valuations,
-)
+from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.placement.admission import (
+    MAX_PENDING_COUNT as MAX_NODE_PENDING_COUNT,
+)
+from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_operator import Party, Quota
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, LIST_QUOTES

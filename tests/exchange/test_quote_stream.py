@@ -12,11 +12,11 @@ import websockets
 from lattice_exchange.client.connections import ConnectionPool
 from lattice_exchange.client.messages import Request, Response
 from lattice_exchange.exchange.http.connection import MAX_FRAGMENT_COUNT
-from lattice_exchange.exchange.http.load_shedding import ValuationAdmission
 from lattice_exchange.exchange.http.quote_stream import serve_quote_streams
 from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
 from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_operator import Party, Quota
@@ -53,13 +53,13 @@ class StreamingNode:
             metrics=metrics,
             workers=WorkerPool(1, 5.0, metrics),
             directory=self,
-            quote_service=self,
+            valuations=self,
+            owners=SimpleNamespace(get_api_url=lambda key: f"https://owner-of-{key[1]}"),
         )
+        services.admission = ValuationAdmission(self, services.workers)
         authority = CertificateAuthority.load_or_create(directory)
         self.files = authority.issue_files(directory / "node", "exchange", "node")
-        app = serve_quote_streams(
-            answer_over_http, services, ValuationAdmission(self, services.workers)
-        )
+        app = serve_quote_streams(answer_over_http, services)
         self.server = ApiServer(app, ("127.0.0.1", 0), self.files, MAX_CONNECTION_COUNT)
 
     def find_key_owner(self, api_key):
@@ -153,7 +153,8 @@ async def test_concurrent_quotes_share_one_connection_and_none_waits_for_another
         node.is_released.set()
 
         assert list(map(get_task_id, [*responses, await held])) == [*task_ids, "held"]
-        assert (node.connection_count, responses[0].queue_seconds) == (1, 0.0)
+        assert node.connection_count == 1
+        assert responses[0].task_node_url == "https://owner-of-task-0"
 
 
 @pytest.mark.usefixtures("without_reconnections")

@@ -79,6 +79,7 @@ RAW_DECODER_COUNTS = {
     # No version: a pipe to a child process, a cache keyed by code or version, or package data.
     "embedding.checkpoint": 1,
     "exchange.market.peer_queries": 2,
+    "exchange.placement.peers": 3,
     "exchange.workers.aligned_pickles": 2,
     "exchange.workers.worker_process": 2,
     "seller.node.worker": 1,
@@ -106,7 +107,6 @@ ENCLOSED_TYPES = {
     "StatementLine": "the ledger's head",
     "WithdrawalWindow": "the ledger's head",
     "SignedDocument": "its payload",
-    "_FileDigest": "its key, which has the fingerprint of the code",
 }
 
 

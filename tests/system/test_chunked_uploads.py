@@ -115,7 +115,7 @@ def test_sdk_sends_one_float32_request_to_an_exchange_without_chunks(cluster):
     sources, bodies = build_sources(cluster, seed=5, row_count=3_000), []
 
     def refuse_lookup(request):
-        if request.route is api_routes.FIND_MISSING_CHUNKS:
+        if request.route in (api_routes.PLACE_TASK, api_routes.FIND_MISSING_CHUNKS):
             raise LatticeError(ErrorCode.NOT_FOUND, "no such route")
         bodies.append(request.content)
 

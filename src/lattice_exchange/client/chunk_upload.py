@@ -12,7 +12,7 @@ from lattice_exchange.client.transport import Transport
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Chunk, ChunkList, Dataset, StoredChunk, decode_features
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest
-from lattice_exchange.protocol.chunks import split_request
+from lattice_exchange.protocol.chunks import hash_chunk, split_request
 from lattice_exchange.protocol.errors import ErrorCode, suppress_error
 
 # Concurrent chunks hide each one's round trips. On a slow link, many would each fall below the
@@ -51,6 +51,10 @@ def upload_task(transport: Transport, request: TaskRequest, query: Query) -> Tas
     """Send the chunks of `request` that the exchange lacks, and create the task."""
     chunked_request, chunks = split_request(request)
     task_id = predict_task_id(chunked_request, chunks.__getitem__)
+    train = chunked_request.train
+    transport.place_task(
+        task_id, train.chunk_hashes[0] if train.chunk_hashes else hash_chunk(train.features)
+    )
 
     def send_chunks(chunk_query: Query) -> bool:
         """Return False if the exchange lacks the routes, because it has not been upgraded yet."""

@@ -19,7 +19,7 @@ from lattice_exchange.client.errors import InputError, classify_errors
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.messages import Failure, Request, Response, decode_failure
 from lattice_exchange.client.quote_stream import QuoteStream, WebSocket
-from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, QUEUE_DELAY_HEADER, TIMEOUT_HEADER
+from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, TASK_NODE_HEADER, TIMEOUT_HEADER
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.proxies import find_proxy_url
@@ -200,7 +200,7 @@ class ConnectionPool:
             response.status,
             bytes(response.body),
             response.retry_after,
-            response.queue_seconds,
+            response.task_node,
         )
 
     @asynccontextmanager
@@ -262,9 +262,9 @@ class ConnectionPool:
             trace_request_ctx={"report_progress": report_progress},
         ) as response:
             content = await response.read()
-        queue_seconds = _parse_seconds(response.headers.get(QUEUE_DELAY_HEADER, ""))
+        task_node_url = response.headers.get(TASK_NODE_HEADER, "")
         retry_after = response.headers.get("Retry-After", "")
-        return _build_result(api_url, response.status, content, retry_after, queue_seconds)
+        return _build_result(api_url, response.status, content, retry_after, task_node_url)
 
 
 async def _report_progress(_session: object, context: Any, _chunk: object) -> None:
@@ -282,16 +282,12 @@ async def _refuse_redirect(
 
 
 def _build_result(
-    api_url: str, status: int, content: bytes, retry_after: str, queue_seconds: float | None
+    api_url: str, status: int, content: bytes, retry_after: str, task_node_url: str
 ) -> Response | Failure:
     if status // 100 == 2:
-        return Response(content, queue_seconds)
+        return Response(content, task_node_url)
     failure = decode_failure(api_url, status, content, retry_after)
-    return replace(failure, queue_seconds=queue_seconds)
-
-
-def _parse_seconds(text: str) -> float | None:
-    return float(text) if text.replace(".", "", 1).isdecimal() else None
+    return replace(failure, task_node_url=task_node_url)
 
 
 def _describe_error(error: Exception, timeout_seconds: float) -> str:

@@ -5,15 +5,15 @@ changes carry a precondition, and a duplicate quote commits nobody to anything. 
 safe to repeat at another node, even while an earlier attempt is outstanding.
 
 Overload must not multiply the attempts. So a hedge against a healthy node needs a token of the
-retry budget, and after HTTP 429 a call moves only to a node with a much shorter queue.
+retry budget, and after HTTP 429 a call waits for the same node: the exchange balances the load.
 """
 
 import asyncio
 import math
 import uuid
-from collections.abc import Callable, Sequence
+from collections import OrderedDict
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import lru_cache
 
 from lattice_exchange.client.connections import IDLE_TIMEOUT_SECONDS, PROBE_REQUEST, ConnectionPool
 from lattice_exchange.client.event_loop import get_loop_time
@@ -25,7 +25,6 @@ from lattice_exchange.client.messages import (
     Response,
     build_final_error,
 )
-from lattice_exchange.client.quote_limiter import QuoteLimiter
 from lattice_exchange.client.retry_policy import (
     INITIAL_BACKOFF_SECONDS,
     MAX_BACKOFF_SECONDS,
@@ -47,9 +46,6 @@ _OVERLOAD_POLL_SECONDS = 1.0
 MAX_POLLS_PER_SECOND = 300
 # A longer `Retry-After` comes from a quota, which says nothing about the node.
 _MAX_RATE_LIMIT_MEMORY_SECONDS = 5.0
-# After HTTP 429, a call tries another node only if that node's delay is under `Retry-After`, or
-# under this share of the refusing node's.
-_FAILOVER_DELAY_SHARE = 0.5
 # A quote may wait in the client for this many times `retry_seconds`. So the backlog of an outage
 # that the retries have outlasted causes no refusal.
 _MAX_WAIT_FACTOR = 2
@@ -83,24 +79,35 @@ class Dispatcher:
         self.monitor = HealthMonitor(self.nodes, self._probe_node, connections.discard_connections)
         connections.is_overload_suspected = self.monitor.overload.is_suspected
         self.budget = RetryBudget()
-        self.quote_limiter = QuoteLimiter()
-        # By affinity key, the mutable set of the nodes that have completed one of its calls.
-        self.get_warm_nodes: Callable[[str], set[Node]] = lru_cache(_MAX_REMEMBERED_TASK_COUNT)(
-            lambda _affinity_key: set()
-        )
+        self._nodes_by_url = {node.api_url: node for node in self.nodes}
+        self._task_nodes: OrderedDict[str, Node] = OrderedDict()
         self._latencies: dict[tuple[str, str], LatencyEstimator] = {}
         self._default_affinity_key = uuid.uuid4().hex
 
     async def send_request(self, request: Request, max_seconds: float = math.inf) -> bytes:
         """Return the body of the first successful response, or raise within `max_seconds`."""
-        max_wait_seconds = _MAX_WAIT_FACTOR * self.retry_seconds
-        if request.route is CREATE_QUOTE and not self.quote_limiter.can_start(max_wait_seconds):
-            raise build_final_error(request.route, _LOCAL_REFUSAL, is_ambiguous=False)
         self.monitor.check_degraded_nodes()
         max_seconds = min(max_seconds, self.timeout_seconds + self.retry_seconds)
-        affinity_key = request.task_id or self._default_affinity_key
         latency = self._get_latency_estimator(request)
-        return await _Call(self, request, affinity_key, latency, max_seconds).run()
+        return await _Call(self, request, latency, max_seconds).run()
+
+    def select_node(self, nodes: Sequence[Node], task_id: str | None) -> Node | None:
+        """Return the best of `nodes` for a call about `task_id`, or None without nodes."""
+        affinity_key = task_id or self._default_affinity_key
+        return select_node(nodes, affinity_key, self._task_nodes.get(affinity_key))
+
+    def list_placement_urls(self) -> frozenset[str]:
+        """Return the healthy nodes' URLs, or none unless the exchange has a choice among them."""
+        urls = frozenset(x.api_url for x in self.nodes if x.health is NodeHealth.HEALTHY)
+        return urls if len(urls) > 1 else frozenset()
+
+    def record_task_node(self, task_id: str | None, api_url: str) -> None:
+        """Prefer `api_url` for `task_id`, if it is one of the URLs that the caller has given."""
+        if task_id and api_url in self._nodes_by_url:
+            self._task_nodes[task_id] = self._nodes_by_url[api_url]
+            self._task_nodes.move_to_end(task_id)
+            if len(self._task_nodes) > _MAX_REMEMBERED_TASK_COUNT:
+                self._task_nodes.popitem(last=False)
 
     def compute_poll_interval(self) -> float:
         """Return the seconds after which a waiting call next considers a hedge."""
@@ -147,14 +154,13 @@ class _Call:
         self,
         dispatcher: Dispatcher,
         request: Request,
-        affinity_key: str,
         latency: LatencyEstimator,
         max_seconds: float,
     ) -> None:
         self._dispatcher = dispatcher
         self._request = request
-        self._affinity_key = affinity_key
-        self._warm_nodes = dispatcher.get_warm_nodes(affinity_key)
+        first_node = dispatcher.select_node(dispatcher.nodes, request.task_id)
+        self._limiter = (first_node or dispatcher.nodes[0]).quote_limiter
         self._latency = latency
         self._called_at = get_loop_time()
         self._deadline = self._retry_deadline = self._called_at + max_seconds
@@ -176,6 +182,8 @@ class _Call:
         link_watcher = asyncio.create_task(self._hedge_slow_link()) if is_upload else None
         try:
             if self._request.route is CREATE_QUOTE:
+                if not self._limiter.can_start(_MAX_WAIT_FACTOR * self._dispatcher.retry_seconds):
+                    raise build_final_error(CREATE_QUOTE, _LOCAL_REFUSAL, is_ambiguous=False)
                 await self._acquire_quote_slot()
             # No attempt's timeout exceeds the deadline.
             while self._attempts or get_loop_time() < self._deadline:
@@ -189,8 +197,7 @@ class _Call:
                 self._extend_upload_deadline()
                 for task in done:
                     attempt, result = self._attempts.pop(task), task.result()
-                    if result.queue_seconds is not None:
-                        attempt.node.record_queue_delay(result.queue_seconds, get_loop_time())
+                    self._dispatcher.record_task_node(self._request.task_id, result.task_node_url)
                     if isinstance(result, Response):
                         self._record_success(attempt)
                         return result.content
@@ -207,7 +214,7 @@ class _Call:
             for task in self._attempts:
                 task.cancel()
             if self._quote_slot is not None:
-                self._dispatcher.quote_limiter.release_slot(self._quote_slot)
+                self._limiter.release_slot(self._quote_slot)
 
     def _extend_upload_deadline(self) -> None:
         """Postpone both deadlines by the time in which the upload has advanced."""
@@ -237,7 +244,7 @@ class _Call:
 
     async def _acquire_quote_slot(self) -> None:
         """Exchange any held slot for a new one. Wait for it while other quotes are being served."""
-        limiter, held_slot = self._dispatcher.quote_limiter, self._quote_slot
+        limiter, held_slot = self._limiter, self._quote_slot
         slot = self._quote_slot = limiter.request_slot(self._called_at)
         if held_slot is not None:
             limiter.release_slot(held_slot)
@@ -256,15 +263,13 @@ class _Call:
         failure, node = self._last_failure, self._select_unused_node()
         is_refused = failure.code is ErrorCode.RATE_LIMITED
         is_overloaded = self._dispatcher.monitor.overload.is_confirmed()
-        if node and is_refused and (is_overloaded or not _has_spare_capacity(node, failure)):
-            node = None
-        if failure.is_seller_unconfirmed:  # Another node has the same doubt, and a cold cache.
+        if is_refused or failure.is_seller_unconfirmed:  # Another node would forward the call.
             node = None
         while node is None:
             delay_seconds = failure.retry_after_seconds + next(self._backoff_delays)
             if is_refused and self._quote_slot is not None:
                 # `Retry-After` describes the workers' queue, and omits the event loop's backlog.
-                self._dispatcher.quote_limiter.record_refusal(
+                self._limiter.record_refusal(
                     _MAX_RATE_LIMIT_MEMORY_SECONDS if is_overloaded else _limit_retry_after(failure)
                 )
                 await self._acquire_quote_slot()
@@ -343,7 +348,7 @@ class _Call:
             min_time = get_loop_time() - IDLE_TIMEOUT_SECONDS
             connected_nodes = [x for x in unused_nodes if x.get_last_response_time() > min_time]
             unused_nodes = connected_nodes or unused_nodes
-        return select_node(unused_nodes, self._affinity_key, get_loop_time(), self._warm_nodes)
+        return self._dispatcher.select_node(unused_nodes, self._request.task_id)
 
     def _start_attempt(self, node: Node, *, reuse_connection: bool = True) -> None:
         def release_node(_finished_task: object) -> None:
@@ -361,20 +366,16 @@ class _Call:
         )
         self._attempt_count += 1
         node.request_count += 1
-        node.unreported_count += 1
         task.add_done_callback(release_node)
         self._attempts[task] = _Attempt(node, now)
 
     def _record_success(self, attempt: _Attempt) -> None:
         monitor, elapsed_seconds = self._dispatcher.monitor, get_loop_time() - attempt.started_at
         monitor.record_success(attempt.node, elapsed_seconds)
-        # A task that has only avoided a fault returns to its node afterwards.
-        if all(node.health is NodeHealth.HEALTHY for node in self._dispatcher.nodes):
-            self._warm_nodes.add(attempt.node)
         latency_seconds = max(0, elapsed_seconds - self._request.wait_seconds)
         self._latency.record_latency(latency_seconds)
         if self._request.route is CREATE_QUOTE:
-            self._dispatcher.quote_limiter.record_success()
+            self._limiter.record_success()
         overtaken = [x for x in self._attempts.values() if x.started_at < attempt.started_at]
         self._dispatcher.budget.record_success(is_hedge=bool(overtaken))
         for other in overtaken:
@@ -387,8 +388,7 @@ class _Call:
         if failure.code not in RETRYABLE_CODES and not failure.is_seller_unconfirmed:
             raise self._build_error()
         if failure.code is ErrorCode.RATE_LIMITED:
-            node.retry_after_seconds = _limit_retry_after(failure)
-            node.rate_limited_until = get_loop_time() + node.retry_after_seconds
+            node.refused_at = get_loop_time()
             if monitor.overload.is_confirmed():  # Only a probe shows whether that has ended.
                 monitor.request_check(node)
         elif not failure.is_seller_unconfirmed:
@@ -405,11 +405,3 @@ class _Call:
 def _limit_retry_after(refusal: Failure) -> float:
     seconds = max(refusal.retry_after_seconds, INITIAL_BACKOFF_SECONDS)
     return min(seconds, _MAX_RATE_LIMIT_MEMORY_SECONDS)
-
-
-def _has_spare_capacity(node: Node, refusal: Failure) -> bool:
-    """Return whether `node` is worth its cold cache to a call that another node has refused."""
-    max_seconds = _FAILOVER_DELAY_SHARE * (refusal.queue_seconds or 0.0)
-    delay_seconds = node.estimate_delay_seconds(get_loop_time())
-    is_shorter = delay_seconds < max(max_seconds, _limit_retry_after(refusal))
-    return is_shorter and node.health is not NodeHealth.FAILED

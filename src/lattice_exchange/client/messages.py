@@ -87,10 +87,10 @@ class Request:
 
 @dataclass(frozen=True)
 class Response:
-    """A successful attempt. `queue_seconds` is the value of `QUEUE_DELAY_HEADER`, if it has one."""
+    """A successful attempt. `task_node_url` is the value of `TASK_NODE_HEADER`, if it has one."""
 
     content: bytes
-    queue_seconds: float | None = None
+    task_node_url: str = ""
 
 
 @dataclass(frozen=True)
@@ -112,7 +112,7 @@ class Failure:
     is_proxy_refusal: bool = False
     seller_id: str | None = None
     payment_id: str | None = None
-    queue_seconds: float | None = None
+    task_node_url: str = ""
 
     @property
     def is_seller_unconfirmed(self) -> bool:

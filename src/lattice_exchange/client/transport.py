@@ -22,8 +22,9 @@ from lattice_exchange.client.errors import InputError
 from lattice_exchange.client.event_loop import get_background_loop
 from lattice_exchange.client.messages import Query, Request, decode_response, encode_request
 from lattice_exchange.protocol.api import Page, RequestBody
-from lattice_exchange.protocol.api_routes import ResponseT, Route
-from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.api_quotes import PlacementRequest
+from lattice_exchange.protocol.api_routes import PLACE_TASK, ResponseT, Route
+from lattice_exchange.protocol.errors import ErrorCode, suppress_error
 
 ItemT = TypeVar("ItemT")
 
@@ -99,6 +100,12 @@ class Transport:
         """Like `call_route`, but without blocking the caller's event loop or using a thread."""
         future = self.submit_request(encode_request(route, body, query or {}, path_parameters))
         return decode_response(route, await asyncio.wrap_future(future))
+
+    def place_task(self, task_id: str, training_key: str) -> None:
+        """Let the exchange choose the node for the later calls about the new task `task_id`."""
+        if urls := self._dispatcher.list_placement_urls():
+            with suppress_error(ErrorCode.NOT_FOUND):  # The exchange has not been upgraded yet.
+                self.call_route(PLACE_TASK, PlacementRequest(task_id, training_key, urls))
 
     def iterate_items(self, route: Route[Page[ItemT]], **path_parameters: str) -> Iterator[ItemT]:
         """Yield the items of a paged route, requesting each page when it is reached."""

@@ -20,6 +20,11 @@ _MAX_RETRY_DELAY_SECONDS = 2.0
 _logger = structlog.get_logger()
 
 
+def get_loop_time() -> float:
+    """Return the running event loop's monotonic time, which a simulation can advance."""
+    return asyncio.get_running_loop().time()
+
+
 async def run_periodically(
     function: Callable[[], Awaitable[object]],
     interval_seconds: float,

@@ -27,6 +27,7 @@ from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.gateway.router import DIAL_INTERVAL_SECONDS, SellerRouter
+from lattice_exchange.exchange.http.readiness import require_readiness
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -41,11 +42,16 @@ from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.parties.transfer_log import reconcile_transfer_log
+from lattice_exchange.exchange.placement import peers
+from lattice_exchange.exchange.placement.admission import ValuationAdmission
+from lattice_exchange.exchange.placement.owners import TaskOwners
+from lattice_exchange.exchange.placement.preparations import PreparationQueue
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.quotes.simulated_quotes import SimulatedQuoteService
 from lattice_exchange.exchange.quotes.valuation_jobs import PENDING_PREFIX, ValuationJobService
+from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
@@ -65,7 +71,6 @@ from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory
 from lattice_exchange.exchange.tasks.chunk_holders import ChunkHolders
 from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
 from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
-from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.training import reservations, slots, solo_pilots
@@ -75,7 +80,7 @@ from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
 from lattice_exchange.exchange.worker_setup import initialize_worker
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, compute_code_fingerprint
 from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
-from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.exchange.workers.worker_pool import NodeLoad, WorkerPool
 from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.ledger.keys import CATALOGUE_PREFIX, UNDELIVERED_PREFIX
 from lattice_exchange.ledger.service import Ledger
@@ -146,6 +151,7 @@ class ExchangeNode:
         self.selector = SellerSelector(
             self.ledger, self.directory, self.presence_feed, self.market_cache
         )
+        self._build_placement()
         find_quote = PurchaseStore(store).find_quote
         self._build_chunk_storage(ChunkStore(get_buyer_store))
         self.tasks = TaskService(
@@ -159,7 +165,7 @@ class ExchangeNode:
             self.workers,
             cache_directory,
             self.chunk_replicator,
-            NetworkStore(get_buyer_store, self.signer, config.task_lifetime_seconds, self.clock),
+            self.owners,
         )
         self.quotes = QuoteStore(get_buyer_store, config.unsold_quote_retention_seconds)
         self.quote_service = QuoteService(
@@ -173,6 +179,9 @@ class ExchangeNode:
             quote_store=self.quotes,
             ledger=self.ledger,
             metrics=self.metrics,
+        )
+        self.valuations = ValuationRouter(
+            self.quote_service, self.peers, self.owners, self.admission
         )
         simulations = SimulatedQuoteService(
             self.quote_service, self.evidence, self.mixtures, cache_directory
@@ -191,7 +200,7 @@ class ExchangeNode:
     def _build_presence(self) -> None:
         config, store = self.config, self.store
         self.outages = OutageTracker(self.clock)
-        self.presence = PresenceView(config.node_id, config.gateway_url)
+        self.presence = PresenceView(config.node_id, config.gateway_url, config.api_url)
         self.roster_publisher = rosters.RosterPublisher(
             store, self.events, self.presence, self.outages
         )
@@ -217,6 +226,24 @@ class ExchangeNode:
         self.chunk_repairer = chunk_repair.ChunkRepairer(
             files, chunk_store, holders, self.chunk_replicator, self.clock, self.metrics.registry
         )
+
+    def _build_placement(self) -> None:
+        preparations = PreparationQueue(self.config.worker_count, self.config.max_queue_seconds)
+
+        async def report_load() -> NodeLoad:
+            await require_readiness(self.build_api_services())
+            return self.workers.report_load(preparations.estimate_backlog_seconds())
+
+        self.peers = peers.Peers(
+            self.presence,
+            self.peer_transfers,
+            compute_code_fingerprint(),
+            self.directory.require_majority,
+            report_load,
+            self.metrics.registry,
+        )
+        self.owners = TaskOwners(self.peers, preparations)
+        self.admission = ValuationAdmission(self.directory, self.workers)
 
     def _build_training(self) -> None:
         self.pacer = slots.Pacer(
@@ -420,7 +447,9 @@ class ExchangeNode:
             nodes=self.nodes,
             selector=self.selector,
             quotes=self.quotes,
-            quote_service=self.quote_service,
+            admission=self.admission,
+            owners=self.owners,
+            valuations=self.valuations,
             valuation_jobs=self.valuation_jobs,
             payments=self.payments,
             suspensions=self.suspensions,
@@ -490,6 +519,8 @@ async def open_node(
         setup = WorkerSetup(initialize_worker, (cache_memory.fileno(),))
         await stack.enter_async_context(node.workers.start_workers(setup))
         stack.push_async_callback(node.market_cache.close)
+        for close in (node.peers.close, node.owners.close, node.valuations.replicas.close):
+            stack.push_async_callback(close)
         stack.push_async_callback(node.tasks.close)
         stack.push_async_callback(node.valuation_jobs.close)
         watch_prefixes = node.events.watch_prefixes
@@ -570,6 +601,7 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(node.presence_feed.monitor_peers, liveness.HEARTBEAT_INTERVAL_SECONDS),
             run_periodically(node.refresh_restored_pilots, _REFRESH_DELAY_SECONDS),
             run_periodically(router.connect_to_next_peer, DIAL_INTERVAL_SECONDS),
+            run_periodically(node.peers.probe_suspected_nodes, peers.RECOVERY_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(auditor.poll_stored_seeds, possession.SEED_POLL_INTERVAL_SECONDS),
             run_periodically(balancer.balance_sessions, balancing.BALANCE_INTERVAL_SECONDS),

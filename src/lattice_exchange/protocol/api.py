@@ -18,6 +18,8 @@ MESSAGEPACK_MEDIA_TYPE = "application/x-msgpack"
 TIMEOUT_HEADER = "Lattice-Timeout-Seconds"
 # In a valuation's response: how long the buyer's next one would wait for a worker of this node.
 QUEUE_DELAY_HEADER = "Lattice-Queue-Seconds"
+# In a response about a task: the API URL of its owner, where a request saves the forwarding.
+TASK_NODE_HEADER = "Lattice-Task-Node"
 MAX_ROW_COUNT = 200_000
 MAX_INPUT_WIDTH = 8_192
 MAX_CLASS_COUNT = 128

@@ -118,6 +118,26 @@ def _get_set_fields(struct: msgspec.Struct) -> dict[str, object]:
     }
 
 
+class PlacementRequest(RequestBody, frozen=True):
+    """Asks which node should receive the upload of a task.
+
+    Attributes:
+        task_id: The ID that the task will have, or any other name for this upload.
+        training_key: Any name of the training set. Tasks with the same one prefer the same node.
+        api_urls: The nodes that the caller can reach.
+    """
+
+    task_id: Identifier
+    training_key: Identifier
+    api_urls: Annotated[frozenset[str], msgspec.Meta(max_length=10_000)]
+
+
+class Placement(msgspec.Struct, frozen=True):
+    """`api_url` is null if no node advertises one of `api_urls`. Any of them then does as well."""
+
+    api_url: str | None
+
+
 class TaskSpelling(NamedTuple):
     """The fields of `Task` that describe its latest upload, which `task_id` does not cover."""
 

@@ -126,6 +126,9 @@ LIST_API_KEYS = Route(
 REVOKE_API_KEY = Route("POST", "/v1/api-keys/{name}/revoke", ANY_MANAGE_KEYS, api_access.ApiKey)
 LIST_EVENTS = Route("GET", "/v1/events", Access(_ROLES, ("read",)), api_events.EventPage)
 
+PLACE_TASK = Route(
+    "POST", "/v1/task-placements", BUYER_QUOTE, api_quotes.Placement, api_quotes.PlacementRequest
+)
 CREATE_TASK = Route("POST", "/v1/tasks", BUYER_QUOTE, api_quotes.Task, api_quotes.TaskRequest, True)
 FIND_MISSING_CHUNKS = Route(
     "POST", "/v1/task-chunks/missing", BUYER_QUOTE, api.ChunkList, api.ChunkList

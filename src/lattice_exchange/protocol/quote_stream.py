@@ -26,3 +26,4 @@ class StreamResponse(msgspec.Struct, frozen=True):
     body: msgspec.Raw
     queue_seconds: float
     retry_after: str = ""
+    task_node: str = ""

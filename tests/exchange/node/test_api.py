@@ -1,5 +1,6 @@
 """The HTTP API of a two-node cluster: access control, its OpenAPI description, and its limits."""
 
+import itertools
 import re
 import ssl
 import time
@@ -15,9 +16,9 @@ import psutil
 import pytest
 
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Chunk, ChunkList, encode_dataset
+from lattice_exchange.protocol.api import TASK_NODE_HEADER, Chunk, ChunkList, encode_dataset
 from lattice_exchange.protocol.api_operator import Quota, SchemaRequest, SettingsUpdate
-from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.api_quotes import PlacementRequest, TaskRequest
 from lattice_exchange.protocol.errors import LatticeError
 from testing.clusters import create_buyer_task, create_test_cluster
 from testing.waiting import wait_until
@@ -138,6 +139,7 @@ def valid_bodies(cluster, api, task):
     transfer = {"party_id": OTHER_ID, "amount_cents": 1}
     return {
         "CREATE_TASK": build_task_request(cluster, "described"),
+        "PLACE_TASK": PlacementRequest(task.task_id, "rows", frozenset(api.api_urls)),
         "CREATE_QUOTE": quote,
         "RANK_SELLERS": quote,
         "CREATE_PRICE_CURVE": quote,
@@ -323,7 +325,8 @@ def test_requests_over_the_pending_limit_get_429(cluster, api, operator):
 def test_both_nodes_give_the_same_estimate(cluster, task):
     def request_estimate(api_url):
         with cluster.create_client(OWNER_ID, api_urls=[api_url]) as client:
-            quote = client.request_quote(task, seller_ids=SELLER_IDS)
+            # Unlike a quote request, a job is not forwarded to the task's owner.
+            quote = client.wait_for_job(client.submit_quote_job(task, seller_ids=SELLER_IDS))
         return quote.predicted_gain, quote.price_cents, quote.lines
 
     first_url, second_url = cluster.state.api_urls
@@ -331,6 +334,58 @@ def test_both_nodes_give_the_same_estimate(cluster, task):
     assert wait_until(
         lambda: request_estimate(first_url) == request_estimate(second_url), "the caches agree"
     )
+
+
+def count_jobs(api, node_index, function_name):
+    text = api.send_request(api_routes.GET_METRICS, "operator", node_index=node_index).text
+    match = re.search(rf'worker_job_seconds_count{{function="{function_name}"}} (\S+)', text)
+    return float(match[1]) if match else 0
+
+
+def create_task_at_first_node(cluster, api, name):
+    """Return a quote request for a new task, once the second node forwards it to the first."""
+
+    def is_forwarded():
+        request = build_task_request(cluster, f"{name}-{next(attempt_numbers)}")
+        task_id = api.send_request(api_routes.CREATE_TASK, "buyer", request).json()["task_id"]
+        body = {"task_id": task_id, "seller_ids": SELLER_IDS}
+        response = api.send_request(api_routes.CREATE_QUOTE, "buyer", body, node_index=1)
+        return response.headers.get(TASK_NODE_HEADER) == api.api_urls[0] and body
+
+    attempt_numbers = itertools.count()
+    return wait_until(is_forwarded, "the nodes know each other")
+
+
+def test_other_node_forwards_valuations_and_copies_the_prepared_task_for_a_job(cluster, api):
+    body = create_task_at_first_node(cluster, api, "forwarded")
+    names = "write_task", "value_request", "rank_sellers", "search_targets"
+    counts = {name: count_jobs(api, 1, name) for name in names}
+
+    for route in (api_routes.CREATE_QUOTE, api_routes.RANK_SELLERS, api_routes.CREATE_PRICE_CURVE):
+        response = api.send_request(route, "buyer", body, node_index=1)
+        assert (response.status_code, response.headers[TASK_NODE_HEADER]) == (200, api.api_urls[0])
+    assert {name: count_jobs(api, 1, name) for name in names} == counts
+
+    with cluster.create_client(OWNER_ID, api_urls=api.api_urls[1:]) as client:
+        client.wait_for_job(client.submit_quote_job(body["task_id"], SELLER_IDS))
+    assert count_jobs(api, 1, "write_task") == counts["write_task"]
+
+
+def test_quote_survives_a_lost_owner_with_the_same_baseline(cluster, api):
+    body = create_task_at_first_node(cluster, api, "lost")
+    # The sellers of the lost node may be omitted, and then change the gain.
+    expected_score = api.send_request(api_routes.RANK_SELLERS, "buyer", body).json()[
+        "baseline_score"
+    ]
+
+    cluster.kill_process("exchange-0")
+    try:
+        with cluster.create_client(OWNER_ID, api_urls=api.api_urls[1:]) as client:
+            quote = client.request_quote(body["task_id"], SELLER_IDS)
+    finally:
+        cluster.start()
+
+    assert quote.baseline_score == expected_score
 
 
 @pytest.mark.parametrize(

@@ -1,53 +1,51 @@
-"""A node loads another node's networks only if the exchange signed them for that key."""
+"""Trained networks survive their node, and a damaged copy is never accepted."""
 
 import asyncio
 from pathlib import Path
-from unittest.mock import AsyncMock
 
 import pytest
 
-from lattice_exchange.exchange.market_keys import MarketKeys
-from lattice_exchange.exchange.signing.key_files import KeyFiles
-from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
-from lattice_exchange.exchange.workers.cache_files import CacheDirectory, save_object
-from lattice_exchange.protocol.key_ring import KeyRevocation, KeyRing
-from lattice_exchange.store.base import MAX_VALUE_BYTES
-from lattice_exchange.store.blobs import get_blob, put_blob
-from lattice_exchange.store.config import SqliteConfig, open_store
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, load_object, save_object
+from testing.simulated_nodes import run_cluster
+
+pytestmark = pytest.mark.anyio
+
+CONTENT = bytes(range(256)) * 20_000
 
 
-@pytest.mark.parametrize("change", [None, "content", "task", "signer", "revocation"])
-def test_only_an_unaltered_file_is_fetched(tmp_path, change):
-    directory = CacheDirectory(tmp_path / "cache")
-    source, destination = directory.allocate_file("task"), directory.allocate_file("task")
-    save_object(b"original" + bytes(MAX_VALUE_BYTES), source)
-    keys, other_keys = (MarketKeys.load_or_create(tmp_path / name) for name in ("own", "other"))
+def write_networks(directory, damage):
+    file = CacheDirectory(directory / "source").allocate_file("networks")
+    save_object(CONTENT, file)
+    Path(file).write_bytes(damage + Path(file).read_bytes()[len(damage) :])
+    return file
 
-    def create_signer(store, market_keys, node_id):
-        market_keys.issue_signing_key(key_file := tmp_path / node_id / "signing.key", node_id)
-        return NodeSigner(store, KeyFiles(key_file, market_keys.root_signer.public_key))
 
-    async def publish_and_fetch():
-        store = await open_store(SqliteConfig(str(tmp_path / "store.db")))
-        get_store = AsyncMock(return_value=store)
-        signer = create_signer(store, keys, "reader")
-        other_signer = create_signer(store, other_keys if change == "signer" else keys, "publisher")
-        publisher = NetworkStore(get_store, other_signer, 60, store.read_time)
-        await publisher.publish_file("buyer", "second" if change == "task" else "first", source)
-        if change == "revocation":
-            revocation = keys.root_signer.sign_document(KeyRevocation(other_signer.key_id))
-            await other_signer.extend_ring(KeyRing({}, {other_signer.key_id: revocation}))
-        (document,) = await store.scan_documents("blob/")
-        content = b"modified" if change == "content" else b"original"
-        key = document.key.removeprefix("blob/")
-        blob = await get_blob(store, key)
-        await put_blob(store, key.replace("second", "first"), blob.replace(b"original", content))
-        is_fetched = await NetworkStore(get_store, signer, 60, store.read_time).fetch_file(
-            "buyer", "first", destination
-        )
-        await store.close()
-        return is_fetched
+async def publish_networks(cluster, directory, damage=b""):
+    """Publish at `node-0`, and return each node's store once the copying has ended."""
+    stores = {
+        url: NetworkStore(node.peers, CacheDirectory(directory / url))
+        for url, node in cluster.nodes.items()
+    }
+    stores["node-0"].publish_file("key", write_networks(directory, damage))
+    await asyncio.wait(stores["node-0"]._publications._tasks.values())
+    return stores
 
-    assert asyncio.run(publish_and_fetch()) == (change is None)
-    assert Path(destination).exists() == (change is None)
+
+async def test_every_node_finds_the_networks_after_the_loss_of_their_node(tmp_path):
+    async with run_cluster(node_count=5, worker_count=1) as cluster:
+        stores = await publish_networks(cluster, tmp_path)
+        assert len(list(tmp_path.glob("node-*/networks-*"))) == 2
+        cluster.nodes["node-0"].state = "down"
+        del stores["node-0"]
+
+        for store in stores.values():
+            assert load_object(await store.find_file("key")) == CONTENT
+            assert await store.find_file("other key") is None
+
+
+async def test_damaged_networks_are_not_copied(tmp_path):
+    async with run_cluster(node_count=2, worker_count=1) as cluster:
+        stores = await publish_networks(cluster, tmp_path, damage=b"damage")
+
+        assert await stores["node-1"].find_file("key") is None

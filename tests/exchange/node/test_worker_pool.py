@@ -105,7 +105,7 @@ def test_uploads_of_one_buyer_block_no_other_work(is_large):
         assert await pool.run_for_buyer("flood", "task", abs, -1) == 1
         assert await pool.run_upload_job("other", abs, -1) == 1
         assert await pool.run_upload_job("other", abs, -1, is_large=True) == 1
-        assert niceness == max(await pool.run_job(os.nice, 0), 19 * is_large)
+        assert niceness == (19 if is_large else min(await pool.run_job(os.nice, 0) + 5, 19))
         assert [upload.cancel() for upload in uploads] == [True] * 4
         await asyncio.wait(uploads)
 

@@ -31,10 +31,12 @@ class PeerTransfers:
         content: bytes = b"",
         *,
         timeout_seconds: float,
+        is_bulk: bool = True,
     ) -> bytes | None:
         """Return the peer's reply, or raise `unavailable`. The call may then have taken effect.
 
         The event loop copies a message in one step, so send at most a few MiB in each direction.
+        Unless it `is_bulk`, the call uses the relays' connection, where no transfer delays it.
         """
         request, find_channel = (
             TransferRequest(service, query, content),
@@ -43,7 +45,7 @@ class PeerTransfers:
         with suppress(ConnectionError, TimeoutError, RefusedError):
             async with asyncio.timeout(timeout_seconds):
                 # After a failure, only the relays' connection has been dialled again.
-                channel = await find_channel(gateway_url + TRANSFER_PATH)
+                channel = await find_channel(gateway_url + TRANSFER_PATH) if is_bulk else None
                 if channel := channel or await find_channel(gateway_url):
                     reply = await channel.send_request(
                         request, TransferReply, timeout_seconds=timeout_seconds

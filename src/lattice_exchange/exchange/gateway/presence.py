@@ -108,6 +108,7 @@ class Announcements(msgspec.Struct, frozen=True):
     relay_node_ids: frozenset[str] = frozenset()
     is_initialized: bool = False
     gateway_url: str = ""
+    api_url: str = ""
     cache_version: str | None = None
     outdated_reports: frozenset[tuple[str, int]] = frozenset()
     redialing_seller_ids: frozenset[str] = frozenset()
@@ -130,9 +131,10 @@ class PresenceView:
         chunk_holder: Likewise.
     """
 
-    def __init__(self, node_id: str, gateway_url: str) -> None:
+    def __init__(self, node_id: str, gateway_url: str, api_url: str = "") -> None:
         self.node_id = node_id
         self.gateway_url = gateway_url
+        self.api_url = api_url
         self.sellers: dict[str, Presence] = {}
         self.consents: dict[str, Consent] = {}
         self.min_prices: dict[str, int] = {}
@@ -223,6 +225,7 @@ class PresenceView:
             frozenset(self._relay_node_ids),
             self.is_initialized,
             self.gateway_url,
+            self.api_url,
             self.cache_version,
             frozenset(self._outdated_reports),
             frozenset(self._redialing_ids),

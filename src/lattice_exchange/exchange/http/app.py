@@ -27,9 +27,11 @@ from lattice_exchange.exchange.http import (
 )
 from lattice_exchange.exchange.http.deadlines import cancel_abandoned_valuations
 from lattice_exchange.exchange.http.endpoints import ApiCall, Endpoint
-from lattice_exchange.exchange.http.load_shedding import ValuationAdmission, shed_excess_valuations
+from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
 from lattice_exchange.exchange.http.middleware import (
+    RESPONSE_HEADERS_KEY,
     UploadBudget,
+    add_response_headers,
     record_latency,
     refuse_stalled_bodies,
     release_large_headers,
@@ -72,7 +74,9 @@ def create_app(
     """Return the ASGI application of one node. `extra_handlers` are served beside the API."""
 
     def provide_call(request: Request[Any, Any, Any]) -> ApiCall:
-        return ApiCall(services, cast(Identity | None, request.scope.get("user")))
+        call = ApiCall(services, cast(Identity | None, request.scope.get("user")))
+        request.scope["state"][RESPONSE_HEADERS_KEY] = call.response_headers
+        return call
 
     upload_budget = UploadBudget(services.config.max_upload_bytes, _CONCURRENT_UPLOAD_COUNT)
     app = Litestar(
@@ -95,11 +99,11 @@ def create_app(
             ),
         ),
     )
-    admission = ValuationAdmission(services.directory, services.workers)
+    routed_app = add_response_headers(release_large_headers(app))
     guarded_app = shed_excess_valuations(
-        cancel_abandoned_valuations(refuse_stalled_bodies(release_large_headers(app))), admission
+        cancel_abandoned_valuations(refuse_stalled_bodies(routed_app)), services.admission
     )
-    return serve_quote_streams(record_latency(guarded_app, services.metrics), services, admission)
+    return serve_quote_streams(record_latency(guarded_app, services.metrics), services)
 
 
 def _build_handler(

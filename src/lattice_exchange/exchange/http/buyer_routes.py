@@ -12,8 +12,10 @@ from lattice_exchange.exchange.http.endpoints import (
     implement_route,
 )
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Chunk, ChunkList, Page, StoredChunk
+from lattice_exchange.protocol.api import TASK_NODE_HEADER, Chunk, ChunkList, Page, StoredChunk
 from lattice_exchange.protocol.api_quotes import (
+    Placement,
+    PlacementRequest,
     PriceCurve,
     PriceCurveRequest,
     QuoteRequest,
@@ -27,6 +29,24 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
+
+
+@implement_route(api_routes.PLACE_TASK)
+async def place_task(call: ApiCall, data: PlacementRequest) -> Placement:
+    """Choose the node for a task's upload by load, and reserve its preparation there.
+
+    The step is optional. Under overload it gives `rate_limited` before any rows are sent.
+    """
+    services, key = call.services, (call.identity.party_id, data.task_id)
+    if await services.tasks.find_task(*key) is None:
+        api_url = await services.owners.place_upload(key, data.training_key, data.api_urls)
+    else:
+        await services.valuations.find_owner(key)
+        api_url = services.owners.get_api_url(key)
+    if api_url is None or api_url not in data.api_urls:
+        return Placement(None)
+    call.response_headers[TASK_NODE_HEADER] = api_url
+    return Placement(api_url)
 
 
 @implement_route(api_routes.CREATE_TASK)
@@ -46,7 +66,9 @@ async def create_task(
     code = ErrorCode.TASK_PENDING if allow_pending else ErrorCode.UNAVAILABLE
     async with admit_buyer_request(call, is_upload=True, timeout_code=code) as buyer_id:
         spelling = TaskSpelling(has_text_labels, feature_name_pattern)
-        return await call.services.tasks.create_task(buyer_id, data, spelling)
+        task = await call.services.tasks.create_task(buyer_id, data, spelling)
+    _report_task_node(call, task.task_id)
+    return task
 
 
 @implement_route(api_routes.FIND_MISSING_CHUNKS)
@@ -85,10 +107,10 @@ async def get_task(call: ApiCall, task_id: str) -> Task:
 @implement_route(api_routes.CREATE_QUOTE)
 async def create_quote(call: ApiCall, data: QuoteRequest) -> SignedDocument:
     """Value one seller, a named mix or the best mix, and return a signed `Quote`."""
-    async with admit_buyer_request(call) as buyer_id:
+    async with _admit_valuation(call, data.task_id) as buyer_id:
         if data.estimate == "simulated":
             return await call.services.valuation_jobs.run_quote_job(buyer_id, data)
-        return await call.services.quote_service.create_quote(buyer_id, data)
+        return await call.services.valuations.create_quote(buyer_id, data)
 
 
 @implement_route(api_routes.LIST_QUOTES)
@@ -108,15 +130,15 @@ async def get_quote(call: ApiCall, quote_id: str) -> SignedDocument:
 @implement_route(api_routes.RANK_SELLERS)
 async def rank_sellers(call: ApiCall, data: RankingRequest) -> Ranking:
     """Value each seller alone, in descending order of predicted gain."""
-    async with admit_buyer_request(call) as buyer_id:
-        return await call.services.quote_service.rank_sellers(buyer_id, data)
+    async with _admit_valuation(call, data.task_id) as buyer_id:
+        return await call.services.valuations.rank_sellers(buyer_id, data)
 
 
 @implement_route(api_routes.CREATE_PRICE_CURVE)
 async def create_price_curve(call: ApiCall, data: PriceCurveRequest) -> PriceCurve:
     """Return the best delivered score at each budget."""
-    async with admit_buyer_request(call) as buyer_id:
-        return await call.services.quote_service.create_price_curve(buyer_id, data)
+    async with _admit_valuation(call, data.task_id) as buyer_id:
+        return await call.services.valuations.create_price_curve(buyer_id, data)
 
 
 @implement_route(api_routes.SUBMIT_VALUATION)
@@ -157,7 +179,22 @@ async def admit_buyer_request(
         ) from None
 
 
+@asynccontextmanager
+async def _admit_valuation(call: ApiCall, task_id: str) -> AsyncIterator[str]:
+    try:
+        async with admit_buyer_request(call) as buyer_id:
+            yield buyer_id
+    finally:
+        _report_task_node(call, task_id)
+
+
+def _report_task_node(call: ApiCall, task_id: str) -> None:
+    if api_url := call.services.owners.get_api_url((call.identity.party_id, task_id)):
+        call.response_headers[TASK_NODE_HEADER] = api_url
+
+
 ENDPOINTS = [
+    place_task,
     create_task,
     find_missing_chunks,
     upload_task_chunk,

@@ -36,8 +36,14 @@ WaitSeconds = Annotated[
 class ApiCall:
     """The `call` argument of a handler: the node, and the caller that the route admitted."""
 
-    def __init__(self, services: ApiServices, identity: Identity | None) -> None:
+    def __init__(
+        self,
+        services: ApiServices,
+        identity: Identity | None,
+        response_headers: dict[str, str] | None = None,
+    ) -> None:
         self.services = services
+        self.response_headers = {} if response_headers is None else response_headers
         self._identity = identity
 
     @property

@@ -21,6 +21,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 # share of the upload budget, or of its buyer's pending requests, for ever.
 MIN_UPLOAD_BYTES_PER_SECOND = 32_768
 UPLOAD_GRACE_SECONDS = 30.0
+RESPONSE_HEADERS_KEY = "response_headers"
 _RESERVE_FUNCTION_KEY = "reserve_upload_bytes"
 # The garbage collector runs after uploads of this share of `max_upload_bytes` in all.
 _UNCOLLECTED_UPLOAD_SHARE = 1 / 4
@@ -43,6 +44,22 @@ def record_latency(app: ASGIApp, metrics: NodeMetrics) -> ASGIApp:
                     scope["path_template"] if is_routed else "",
                     message["status"],
                 ).observe(time.monotonic() - started_at)
+            await send(message)
+
+        await app(scope, receive, send_message)
+
+    return handle_request
+
+
+def add_response_headers(app: ASGIApp) -> ASGIApp:
+    """Send the headers in the scope's `RESPONSE_HEADERS_KEY`, also with an error response."""
+
+    async def handle_request(scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_message(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                headers = scope.get("state", {}).get(RESPONSE_HEADERS_KEY, {})
+                encoded = [(name.lower().encode(), text.encode()) for name, text in headers.items()]
+                message["headers"] = [*message["headers"], *encoded]
             await send(message)
 
         await app(scope, receive, send_message)

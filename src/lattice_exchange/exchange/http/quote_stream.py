@@ -13,7 +13,6 @@ from litestar.types import ASGIApp, Receive, Scope, Send
 from lattice_exchange.exchange.http.buyer_routes import create_quote
 from lattice_exchange.exchange.http.connection import STREAM_REQUESTS_KEY
 from lattice_exchange.exchange.http.endpoints import ApiCall
-from lattice_exchange.exchange.http.load_shedding import ValuationAdmission
 from lattice_exchange.exchange.http.requests import authorize_key, decode_json_body, get_api_key
 from lattice_exchange.exchange.http.responses import (
     build_error_headers,
@@ -21,7 +20,7 @@ from lattice_exchange.exchange.http.responses import (
     get_http_status,
 )
 from lattice_exchange.exchange.http.services import ApiServices
-from lattice_exchange.protocol.api import ErrorResponse
+from lattice_exchange.protocol.api import TASK_NODE_HEADER, ErrorResponse
 from lattice_exchange.protocol.api_quotes import QuoteRequest
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE
 from lattice_exchange.protocol.quote_stream import QUOTE_STREAM_PATH, StreamRequest, StreamResponse
@@ -31,9 +30,7 @@ from lattice_exchange.protocol.signatures import SignedDocument
 _MAX_REQUEST_COUNT = 1_024
 
 
-def serve_quote_streams(
-    app: ASGIApp, services: ApiServices, admission: ValuationAdmission
-) -> ASGIApp:
+def serve_quote_streams(app: ASGIApp, services: ApiServices) -> ASGIApp:
     """Return `app` with the WebSocket at `QUOTE_STREAM_PATH`, which only a buyer can open."""
 
     async def handle_connection(scope: Scope, receive: Receive, send: Send) -> None:
@@ -41,11 +38,11 @@ def serve_quote_streams(
             return await app(scope, receive, send)
         await receive()
         api_key = get_api_key(scope) or ""
-        buyer_id = admission.find_buyer_id(api_key)
+        buyer_id = services.admission.find_buyer_id(api_key)
         if scope["path"] != QUOTE_STREAM_PATH or buyer_id is None:
             return await _close_stream(send, "forbidden")
         await send({"type": "websocket.accept", "subprotocol": None, "headers": []})
-        stream = _QuoteStream(services, admission, buyer_id, api_key, send)
+        stream = _QuoteStream(services, buyer_id, api_key, send)
         await stream.serve_requests(receive, scope["state"][STREAM_REQUESTS_KEY])
 
     return handle_connection
@@ -55,13 +52,12 @@ class _QuoteStream:
     def __init__(
         self,
         services: ApiServices,
-        admission: ValuationAdmission,
         buyer_id: str,
         api_key: str,
         send: Send,
     ) -> None:
         self._services = services
-        self._admission = admission
+        self._admission = services.admission
         self._buyer_id = buyer_id
         self._api_key = api_key
         self._send = send
@@ -93,8 +89,9 @@ class _QuoteStream:
     async def _answer_request(self, request: StreamRequest) -> None:
         started_at, status, retry_after = time.monotonic(), HTTPStatus.OK, ""
         body: SignedDocument | ErrorResponse
+        headers: dict[str, str] = {}
         try:
-            body = await self._create_quote(request)
+            body = await self._create_quote(request, headers)
         except Exception as exception:
             error = convert_handler_error(exception, QUOTE_STREAM_PATH)
             body = ErrorResponse(error.code, error.message, error.seller_id, error.payment_id)
@@ -109,19 +106,21 @@ class _QuoteStream:
             msgspec.Raw(msgspec.json.encode(body)),
             self._admission.estimate_queue_seconds(self._buyer_id),
             retry_after,
+            headers.get(TASK_NODE_HEADER, ""),
         )
         text = msgspec.json.encode(response).decode()
         with suppress(OSError):  # The client has disconnected.
             await self._send({"type": "websocket.send", "text": text, "bytes": None})
 
-    async def _create_quote(self, request: StreamRequest) -> SignedDocument:
+    async def _create_quote(
+        self, request: StreamRequest, headers: dict[str, str]
+    ) -> SignedDocument:
         with self._admission.admit_valuation(self._buyer_id):
             directory = self._services.directory
             identity = await authorize_key(self._api_key, directory, CREATE_QUOTE.access)
             data = decode_json_body(bytes(request.body), QuoteRequest)
-            signed: SignedDocument = await create_quote.handler(
-                ApiCall(self._services, identity), data
-            )
+            call = ApiCall(self._services, identity, headers)
+            signed: SignedDocument = await create_quote.handler(call, data)
             return signed
 
 

@@ -11,10 +11,12 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.exchange.quotes.quote_service import QuoteService
+from lattice_exchange.exchange.placement.admission import ValuationAdmission
+from lattice_exchange.exchange.placement.owners import TaskOwners
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
+from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.issued_documents import IssuedDocuments
 from lattice_exchange.exchange.settlement.payments import PaymentService
@@ -51,7 +53,9 @@ class ApiServices:
     nodes: NodeRegistry
     selector: SellerSelector
     quotes: QuoteStore
-    quote_service: QuoteService
+    admission: ValuationAdmission
+    owners: TaskOwners
+    valuations: ValuationRouter
     valuation_jobs: ValuationJobService
     payments: PaymentService
     suspensions: SuspensionService

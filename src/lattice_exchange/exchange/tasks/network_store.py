@@ -1,89 +1,79 @@
-"""A task's trained networks, shared through the store so that one node trains them for all.
+"""Trained networks by training set, with copies on two other nodes.
 
-This is a cache: on any miss the node trains them itself. A cache file contains a pickle, so a
-node accepts one only with the exchange's signature and from the same code.
+A new owner then prepares a task without training, after a failure or for another validation set.
+This is a cache: on a miss the node trains the networks itself.
 """
 
 import asyncio
-import hashlib
-from contextlib import suppress
-from pathlib import Path
+from collections.abc import MutableMapping
 
-import msgspec
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.placement.peer_files import PeerFiles
+from lattice_exchange.exchange.placement.peers import PeerMethod, Peers
+from lattice_exchange.exchange.tasks.file_cache import create_file_cache
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.protocol.errors import ErrorCode, suppress_error
 
-from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
-from lattice_exchange.exchange.signing.node_signer import NodeSigner
-from lattice_exchange.exchange.workers.cache_files import (
-    CacheFile,
-    compute_code_fingerprint,
-    read_verified_content,
-)
-from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.store.base import MarketClock
-from lattice_exchange.store.blobs import get_blob, put_blob
+_MAX_CACHED_BYTES = 2 * 2**30
+_COPY_COUNT = 2
 
-_MAX_RETENTION_SECONDS = 86_400.0
-_MAX_CONTENT_BYTES = 128 * 2**20
-
-
-class _FileDigest(msgspec.Struct, frozen=True):
-    key: str
-    sha256: str
-
-
-class _Entry(msgspec.Struct, frozen=True):
-    digest: SignedDocument
-    content: bytes
-    format_version: int = 1
+_COPY_NETWORKS = PeerMethod("copy_networks", tuple[str, str], type(None))
+_HAS_NETWORKS = PeerMethod("has_networks", str, bool)
 
 
 class NetworkStore:
-    """Copies the cache files of trained networks to and from the store."""
+    """A key's copies are on the first nodes of its rendezvous order, apart from the trainer."""
 
-    def __init__(
-        self,
-        get_store: StoreLookup,
-        signer: NodeSigner,
-        task_lifetime_seconds: float,
-        clock: MarketClock,
-    ) -> None:
-        self._retention_seconds = min(task_lifetime_seconds, _MAX_RETENTION_SECONDS)
-        self._get_store = get_store
-        self._signer = signer
-        self._clock = clock
-        self._prefix = f"prepared/{compute_code_fingerprint()}/"
+    def __init__(self, peers: Peers, cache_directory: CacheDirectory) -> None:
+        self._peers = peers
+        self._files: MutableMapping[str, CacheFile] = create_file_cache(
+            _MAX_CACHED_BYTES, lambda file: file
+        )
+        self._peer_files = PeerFiles(peers, cache_directory, "networks", self._get_file)
+        self._publications: KeyedTasks[None] = KeyedTasks("publish_networks")
+        peers.register_method(_COPY_NETWORKS, self._copy_file)
+        peers.register_method(_HAS_NETWORKS, self._has_file)
 
-    async def publish_file(self, buyer_id: str, key: str, file: CacheFile) -> None:
-        """Offer `file` to the other nodes, if it is intact, not too large and the store answers."""
-        try:
-            content = await asyncio.to_thread(read_verified_content, file)
-        except OSError:
-            return
-        if len(content) > _MAX_CONTENT_BYTES:
-            return
-        digest = self._build_digest(key, content)
-        with suppress(LatticeError):
-            entry = _Entry(self._signer.sign_document(digest), content)
-            expires_at = self._clock() + self._retention_seconds
-            store = await self._get_store(buyer_id)
-            await put_blob(store, digest.key, msgspec.msgpack.encode(entry), expires_at=expires_at)
+    def publish_file(self, key: str, file: CacheFile) -> None:
+        """Keep `file`, and have it copied in the background."""
+        self._files[key] = file
+        for url in self._list_holders(key):
+            request = key, self._peers.own_url
+            self._publications.start_task(
+                (key, url), self._peers.call_node, url, _COPY_NETWORKS, request
+            )
 
-    async def fetch_file(self, buyer_id: str, key: str, file: CacheFile) -> bool:
-        """Write the published content to `file`. Return False if there is none that verifies."""
-        try:
-            store = await self._get_store(buyer_id)
-            if (blob := await get_blob(store, self._prefix + key, allow_stale=True)) is None:
-                return False
-            entry = decode_record(blob, _Entry)
-            digest = await self._signer.verify_document(entry.digest, _FileDigest)
-        except LatticeError:
-            return False
-        if digest != self._build_digest(key, entry.content):
-            return False
-        await asyncio.to_thread(Path(file).write_bytes, entry.content)
-        return True
+    async def find_file(self, key: str) -> CacheFile | None:
+        """Return this node's file for `key`, or a copy of another node's, or None."""
 
-    def _build_digest(self, key: str, content: bytes) -> _FileDigest:
-        return _FileDigest(self._prefix + key, hashlib.sha256(content).hexdigest())
+        async def find_holder(url: str) -> str | None:
+            with suppress_error(ErrorCode.UNAVAILABLE):
+                return url if await self._peers.call_node(url, _HAS_NETWORKS, key) else None
+            return None
+
+        if self._get_file(key) is None:
+            for url in filter(
+                None, await asyncio.gather(*map(find_holder, self._list_holders(key)))
+            ):
+                await self._copy_file((key, url))
+        return self._get_file(key)
+
+    async def close(self) -> None:
+        """Cancel the unfinished publications."""
+        await self._publications.close()
+
+    def _list_holders(self, key: str) -> list[str]:
+        urls = self._peers.rank_nodes(key)
+        return [url for url in urls if url != self._peers.own_url][:_COPY_COUNT]
+
+    def _get_file(self, key: str) -> CacheFile | None:
+        file = self._files.get(key)
+        return file if file is not None and file.exists() else None
+
+    async def _has_file(self, key: str) -> bool:
+        return self._get_file(key) is not None
+
+    async def _copy_file(self, request: tuple[str, str]) -> None:
+        key, url = request
+        if self._get_file(key) is None and (file := await self._peer_files.fetch_file(url, key)):
+            self._files[key] = file

@@ -1,11 +1,8 @@
 """Prepares tasks in the workers. Tasks with the same training rows and model train only once."""
 
-from collections.abc import MutableMapping
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.background import gather_or_cancel, start_subtask
-from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_inputs import SplitRequest
 from lattice_exchange.exchange.tasks.task_jobs import (
@@ -18,22 +15,14 @@ from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheF
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.valuation.tasks.free_alternative import group_task_fits
 
-_MAX_CACHED_BYTES = 2 * 2**30
-
 
 @dataclass
 class TaskPreparer:
-    """Keeps recent trained networks, and shares new ones through the store."""
+    """Reuses the networks that any node has trained on the same rows."""
 
     workers: WorkerPool
     cache_directory: CacheDirectory
-    published_files: NetworkStore
-
-    def __post_init__(self) -> None:
-        self._networks_files: MutableMapping[str, CacheFile] = create_file_cache(
-            _MAX_CACHED_BYTES, lambda file: file
-        )
-        self._publications: KeyedTasks[None] = KeyedTasks("publish_networks")
+    network_store: NetworkStore
 
     async def prepare_task(
         self, buyer_id: str, split: SplitRequest, upload: TaskUpload
@@ -44,7 +33,7 @@ class TaskPreparer:
         rows_file, task_file, networks_file = map(allocate_file, ("rows", "task", "networks"))
         # Without `buyer_id`, a fast upload would reveal that another buyer has the rows.
         key = f"networks/{buyer_id}/{split.training_hash}"
-        async with start_subtask(self._find_networks(buyer_id, key)) as lookup:
+        async with start_subtask(self.network_store.find_file(key)) as lookup:
             await run_job(buyer_id, write_standardized_task, upload, rows_file, is_large=is_large)
             trained_file = await lookup
         if trained_file:
@@ -68,20 +57,9 @@ class TaskPreparer:
             is_large=is_large,
         )
         if has_new_networks:
-            self._networks_files[key] = networks_file
-            publish_file = self.published_files.publish_file
-            self._publications.start_task(key, publish_file, buyer_id, key, networks_file)
+            self.network_store.publish_file(key, networks_file)
         return task_file
 
     async def close(self) -> None:
         """Cancel the unfinished publications."""
-        await self._publications.close()
-
-    async def _find_networks(self, buyer_id: str, key: str) -> CacheFile | None:
-        if key in self._networks_files and not self._networks_files[key].exists():
-            del self._networks_files[key]
-        if key not in self._networks_files:
-            file = self.cache_directory.allocate_file("networks")
-            if await self.published_files.fetch_file(buyer_id, key, file):
-                self._networks_files[key] = file
-        return self._networks_files.get(key)
+        await self.network_store.close()

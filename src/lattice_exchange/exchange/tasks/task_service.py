@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import MutableMapping
-from contextlib import AbstractAsyncContextManager, nullcontext
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -17,6 +17,8 @@ from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.placement.owners import TaskOwners
+from lattice_exchange.exchange.placement.peer_files import PeerFiles
 from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
 from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
@@ -78,7 +80,7 @@ class TaskService:
         workers: WorkerPool,
         cache_directory: CacheDirectory,
         chunk_replicator: ChunkReplicator,
-        network_store: NetworkStore,
+        owners: TaskOwners,
     ) -> None:
         self._config = config
         self._task_store = TaskStore(
@@ -97,7 +99,11 @@ class TaskService:
             chunk_replicator, self._storage_quota, cache_directory, retention_seconds, clock
         )
         self._loader = UploadLoader(schemas, market_cache, self.chunks, cache_directory)
-        self._preparer = TaskPreparer(workers, cache_directory, network_store)
+        self._owners = owners
+        self._preparer = TaskPreparer(
+            workers, cache_directory, NetworkStore(owners.peers, cache_directory)
+        )
+        self._peer_files = PeerFiles(owners.peers, cache_directory, "task", self._get_cached_file)
         # One large task at a time bounds the memory. Another buyer gets an additional slot.
         self.large_task_slots = FairSlots(1)
         self._cached_tasks: MutableMapping[str, CachedTask] = create_file_cache(
@@ -159,6 +165,10 @@ class TaskService:
         """Return the file that `worker_state.load_task` reads, also after the task's expiry."""
         return (await self._load_prepared_task(buyer_id, task_id)).file
 
+    def is_prepared(self, buyer_id: str, task_id: str) -> bool:
+        """Return whether this node has the task's prepared form."""
+        return self._get_cached_file(build_task_key(buyer_id, task_id)) is not None
+
     async def close(self) -> None:
         """Cancel the unfinished creations and preparations."""
         await asyncio.gather(self._creations.close(), self._preparations.close())
@@ -168,7 +178,7 @@ class TaskService:
         self, buyer_id: str, split: SplitRequest, spelling: TaskSpelling
     ) -> Task:
         """Train while the task is identified, checked and stored. A refusal ends the training."""
-        async with self._acquire_slot(buyer_id, split):
+        async with self._acquire_slot(buyer_id, split, is_new=True):
             upload = await self._loader.load_upload(buyer_id, split)
             prepare_task = self._preparer.prepare_task
             async with start_subtask(prepare_task(buyer_id, split, upload)) as preparation:
@@ -186,6 +196,7 @@ class TaskService:
                 file = await preparation
         await self._quota.charge_quota(buyer_id, task_id)
         task = await self._task_store.commit_task(task, split.request.list_chunk_hashes())
+        self._owners.claim_task((buyer_id, task_id))
         return self._cache_task(CachedTask(task, file)).task
 
     async def _restore_chunks(self, task: Task, upload: TaskUpload) -> None:
@@ -229,9 +240,12 @@ class TaskService:
         )
 
     def _acquire_slot(
-        self, buyer_id: str, split: SplitRequest
+        self, buyer_id: str, split: SplitRequest, *, is_new: bool
     ) -> AbstractAsyncContextManager[None]:
-        return self.large_task_slots.acquire_slot(buyer_id) if split.is_large else nullcontext()
+        if split.is_large:
+            return self.large_task_slots.acquire_slot(buyer_id)
+        queue = self._owners.preparations
+        return queue.admit_task(buyer_id) if is_new else queue.acquire_restoration_slot(buyer_id)
 
     async def _load_request(self, task: Task) -> SplitRequest:
         await self._schemas.require_schema()
@@ -257,11 +271,19 @@ class TaskService:
 
     async def _restore_task(self, buyer_id: str, task_id: str) -> CachedTask:
         task = await self.get_task(buyer_id, task_id)
-        split = await self._load_request(task)
-        async with self._acquire_slot(buyer_id, split):
-            upload = await self._loader.load_upload(buyer_id, split)
-            file = await self._preparer.prepare_task(buyer_id, split, upload)
+        owner_url = await self._owners.find_other_owner((buyer_id, task_id))
+        key = build_task_key(buyer_id, task_id)
+        file = await self._peer_files.fetch_file(owner_url, key) if owner_url else None
+        if file is None:
+            split = await self._load_request(task)
+            async with self._acquire_slot(buyer_id, split, is_new=False):
+                upload = await self._loader.load_upload(buyer_id, split)
+                file = await self._preparer.prepare_task(buyer_id, split, upload)
         return self._cache_task(CachedTask(task, file))
+
+    def _get_cached_file(self, key: str) -> CacheFile | None:
+        cached = self._cached_tasks.get(key)
+        return cached.file if cached is not None and cached.file.exists() else None
 
     def _cache_task(self, cached: CachedTask) -> CachedTask:
         self._cached_tasks[build_task_key(cached.task.buyer_id, cached.task.task_id)] = cached

@@ -36,6 +36,8 @@ _HEADROOM_FACTOR = 2.0
 BURST_ALLOWANCE_SECONDS = 2.0
 # Above the first search of an ordinary task on a node with cold caches.
 SLOW_VALUATION_SECONDS = 4.0
+# The time constant with which started jobs count as load.
+_LOAD_WINDOW_SECONDS = 2.0
 _MAX_COST_KEY_COUNT = 16_384
 # Jobs are ordered as if they had arrived this much later, so that a burst of quotes overtakes them.
 ARRIVAL_OFFSET_SECONDS: dict[JobKind, float] = {"bulk": 2.0, "background": 2.0}
@@ -101,6 +103,7 @@ class Scheduler(Generic[PayloadT]):
         self._last_valuation_at = -math.inf
         self._virtual_seconds = 0.0
         self._mean_job_seconds = 0.05
+        self._recent_seconds, self.last_started_at = 0.0, 0.0
 
     def count_queued_jobs(self, flow_id: str | None = None) -> int:
         """Return the number of waiting jobs in one flow, or in all if `flow_id` is None."""
@@ -129,6 +132,13 @@ class Scheduler(Generic[PayloadT]):
             if flow.kind == "valuation" and (key == flow_id or not self._is_throttled(flow, now))
         )
         return backlog_seconds / self._worker_count
+
+    def estimate_load_seconds(self, now: float) -> float:
+        """Return the time of the waiting, running and recent jobs, for each worker."""
+        backlog_seconds = sum(flow.backlog_seconds for flow in self._backlogged_flows.values())
+        running_seconds = self._running_job_counts.total() * self._mean_job_seconds
+        seconds = backlog_seconds + running_seconds + self._compute_recent_seconds(now)
+        return seconds / self._worker_count
 
     def enqueue_job(self, job: Job[PayloadT]) -> None:
         """Append `job` to its flow. A flow earns no credit while it is idle."""
@@ -184,6 +194,8 @@ class Scheduler(Generic[PayloadT]):
         self._virtual_seconds = max(self._virtual_seconds, min_service_seconds)
         flow = min(flows, key=lambda flow: self._compute_rank(flow, now))
         job = self._start_job(next_jobs[flow])
+        self._recent_seconds = self._compute_recent_seconds(now) + job.charged_seconds
+        self.last_started_at = now
         return job, self._select_worker(job.affinity_key, idle_worker_indices)
 
     def finish_job(self, job: Job[PayloadT], elapsed_seconds: float) -> None:
@@ -215,6 +227,10 @@ class Scheduler(Generic[PayloadT]):
         flow.service_seconds += job.charged_seconds
         self._running_job_counts[job.kind] += 1
         return job
+
+    def _compute_recent_seconds(self, now: float) -> float:
+        age_seconds = max(0.0, now - self.last_started_at)
+        return self._recent_seconds * math.exp(-age_seconds / _LOAD_WINDOW_SECONDS)
 
     def _compute_rank(self, flow: _Flow[PayloadT], now: float) -> tuple[bool, float, float]:
         lead_seconds = flow.service_seconds - self._virtual_seconds

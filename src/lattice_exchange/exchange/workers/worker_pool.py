@@ -44,6 +44,8 @@ ResultT = TypeVar("ResultT")
 
 # With more workers than cores, the node's event loop must not wait for a core.
 _NICE_INCREMENT = 5
+# A valuation then gets three times a preparation's share of a busy core.
+_UPLOAD_NICE_INCREMENT = 10
 _LOW_PRIORITY_NICE_INCREMENT = 19
 # One exit may be an accident. A second one, of a new worker, is the job's fault.
 _MAX_EXIT_COUNT = 2
@@ -65,6 +67,19 @@ LARGE_UPLOAD_TIMEOUT_SECONDS = 7_200.0
 _UPLOAD_CACHED_ROW_COUNT = 16
 
 _logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class NodeLoad:
+    """What the placement of tasks compares.
+
+    Attributes:
+        load_seconds: The time of the node's waiting, running and recent jobs, for each worker.
+        has_idle_worker: Whether a valuation would start at once.
+    """
+
+    load_seconds: float
+    has_idle_worker: bool
 
 
 @dataclass
@@ -118,7 +133,9 @@ class WorkerPool:
                     self.idle_priority_slots.max_running_count
                 )
                 self._upload_workers = [
-                    create_workers(self._upload_slots[False].max_running_count, _NICE_INCREMENT),
+                    create_workers(
+                        self._upload_slots[False].max_running_count, _UPLOAD_NICE_INCREMENT
+                    ),
                     create_workers(self._upload_slots[True].max_running_count),
                 ]
                 async with self.supervise_workers(start_worker):
@@ -135,8 +152,22 @@ class WorkerPool:
             raise LatticeError(ErrorCode.UNAVAILABLE, "the node has no running worker process")
 
     def estimate_queue_seconds(self, buyer_id: str) -> float:
-        """Return the delay by which clients choose between the nodes."""
+        """Return how long a valuation of `buyer_id` would wait for a worker."""
         return self._scheduler.estimate_queue_seconds(buyer_id, time.monotonic())
+
+    def report_load(self, other_seconds: float) -> NodeLoad:
+        """Return the pool's load plus `other_seconds`, or raise `unavailable` if it has stalled."""
+        now = time.monotonic()
+        if (
+            not self._idle_workers
+            and now - self._scheduler.last_started_at > self._shedding_seconds
+        ):
+            message = f"no worker has been free for {self._shedding_seconds:g} s"
+            raise LatticeError(ErrorCode.UNAVAILABLE, message)
+        return NodeLoad(
+            self._scheduler.estimate_load_seconds(now) + other_seconds,
+            has_idle_worker=bool(self._idle_workers) and not self.count_queued_jobs(),
+        )
 
     def count_queued_jobs(self) -> int:
         """Return the number of jobs that wait for a worker."""

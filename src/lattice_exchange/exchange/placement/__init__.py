@@ -1,0 +1,1 @@
+"""Decides which node prepares and values each task. No answer depends on these decisions."""

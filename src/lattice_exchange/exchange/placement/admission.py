@@ -1,0 +1,46 @@
+"""Admission control for valuations, whether they come from a client or from another node."""
+
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+
+# About a second's work for one event loop. Beyond it, each buyer is limited to an equal share.
+MAX_PENDING_COUNT = 512
+
+
+class ValuationAdmission:
+    """Counts each valuation from its arrival until its response."""
+
+    def __init__(self, directory: Directory, workers: WorkerPool) -> None:
+        self._directory = directory
+        self._workers = workers
+        self._pending_counts: Counter[str] = Counter()
+
+    def find_buyer_id(self, api_key: str) -> str | None:
+        """Return the active buyer that had `api_key` when this node last read the directory."""
+        party = self._directory.find_key_owner(api_key)
+        is_buyer = party is not None and (party.role, party.status) == ("buyer", "active")
+        return party.party_id if party and is_buyer else None
+
+    def estimate_queue_seconds(self, buyer_id: str) -> float:
+        """Return the value of `QUEUE_DELAY_HEADER`."""
+        return round(self._workers.estimate_queue_seconds(buyer_id), 2)
+
+    @contextmanager
+    def admit_valuation(self, buyer_id: str) -> Iterator[None]:
+        """Raise `RateLimitError`, or count a pending valuation while the context is open."""
+        counts = self._pending_counts
+        max_count = self._directory.get_quota(buyer_id).pending_valuation_count
+        if counts.total() >= MAX_PENDING_COUNT:
+            max_count = min(max_count, MAX_PENDING_COUNT // len(counts))
+        self._workers.check_admission(buyer_id, counts[buyer_id], max_count)
+        counts[buyer_id] += 1
+        try:
+            yield
+        finally:
+            counts[buyer_id] -= 1
+            if not counts[buyer_id]:
+                del counts[buyer_id]

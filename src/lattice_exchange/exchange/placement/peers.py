@@ -1,0 +1,238 @@
+"""Typed calls between the nodes that run the same code, with cancellation and failure detection.
+
+A call has no short timeout, because a busy node is slow but must keep its tasks. Instead a late
+call starts a readiness probe, which waits for no worker. A node that fails it is suspected until it
+passes another. Only late calls and suspected nodes cause probes, so idle pairs cost nothing.
+"""
+
+import asyncio
+import math
+import uuid
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+import msgspec
+from prometheus_client import CollectorRegistry, Counter
+
+from lattice_exchange.exchange.background import get_loop_time, start_subtask
+from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
+from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
+from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.workers.worker_pool import NodeLoad
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
+
+RequestT = TypeVar("RequestT")
+ReplyT = TypeVar("ReplyT")
+
+RECOVERY_INTERVAL_SECONDS = 1.0
+# A call is late if its node has sent no reply for this long.
+_SILENCE_SECONDS = 0.25
+# A probe fails if it takes at least this much longer than this node's own check of the store.
+_PROBE_TOLERANCE_SECONDS = 0.5
+_PROBE_TIMEOUT_SECONDS = 5.0
+_CALL_TIMEOUT_SECONDS = 3_600.0
+
+
+@dataclass(frozen=True)
+class PeerMethod(Generic[RequestT, ReplyT]):
+    """One kind of call. If it `is_bulk`, it uses the connection for transfers."""
+
+    name: str
+    request_type: type[RequestT]
+    reply_type: type[ReplyT]
+    is_bulk: bool = False
+
+
+class _Failure(msgspec.Struct, frozen=True):
+    code: ErrorCode
+    message: str
+    retry_after_seconds: float | None
+    is_seller_unconfirmed: bool
+
+    def build_error(self) -> LatticeError:
+        if self.retry_after_seconds is not None:
+            return RateLimitError(self.message, self.retry_after_seconds)
+        if self.is_seller_unconfirmed:
+            return UnconfirmedSellerError(self.message)
+        return LatticeError(self.code, self.message)
+
+
+_REPORT_LOAD = PeerMethod("report_load", type(None), NodeLoad)
+_CANCEL_CALL = PeerMethod("cancel_call", bytes, type(None))
+
+
+class Peers:
+    """Nodes are named by their gateway URLs. A call of this node's own URL is a function call.
+
+    Args:
+        code_version: Calls carry prepared tasks, so a node with other code refuses them.
+        check_store: Returns once this node has read the store. It tells a failed peer from an
+            outage of the store, and from a stall of this node.
+        report_load: Returns this node's load, or raises `unavailable` if it is not ready.
+    """
+
+    def __init__(
+        self,
+        presence: PresenceView,
+        transfers: PeerTransfers,
+        code_version: str,
+        check_store: Callable[[], Awaitable[None]],
+        report_load: Callable[[], Awaitable[NodeLoad]],
+        registry: CollectorRegistry,
+    ) -> None:
+        self._call_counter = Counter(
+            "lattice_peer_calls", "Calls of other nodes.", ["method"], registry=registry
+        )
+        self.own_url = presence.gateway_url
+        self.suspected_urls: set[str] = set()
+        self._presence = presence
+        self._transfers = transfers
+        self._code_version = code_version
+        self._check_store = check_store
+        self._report_load = report_load
+        self._replied_at: dict[str, float] = {}
+        self._local_handlers: dict[str, Callable[..., Awaitable[object]]] = {}
+        self._served_calls: dict[bytes, asyncio.Task[object] | None] = {}
+        self._probes: KeyedTasks[NodeLoad | None] = KeyedTasks("probe_node")
+        self._cancellations: KeyedTasks[None] = KeyedTasks("cancel_call")
+        self.register_method(_REPORT_LOAD, lambda _: report_load())
+        self.register_method(_CANCEL_CALL, self._cancel_served_call)
+
+    def rank_nodes(self, key: str) -> list[str]:
+        """Return the live, unsuspected nodes with this code, in the rendezvous order of `key`."""
+        urls = self._presence.rank_nodes(key, self._code_version)
+        return [url for url in urls if url not in self.suspected_urls]
+
+    def list_api_urls(self) -> dict[str, str]:
+        """Return the API URL of each live node with this code, and of this one, by gateway URL."""
+        announcements = self._presence.peer_announcements.values()
+        peers = (item for item in announcements if item.cache_version == self._code_version)
+        return {x.gateway_url: x.api_url for x in peers} | {self.own_url: self._presence.api_url}
+
+    def register_method(
+        self, method: PeerMethod[RequestT, ReplyT], handler: Callable[[RequestT], Awaitable[ReplyT]]
+    ) -> None:
+        """Answer the calls of `method` with `handler`. The caller gets its `LatticeError`."""
+
+        async def serve_call(call_id: bytes, content: bytes) -> bytes:
+            self._served_calls[call_id] = asyncio.current_task()
+            try:
+                reply = await handler(msgspec.msgpack.decode(content, type=method.request_type))
+                return msgspec.msgpack.encode((None, reply))
+            except LatticeError as error:
+                delay = error.retry_after_seconds if isinstance(error, RateLimitError) else None
+                is_unconfirmed = isinstance(error, UnconfirmedSellerError)
+                failure = _Failure(error.code, error.message, delay, is_unconfirmed)
+                return msgspec.msgpack.encode((failure, None))
+            finally:
+                del self._served_calls[call_id]
+
+        self._local_handlers[method.name] = handler
+        self._transfers.register_handler(f"{self._code_version}/{method.name}", serve_call)
+
+    async def call_node(
+        self, url: str, method: PeerMethod[RequestT, ReplyT], request: RequestT
+    ) -> ReplyT:
+        """Return the reply, or raise the handler's error, or `unavailable` if the node has failed.
+
+        After `unavailable`, `suspected_urls` tells whether the node or only this call has failed.
+        """
+        if url == self.own_url:
+            return await self._local_handlers[method.name](request)  # type: ignore[return-value]
+        if url in self.suspected_urls:
+            raise _build_unavailable_error()
+        call_id = uuid.uuid4().bytes
+        sending = self._send_call(url, method, request, _CALL_TIMEOUT_SECONDS, call_id)
+        async with start_subtask(sending) as call, start_subtask(self._watch_node(url)) as watcher:
+            try:
+                await asyncio.wait([call, watcher], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                if not call.done():
+                    self._cancellations.start_task(call_id, self._cancel_call, url, call_id)
+            if not call.done():
+                raise _build_unavailable_error()
+        try:
+            return call.result()
+        except LatticeError as error:
+            if error.code is ErrorCode.UNAVAILABLE:
+                await self.probe_node(url)
+            raise
+
+    async def probe_node(self, url: str) -> NodeLoad | None:
+        """Return the node's load, or None if it is not ready. Concurrent callers share a probe."""
+        return await asyncio.shield(self._probes.start_task(url, self._run_probe, url))
+
+    async def probe_suspected_nodes(self) -> None:
+        """Notice the recovery of suspected nodes. Call it every `RECOVERY_INTERVAL_SECONDS`."""
+        if self.suspected_urls:
+            self.suspected_urls &= self.list_api_urls().keys()
+        for url in self.suspected_urls:
+            self._probes.start_task(url, self._run_probe, url)
+
+    async def close(self) -> None:
+        """Cancel the probes."""
+        await asyncio.gather(self._probes.close(), self._cancellations.close())
+
+    async def _send_call(
+        self,
+        url: str,
+        method: PeerMethod[RequestT, ReplyT],
+        request: RequestT,
+        timeout_seconds: float,
+        call_id: bytes | None = None,
+    ) -> ReplyT:
+        self._call_counter.labels(method.name).inc()
+        content = await self._transfers.call_peer(
+            url,
+            f"{self._code_version}/{method.name}",
+            call_id or uuid.uuid4().bytes,
+            msgspec.msgpack.encode(request),
+            timeout_seconds=timeout_seconds,
+            is_bulk=method.is_bulk,
+        )
+        envelope_type = tuple[_Failure | None, msgspec.Raw]
+        failure, reply = msgspec.msgpack.decode(content or b"", type=envelope_type)
+        if failure is not None:
+            raise failure.build_error()
+        self._replied_at[url] = get_loop_time()
+        return msgspec.msgpack.decode(reply, type=method.reply_type)
+
+    async def _watch_node(self, url: str) -> None:
+        """Return once the node is suspected."""
+        while True:
+            await asyncio.sleep(_SILENCE_SECONDS)
+            if get_loop_time() - self._replied_at.get(url, -math.inf) >= _SILENCE_SECONDS:
+                await self.probe_node(url)
+            if url in self.suspected_urls:
+                return
+
+    async def _run_probe(self, url: str) -> NodeLoad | None:
+        with suppress_error(ErrorCode.UNAVAILABLE):
+            if url == self.own_url:
+                return await self._report_load()
+            started_at = get_loop_time()
+            sending = self._send_call(url, _REPORT_LOAD, None, _PROBE_TIMEOUT_SECONDS)
+            async with start_subtask(sending) as probe:
+                await self._check_store()
+                own_seconds = get_loop_time() - started_at
+                await asyncio.wait([probe], timeout=own_seconds + _PROBE_TOLERANCE_SECONDS)
+                if probe.done() and probe.exception() is None:
+                    self.suspected_urls.discard(url)
+                    return probe.result()
+                if probe.done() or self._replied_at.get(url, -math.inf) < started_at + own_seconds:
+                    self.suspected_urls.add(url)
+        return None
+
+    async def _cancel_call(self, url: str, call_id: bytes) -> None:
+        with suppress_error(ErrorCode.UNAVAILABLE):
+            await self._send_call(url, _CANCEL_CALL, call_id, _PROBE_TIMEOUT_SECONDS)
+
+    async def _cancel_served_call(self, call_id: bytes) -> None:
+        if (task := self._served_calls.get(call_id)) is not None:
+            task.cancel()
+
+
+def _build_unavailable_error() -> LatticeError:
+    return LatticeError(ErrorCode.UNAVAILABLE, "another exchange node has failed a readiness probe")
