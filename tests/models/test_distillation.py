@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from sklearn.metrics.pairwise import cosine_similarity
 
-from lattice_exchange.models.distillation import distill_network
+from lattice_exchange.models.distillation import Distiller
 from lattice_exchange.models.network import apply_layers
 
 
@@ -13,10 +13,24 @@ def test_wide_student_agrees_with_its_teacher_on_new_rows():
     teacher = [(rng.normal(size=x) / 8, np.zeros(x[1])) for x in ((32, 128), (128, 12))]
     scored, other, new = (rng.normal(size=(count, 32)) for count in (2_000, 500, 20_000))
 
-    student = distill_network(teacher, 1_024, scored, [other], rng)
+    student = Distiller(teacher, scored, [other], rng).train_student(1_024)
 
     predicted, expected = (apply_layers(x, new).argmax(axis=0) for x in (student, teacher))
     assert np.mean(predicted != expected) < 0.005
+
+
+def test_retry_at_the_same_width_continues_the_student_and_fits_the_scored_rows_better():
+    teacher, rows = draw_teacher_and_rows(width=32, unit_count=64)
+    scored = rows[:300]
+    distiller = Distiller(teacher, scored, [rows[300:]], np.random.default_rng(0))
+
+    first, second = (distiller.train_student(32, oversamples_scored_rows=x) for x in (False, True))
+
+    first_classes, second_classes, expected = (
+        apply_layers(x, scored).argmax(axis=0) for x in (first, second, teacher)
+    )
+    assert np.mean(second_classes != expected) < np.mean(first_classes != expected)
+    assert np.median(cosine_similarity(first[0][0].T, second[0][0].T).diagonal()) > 0.8
 
 
 def draw_teacher_and_rows(width, unit_count):
@@ -28,7 +42,7 @@ def draw_teacher_and_rows(width, unit_count):
 
 def distill_teacher(teacher, rows, private_units):
     rng = np.random.default_rng(0)
-    return distill_network(teacher, 32, rows, [], rng, private_units=private_units)
+    return Distiller(teacher, rows, [], rng, private_units=private_units).train_student(32)
 
 
 @pytest.mark.parametrize(("width", "unit_count"), [(1, 64), (3, 64), (32, 8)])

@@ -233,11 +233,15 @@ def test_only_a_retry_with_eight_units_per_class_oversamples_the_validation_rows
 ):
     attempts = []
 
-    def record_attempt(teacher, hidden_units, *_, oversamples_scored_rows, **__):
-        attempts.append((hidden_units, oversamples_scored_rows))
-        return teacher
+    class RecordingDistiller:
+        def __init__(self, teacher, *_, **__):
+            self.teacher = teacher
 
-    monkeypatch.setattr(delivery, "distill_network", record_attempt)
+        def train_student(self, hidden_units, *, oversamples_scored_rows):
+            attempts.append((hidden_units, oversamples_scored_rows))
+            return self.teacher
+
+    monkeypatch.setattr(delivery, "Distiller", RecordingDistiller)
 
     deliver_model(MLP, profiles["useful"], quoted_gain=100)
 

@@ -5,6 +5,14 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from lattice_exchange.models.compilation import (
+    Indices,
+    Matrix,
+    MutableMatrix,
+    allocate_aligned,
+    compile_kernel,
+    pack_floats,
+)
 from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
 from lattice_exchange.models.network import (
     Architecture,
@@ -18,6 +26,7 @@ from lattice_exchange.models.unit_separation import separate_units
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 _STEP_COUNT = 3_000
+_CONTINUATION_STEP_COUNT, _CONTINUATION_RATE_FACTOR = 750, 0.5
 _LEARNING_RATE_AT_UNIT_WIDTH = 0.16
 # Adam moves every output weight by the learning rate, so a wider student needs a lower one.
 _MAX_FULL_RATE_HIDDEN_UNITS, _MIN_RATE_FACTOR = 128, 0.25
@@ -25,84 +34,107 @@ _MAX_REAL_ROW_COUNT = 16_384
 _BLOCK_ROW_COUNT, _MAX_BLOCK_COUNT = 4_096, 24
 _MAX_SYNTHETIC_VALUE_COUNT = 2**26
 # A synthetic row is a multiple of one real row, plus one of the difference of two others.
-_ROW_FACTOR, _DIFFERENCE_FACTOR = 0.8, 0.45
+_ROW_FACTOR, _DIFFERENCE_FACTOR = np.float32(0.8), np.float32(0.45)
 # The rows of each batch that are drawn from `scored_features` alone, by `oversamples_scored_rows`.
 _SCORED_BATCH_SIZES = {False: 24, True: 128}
 # Added to each class's row count, as a share of the mean count, so that no few rows dominate.
 _CLASS_COUNT_SMOOTHING = 0.02
 
 
-def distill_network(
-    teacher: Sequence[Layer],
-    hidden_units: int,
-    scored_features: FloatArray,
-    other_features: Sequence[FloatArray],
-    rng: np.random.Generator,
-    *,
-    is_balanced: bool = False,
-    oversamples_scored_rows: bool = False,
-    private_units: FloatArray | None = None,
-) -> tuple[Layer, Layer]:
-    """Train an MLP on the probabilities of `teacher`. It gets none of the teacher's weights.
+class Distiller:
+    """Trains MLPs on the probabilities of one teacher. They get none of the teacher's weights."""
 
-    Args:
-        scored_features: The rows on which the two should agree most closely.
-        other_features: Tables of further real rows.
-        is_balanced: Sample each class that `teacher` predicts equally often.
-        oversamples_scored_rows: Draw half of each batch from `scored_features`.
-        private_units: Columns of input weights whose directions the student should not relearn.
-    """
-    tables = [
-        features[:: -(-len(features) // _MAX_REAL_ROW_COUNT)]
-        for features in (scored_features, *other_features)
-    ]
-    features = np.vstack(tables, dtype=np.float32)
-    center, deviations = features.mean(axis=0, dtype=float), features.std(axis=0, dtype=float)
-    # A constant feature gets no weight.
-    scales = np.divide(1, deviations, out=np.zeros_like(center), where=np.ptp(features, axis=0) > 0)
-    logits = apply_layers(teacher, features) if is_balanced else None
-    inputs = _add_synthetic_rows(((features - center) * scales).astype(np.float32), logits, rng)
-    weights, biases = teacher[0]
-    standardized_teacher = [
-        (weights.astype(np.float32), biases.astype(np.float32))
-        for weights, biases in [
-            (weights * deviations[:, None], biases + center @ weights),
-            *teacher[1:],
+    def __init__(
+        self,
+        teacher: Sequence[Layer],
+        scored_features: FloatArray,
+        other_features: Sequence[FloatArray],
+        rng: np.random.Generator,
+        *,
+        is_balanced: bool = False,
+        private_units: FloatArray | None = None,
+    ) -> None:
+        """Build the training set that all students share.
+
+        Args:
+            scored_features: The rows on which a student should agree most closely.
+            other_features: Tables of further real rows.
+            is_balanced: Sample each class that `teacher` predicts equally often.
+            private_units: Columns of input weights whose directions no student should relearn.
+        """
+        tables = [
+            features[:: -(-len(features) // _MAX_REAL_ROW_COUNT)]
+            for features in (scored_features, *other_features)
         ]
-    ]
-    blocks = np.array_split(inputs, len(inputs) // _BLOCK_ROW_COUNT)
-    targets = np.hstack([compute_softmax(apply_layers(standardized_teacher, x)) for x in blocks])
-    batches = rng.integers(len(inputs), size=(_STEP_COUNT, BATCH_SIZE))
-    scored_batch_size = _SCORED_BATCH_SIZES[oversamples_scored_rows]
-    batches[:, :scored_batch_size] %= len(tables[0])
-    if is_balanced:
-        other_batches = batches[:, scored_batch_size:]
-        other_batches[:] = _draw_balanced_indices(targets, other_batches.shape, rng)
-    architecture = Architecture(len(center), hidden_units, len(targets))
-    rate_factor = min(max(_MAX_FULL_RATE_HIDDEN_UNITS / hidden_units, _MIN_RATE_FACTOR), 1)
-    learning_rate = rate_factor * _LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(len(center))
-    parameters = train_on_batches(
-        initialize_parameters(architecture, rng),
-        architecture,
-        inputs,
-        targets,
-        batches=batches,
-        learning_rate=learning_rate,
-        weight_decay=0.0,  # Decay would align the student's units with the teacher's.
-    )
-    if private_units is not None:
-        parameters = separate_units(
-            parameters,
+        rows = np.vstack(tables, dtype=np.float32)
+        center, deviations = rows.mean(axis=0, dtype=float), rows.std(axis=0, dtype=float)
+        # A constant feature gets no weight.
+        scales = np.divide(1, deviations, out=np.zeros_like(center), where=np.ptp(rows, axis=0) > 0)
+        rows = ((rows - center) * scales).astype(np.float32)
+        weights, biases = teacher[0]
+        layers = [
+            (pack_floats(weights), pack_floats(biases))
+            for weights, biases in [
+                (weights * deviations[:, None], biases + center @ weights),
+                *teacher[1:],
+            ]
+        ]
+        real_logits = _evaluate_teacher(layers, rows)
+        self._inputs = _add_synthetic_rows(rows, real_logits if is_balanced else None, rng)
+        synthetic_logits = _evaluate_teacher(layers, self._inputs[len(rows) :])
+        self._targets = compute_softmax(np.hstack([real_logits, synthetic_logits]))
+        self._private_units = None if private_units is None else private_units * deviations[:, None]
+        self._center, self._scales, self._scored_row_count = center, scales, len(tables[0])
+        self._rng, self._is_balanced = rng, is_balanced
+        self._students: dict[int, FloatArray] = {}
+
+    def train_student(
+        self, hidden_units: int, *, oversamples_scored_rows: bool = False
+    ) -> tuple[Layer, Layer]:
+        """Train a new student, or briefly continue the earlier one with `hidden_units`.
+
+        Args:
+            oversamples_scored_rows: Draw half of each batch from `scored_features`.
+        """
+        inputs, targets, rng = self._inputs, self._targets, self._rng
+        batches = rng.integers(len(inputs), size=(_STEP_COUNT, BATCH_SIZE))
+        scored_batch_size = _SCORED_BATCH_SIZES[oversamples_scored_rows]
+        batches[:, :scored_batch_size] %= self._scored_row_count
+        if self._is_balanced:
+            other_batches = batches[:, scored_batch_size:]
+            other_batches[:] = _draw_balanced_indices(targets, other_batches.shape, rng)
+        architecture = Architecture(inputs.shape[1], hidden_units, len(targets))
+        rate_factor = min(max(_MAX_FULL_RATE_HIDDEN_UNITS / hidden_units, _MIN_RATE_FACTOR), 1)
+        learning_rate = rate_factor * _LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(inputs.shape[1])
+        earlier = self._students.get(hidden_units)
+        parameters = train_on_batches(
+            initialize_parameters(architecture, rng) if earlier is None else earlier,
             architecture,
             inputs,
             targets,
-            private_units=private_units * deviations[:, None],
-            batches=batches,
-            learning_rate=learning_rate,
+            batches=batches if earlier is None else batches[:_CONTINUATION_STEP_COUNT],
+            learning_rate=learning_rate * (1 if earlier is None else _CONTINUATION_RATE_FACTOR),
+            weight_decay=0.0,  # Decay would align the student's units with the teacher's.
         )
-    (weights, biases), output_layer = split_layers(parameters, architecture)
-    weights = weights * scales[:, None]
-    return (weights, biases - center @ weights), output_layer
+        if self._private_units is not None:
+            parameters = separate_units(
+                parameters,
+                architecture,
+                inputs,
+                targets,
+                private_units=self._private_units,
+                batches=batches,
+                learning_rate=learning_rate,
+            )
+        self._students[hidden_units] = parameters
+        (weights, biases), output_layer = split_layers(parameters, architecture)
+        weights = weights * self._scales[:, None]
+        return (weights, biases - self._center @ weights), output_layer
+
+
+def _evaluate_teacher(layers: Sequence[Layer], rows: FloatArray) -> FloatArray:
+    starts = range(0, len(rows), _BLOCK_ROW_COUNT)
+    return np.hstack([apply_layers(layers, rows[x : x + _BLOCK_ROW_COUNT]) for x in starts])
 
 
 def _draw_balanced_indices(
@@ -126,8 +158,18 @@ def _add_synthetic_rows(
     indices = rng.integers(len(rows), size=shape)
     if logits is not None:
         indices[:, 0] = _draw_balanced_indices(logits, indices[:, 0].shape, rng)
-    blocks = [
-        _ROW_FACTOR * rows[first] + _DIFFERENCE_FACTOR * (rows[second] - rows[third])
-        for first, second, third in indices
-    ]
-    return np.vstack([rows, *blocks])
+    inputs = allocate_aligned(len(rows) + indices[:, 0].size, rows.shape[1])
+    inputs[: len(rows)] = rows
+    _combine_rows(rows, *indices.swapaxes(0, 1).reshape(3, -1).copy(), inputs[len(rows) :])
+    return inputs
+
+
+@compile_kernel
+def _combine_rows(
+    rows: Matrix, first: Indices, second: Indices, third: Indices, combinations: MutableMatrix
+) -> None:
+    for index in range(len(combinations)):
+        row, added, subtracted = rows[first[index]], rows[second[index]], rows[third[index]]
+        for column in range(len(row)):
+            difference = _DIFFERENCE_FACTOR * (added[column] - subtracted[column])
+            combinations[index, column] = _ROW_FACTOR * row[column] + difference

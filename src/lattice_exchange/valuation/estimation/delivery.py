@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lattice_exchange.models.distillation import distill_network
+from lattice_exchange.models.distillation import Distiller
 from lattice_exchange.models.network import Layer, apply_layers
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import MAX_HIDDEN_UNITS
@@ -60,19 +60,17 @@ def build_delivered_model(
         return DeliveredModel(fusion.gain, layers)
     validation = sort_validation_rows(data)
     min_gain = (fusion.gain if quoted_gain is None else quoted_gain) - _MAX_SHORTFALL
-    pilot_units = collect_pilot_units(context.transform, task_fusion, fusion)
-    rng, models = np.random.default_rng(0), []
+    distiller = Distiller(
+        layers,
+        validation,
+        [data.train_features, context.reference_features],
+        np.random.default_rng(0),
+        is_balanced=data.metric == "balanced_accuracy",
+        private_units=collect_pilot_units(context.transform, task_fusion, fusion),
+    )
+    models = []
     for hidden_units, is_oversampled in _list_attempts(data.model.hidden_units, len(fusion.logits)):
-        student = distill_network(
-            layers,
-            hidden_units,
-            validation,
-            [data.train_features, context.reference_features],
-            rng,
-            is_balanced=data.metric == "balanced_accuracy",
-            oversamples_scored_rows=is_oversampled,
-            private_units=pilot_units,
-        )
+        student = distiller.train_student(hidden_units, oversamples_scored_rows=is_oversampled)
         logits = apply_layers(student, validation).astype(np.float32)
         model = DeliveredModel(compute_gain(task_fusion.task, logits), student)
         is_acceptable = meets_requirements(model.gain, logits)
