@@ -16,7 +16,7 @@ from lattice_exchange.simulation.evidence import PILOT_RHO, simulate_mixture
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
-from lattice_exchange.valuation.simulation.runs import TrainingRuns, run_trainings
+from lattice_exchange.valuation.simulation.runs import TaskRows, TrainingRuns, run_trainings
 from lattice_exchange.valuation.statistics.segments import add_sketches
 
 # One in this many requests has no mixtures, like the listings of release 0.3.0.
@@ -38,7 +38,8 @@ def get_training_runs(simulation: MarketSimulation, request: Request) -> Trainin
     def train_models() -> TrainingRuns:
         baseline = list_tasks(simulation.market)[key.task_index].baseline
         data = simulation.build_task_data(baseline, key.split)
-        return run_trainings(simulation.context, data, request.mix, load_releases, seed=seed)
+        task_rows = TaskRows.from_task(simulation.context, data)
+        return run_trainings(task_rows, data.model, request.mix, load_releases, seed=seed)
 
     return simulation.get_or_compute(f"runs/{seed:08x}", train_models)
 

@@ -19,6 +19,7 @@ from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
+from lattice_exchange.valuation.simulation.runs import TaskRows
 from lattice_exchange.valuation.simulation.simulator import simulate_mix
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -74,7 +75,8 @@ def simulate_task(name, seller_ids, *, mixture_count=1, **options):
         return replace(stored, mixtures=stored.mixtures[:mixture_count])
 
     mix = [profiles[seller_id] for seller_id in seller_ids]
-    return simulate_mix(CONTEXT, TASKS[name], get_session(name), mix, load_releases, **options)
+    task_rows, model = TaskRows.from_task(CONTEXT, TASKS[name]), TASKS[name].model
+    return simulate_mix(task_rows, model, get_session(name), mix, load_releases, **options)
 
 
 def measure_true_gain(name, seller_ids):

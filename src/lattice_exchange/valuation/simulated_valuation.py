@@ -14,7 +14,7 @@ from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
 from lattice_exchange.valuation.simulation.other_models import correct_estimate, shift_gains
-from lattice_exchange.valuation.simulation.runs import build_buyer_set
+from lattice_exchange.valuation.simulation.runs import TaskRows, build_buyer_set
 from lattice_exchange.valuation.simulation.simulator import simulate_mix
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.types import TaskData, Valuation
@@ -83,8 +83,8 @@ class SimulatedValuator:
 
         def simulate_model(model: ModelSpec, start: float, end: float) -> Estimate:
             return simulate_mix(
-                self.context,
-                replace(self.data, model=model),
+                self._task_rows,
+                model,
                 session,
                 profiles,
                 self.load_releases,
@@ -99,6 +99,10 @@ class SimulatedValuator:
         simulated = shift_gains(simulate_model(model, _NEAREST_WORK_SHARE, 1), offset)
         fast = session.estimate_mix(profiles, is_final=True).estimate
         return correct_estimate(model, simulated, nearest, fast)
+
+    @cached_property
+    def _task_rows(self) -> TaskRows:
+        return TaskRows.from_task(self.context, self.data)
 
     @cached_property
     def _baseline_probabilities(self) -> FloatArray:

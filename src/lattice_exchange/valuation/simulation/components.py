@@ -10,6 +10,10 @@ from scipy.special import ndtri
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.simulation.public_rows import Partition, PublicRows
+from lattice_exchange.valuation.simulation.row_operations import (
+    add_product,
+)
+from lattice_exchange.valuation.statistics.gaussian import multiply_triangular
 
 _MIN_NORM_COUNT = 20
 _NORMAL_QUANTILES = ndtri((np.arange(256) + 0.5) / 256).astype(np.float32)
@@ -55,15 +59,13 @@ class DrawnTable:
 
 def build_shapes(public: PublicRows, partition: Partition) -> list[Shape]:
     """Return the shape of each group. A small group gets the norms of all rows."""
-    scales = np.sqrt(public.weights / public.pooled_row_count)[:, None]
-    is_used, shapes = partition.norms > 0, []
-    all_norms = partition.norms[is_used] if is_used.any() else np.ones(1, np.float32)
-    for index in range(len(partition.means)):
-        members = np.flatnonzero((partition.groups == index) & is_used)
-        norms = partition.norms[members] if len(members) >= _MIN_NORM_COUNT else all_norms
-        factor = partition.directions[members] * scales[members]
-        if len(factor) > factor.shape[1]:
-            factor = np.linalg.qr(factor, mode="r")
+    scales, group_count = np.sqrt(public.weights / public.pooled_row_count), len(partition.masses)
+    groups, shapes = public.measure_offsets(partition, partition.groups, group_count, scales), []
+    all_norms = np.concatenate([norms[norms > 0] for _, norms in groups])
+    all_norms = all_norms if len(all_norms) else np.ones(1, np.float32)
+    for factor, group_norms in groups:
+        is_large = np.count_nonzero(group_norms) >= _MIN_NORM_COUNT
+        norms = group_norms[group_norms > 0] if is_large else all_norms
         shapes.append(Shape(factor, norms))
     return shapes
 
@@ -82,10 +84,11 @@ def draw_table(
     indices, labels = np.divmod(
         np.repeat(np.arange(counts.size), counts.ravel()), len(label_counts)
     )
-    rows = _draw_combinations(public.covariance_factor, len(labels), rng)
+    rows = draw_normals(len(labels), len(public.covariance_factor), rng)
+    rows = multiply_triangular(rows, public.covariance_factor, overwrites_rows=True)
     blocks = np.split(rows, np.cumsum(counts.sum(axis=1))[:-1])
     for block, (_, _, center, shape) in zip(blocks, components, strict=True):
-        block += _draw_combinations(shape.factor, len(block), rng)
+        _add_combinations(block, shape.factor, rng)
         norms = rng.choice(shape.norms, len(block))
         block *= (norms / np.sqrt(np.vecdot(block, block) + 1e-20))[:, None]
         block += center
@@ -94,8 +97,13 @@ def draw_table(
     return DrawnTable(rows, labels, classes[indices], indices, centers)
 
 
-def _draw_combinations(factor: FloatArray, row_count: int, rng: np.random.Generator) -> FloatArray:
-    return np.asarray(draw_normals(row_count, len(factor), rng) @ factor)
+def _add_combinations(rows: FloatArray, factor: FloatArray, rng: np.random.Generator) -> None:
+    """Add normal rows whose covariance is the Gram matrix of `factor`."""
+    # With more rows to draw than columns, a square factor repays its decomposition.
+    if min(len(factor), len(rows)) > 2 * factor.shape[1]:
+        factor = np.linalg.qr(factor, mode="r")
+    if len(factor):
+        add_product(rows, draw_normals(len(rows), len(factor), rng), factor)
 
 
 def draw_normals(row_count: int, width: int, rng: np.random.Generator) -> FloatArray:

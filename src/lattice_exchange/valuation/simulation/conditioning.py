@@ -11,12 +11,18 @@ from scipy.optimize import nnls
 from lattice_exchange.mixtures.denoising import denoise_covariance
 from lattice_exchange.mixtures.geometry import clip_rows, sum_groups
 from lattice_exchange.mixtures.payload import Mixture
+from lattice_exchange.models.compilation import pack_floats
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import compute_softmax, split_layers
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.models import PilotModel
 from lattice_exchange.valuation.simulation.components import DrawnTable
 from lattice_exchange.valuation.simulation.public_rows import PublicRows
+from lattice_exchange.valuation.simulation.row_operations import (
+    add_product,
+    add_vectors,
+    transform_rows,
+)
 from lattice_exchange.valuation.statistics.sketch import (
     clip_inputs,
     compute_clipping_scales,
@@ -94,13 +100,21 @@ def match_covariance(
     released = np.sum([size / total * np.asarray(x.covariance) for x, size in parts], axis=0)
     released = encode_points(encode_points(released).T)
     deviation = math.hypot(*(size / total * x.covariance_deviation for x, size in parts))
-    offsets = [table.rows - table.centers[table.components] for table in tables]
-    source = np.sum([x.T @ x for x in offsets], axis=0) / row_count
-    target = denoise_covariance(released, deviation, _regress_covariance(public, released, source))
+    for table in tables:
+        add_vectors(table.rows, table.centers, table.components, -1)
+    source = np.sum([x.rows.T @ x.rows for x in tables], axis=0) / row_count
+    prior = _regress_covariance(public, released, source)
+    target = denoise_covariance(released, deviation, prior, decompose=_decompose_matrix)
     matrix = _compute_transport(source, target * np.trace(source) / np.trace(target) - source)
-    for table, rows in zip(tables, offsets, strict=True):
-        np.matmul(rows, matrix, out=table.rows)
-        table.rows[:] += table.centers[table.components]
+    for table in tables:
+        transform_rows(table.rows, matrix)
+        add_vectors(table.rows, table.centers, table.components)
+
+
+def _decompose_matrix(matrix: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """NumPy would convert to float64, which takes twice as long."""
+    values, axes = eigh(pack_floats(matrix), driver="evd", check_finite=False)
+    return values, axes
 
 
 def _regress_covariance(public: PublicRows, released: FloatArray, source: FloatArray) -> FloatArray:
@@ -114,7 +128,7 @@ def _regress_covariance(public: PublicRows, released: FloatArray, source: FloatA
     lower = np.linalg.cholesky(gram + np.diag(1e-4 * gram.diagonal() + 1e-12))
     coefficients = nnls(lower.T, np.linalg.solve(lower, design @ released.ravel()))[0]
     fitted = (coefficients.astype(np.float32) @ design).reshape(source.shape)
-    variances, axes = eigh(fitted, driver="evd")
+    variances, axes = _decompose_matrix(fitted)
     floors = 0.5 * np.sum(axes * (source @ axes), axis=0)
     return np.asarray((axes * np.maximum(variances, floors + 1e-4 * floors.mean())) @ axes.T)
 
@@ -132,25 +146,28 @@ def match_pilot(public: PublicRows, table: DrawnTable, pilot: PilotModel) -> Non
         return
     weights, biases = weights[:, listed], biases[listed]
     dimension = public.coordinates.dimension
-    seen = rows.copy()
-    seen[:, :dimension] = clip_inputs(seen[:, :dimension])
-    logits = seen @ weights + biases
+    # The pilot has seen clipped model inputs, so `rows` holds those until its gradient is known.
+    inputs, contrasts = rows[:, :dimension].copy(), np.diff(weights)
+    rows[:, :dimension] = clip_inputs(inputs)
+    logits, mean = rows @ weights + biases, np.full(len(rows), 1 / len(rows), np.float32) @ rows
     errors = -compute_softmax(logits, axis=1)
     errors[np.arange(len(labels)), targets] += 1
-    seen -= seen.mean(axis=0)
-    norms = np.sqrt(np.vecdot(seen, seen))[:, None] + np.float32(1e-6)
+    squared_norms = np.vecdot(rows, rows) - 2 * (rows @ mean) + mean @ mean
+    norms = np.sqrt(squared_norms.clip(min=0))[:, None] + np.float32(1e-6)
     clip_norm = _PILOT_CLIP_RATIO * float(np.sqrt(np.mean(norms**2)))
     errors = clip_rows(errors * norms, clip_norm) / norms
-    logits = rows @ np.diff(weights)
-    logits -= logits.mean(axis=0)
-    lift = np.linalg.pinv(logits.T @ logits, 1e-5, hermitian=True) @ (logits.T @ rows)
-    differences = -errors.T @ seen
-    differences -= differences @ np.diff(weights) @ lift
     # The gradient is that of centered rows, so a shift of the whole table does not change it.
     errors -= errors.mean(axis=0)
-    variances = np.zeros(len(listed))
+    gradient = errors.T @ rows
+    margins = np.diff(logits) + (inputs - rows[:, :dimension]) @ contrasts[:dimension]
+    margins -= margins.mean(axis=0)
+    rows[:, :dimension] = inputs
+    lift = np.linalg.pinv(margins.T @ margins, 1e-5, hermitian=True) @ (margins.T @ rows)
+    differences, variances = gradient @ contrasts @ lift - gradient, np.zeros(len(listed))
     left, right = _compute_displacements(table, errors, differences, variances, public.bands)
-    rows += clip_rows(left @ (right - right @ np.diff(weights) @ lift), clip_norm)
+    right -= right @ contrasts @ lift
+    lengths = np.sqrt(np.vecdot(left @ (right @ right.T), left).clip(min=0))
+    add_product(rows, left * (clip_norm / np.maximum(lengths, clip_norm))[:, None], right)
 
 
 def _compute_displacements(
@@ -174,20 +191,28 @@ def _compute_displacements(
     ] + [coefficients]
     kernels = np.array([coefficients.T.astype(float) @ load for load in loads])
     traces = np.einsum("kii->k", kernels) + 1e-12
-    effects = np.zeros((len(loads), *differences.shape), np.float32)
-    for band in bands:
-        if not (values := differences[:, band].astype(float)).size:
-            continue
-        energy = np.sum(values**2) / values.shape[1]
-        scales, noise = energy / traces / len(kernels), np.diag(variances + 1e-6 * energy + 1e-12)
-        for _ in range(15):
-            precision = np.linalg.inv(np.tensordot(scales, kernels, 1) + noise)
-            solution = precision @ values
-            effects[:, :, band] = scales[:, None, None] * solution
-            expected = np.tensordot(kernels, precision) * values.shape[1]
-            scales *= np.clip(
-                np.tensordot(kernels, solution @ solution.T) / (expected + 1e-30), 0.2, 5
-            )
+    parts = [differences[:, band].astype(float) for band in bands if differences[:, band].size]
+    scatters = np.array([values @ values.T / values.shape[1] for values in parts])
+    energies, flat_kernels = np.einsum("bii->b", scatters)[:, None], kernels.reshape(len(loads), -1)
+    scales = energies / traces / len(kernels)
+    noise = (variances + 1e-6 * energies + 1e-12)[..., None] * np.eye(len(variances))
+    ratios = np.ones_like(scales)
+    for _ in range(15):
+        scales *= ratios
+        precisions = np.linalg.inv((scales @ flat_kernels).reshape(noise.shape) + noise)
+        observed, expected = (
+            x.reshape(len(parts), -1) @ flat_kernels.T
+            for x in (precisions @ scatters @ precisions, precisions)
+        )
+        ratios = np.clip(observed / (expected + 1e-30), 0.2, 5)
+    effects = np.concatenate(
+        [
+            band_scales[:, None, None] * (precision @ values)
+            for band_scales, precision, values in zip(scales, precisions, parts, strict=True)
+        ],
+        axis=2,
+        dtype=np.float32,
+    )
     return np.hstack(loads), effects.reshape(-1, differences.shape[1])
 
 

@@ -5,7 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
-from lattice_exchange.mixtures.geometry import sum_groups
+from lattice_exchange.mixtures.geometry import count_pairs
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.simulation.components import Component, DrawnTable, draw_table
@@ -19,6 +19,10 @@ from lattice_exchange.valuation.simulation.evidence import SellerEvidence, Selle
 from lattice_exchange.valuation.simulation.mixture_components import build_mixture_components
 from lattice_exchange.valuation.simulation.public_components import PublicComponents
 from lattice_exchange.valuation.simulation.public_rows import PublicRows
+from lattice_exchange.valuation.simulation.row_operations import (
+    add_vectors,
+    sum_rows,
+)
 from lattice_exchange.valuation.statistics.segments import add_sketches
 
 ReleaseLoader = Callable[[SellerProfile], SellerReleases]
@@ -61,10 +65,10 @@ class TableGenerator:
         mixtures = [seller.mixture for seller in sellers if seller.mixture]
         match_covariance(self._public, [table for table, _ in shifted], mixtures)
         for table, shifts in shifted:
-            offsets = table.rows - table.centers[table.components]
-            means = sum_groups(offsets, table.labels, len(shifts))
-            means /= np.maximum(np.bincount(table.labels, minlength=len(shifts)), 1)[:, None]
-            table.rows[:] += (shifts - means)[table.labels]
+            counts = count_pairs(table.labels, table.components, (len(shifts), len(table.centers)))
+            sums = sum_rows(table.rows, table.labels, len(shifts)) - counts @ table.centers
+            means = sums / np.maximum(counts.sum(axis=1, keepdims=True), 1)
+            add_vectors(table.rows, shifts - means, table.labels)
         return [table for table, _ in drawn]
 
     def _draw_table(

@@ -7,9 +7,10 @@ import numpy as np
 
 from lattice_exchange.mixtures.geometry import count_pairs, sum_groups
 from lattice_exchange.mixtures.payload import Mixture
+from lattice_exchange.models.compilation import pack_floats
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.simulation.components import Component, Shape, build_shapes
-from lattice_exchange.valuation.simulation.public_rows import PublicRows
+from lattice_exchange.valuation.simulation.public_rows import Partition, PublicRows
 
 
 def build_mixture_components(
@@ -17,13 +18,13 @@ def build_mixture_components(
 ) -> tuple[list[Component], FloatArray]:
     """Return the components, and each of the schema's labels' offset from their centers."""
     encode_points = public.coordinates.encode_points
-    groups = _assign_public_rows(public, mixture)
+    partition = public.partition_rows(_assign_public_rows(public, mixture), len(mixture.counts))
     mixture = replace(
         mixture,
         centers=encode_points(mixture.centers),
         label_shifts=encode_points(mixture.label_shifts),
     )
-    centers, shifts = _denoise_centers(public, mixture, groups)
+    centers, shifts = _denoise_centers(public, mixture, partition)
     label_counts = np.zeros((len(centers), public.class_count))
     label_counts[:, mixture.classes] = mixture.label_counts
     label_shifts = np.zeros((public.class_count, centers.shape[1]), np.float32)
@@ -31,7 +32,7 @@ def build_mixture_components(
     shapes = [
         Shape(factor, norms * np.sqrt(variance / np.mean(norms**2)))
         for (factor, norms), variance in zip(
-            build_shapes(public, public.partition_rows(groups, len(centers))),
+            build_shapes(public, partition),
             mixture.variances,
             strict=True,
         )
@@ -45,9 +46,9 @@ def build_mixture_components(
 def _assign_public_rows(public: PublicRows, mixture: Mixture) -> IntArray:
     """Return each row's likeliest component, or their count for a class that `mixture` lacks."""
     dimension, classes = public.coordinates.dimension, mixture.component_classes
-    centers = mixture.centers[:, :dimension] @ mixture.metric.astype(float)
-    points = public.rows[:, :dimension] @ mixture.metric
-    scores = points @ centers.T - np.vecdot(centers, centers) / 2 + np.log(mixture.counts)
+    centers = pack_floats(mixture.centers[:, :dimension] @ mixture.metric)
+    scores = public.rows[:, :dimension] @ pack_floats(mixture.metric @ centers.T)
+    scores += np.log(mixture.counts) - np.vecdot(centers, centers) / 2
     # A seller that swaps labels has its rows of one class under another.
     shape = public.class_count, len(mixture.classes)
     matches = count_pairs(public.labels, classes[scores.argmax(axis=1)], shape) + 0.1
@@ -56,29 +57,23 @@ def _assign_public_rows(public: PublicRows, mixture: Mixture) -> IntArray:
 
 
 def _measure_public_offsets(
-    public: PublicRows, mixture: Mixture, groups: IntArray
+    public: PublicRows, mixture: Mixture, partition: Partition
 ) -> tuple[FloatArray, FloatArray]:
     """Return, for each source, the offsets of the classes and those of their components."""
-    class_offsets, component_offsets = [], []
-    for mask in (~public.is_buyer, public.is_buyer):
-        rows, weights = public.rows[mask], public.weights[mask]
-        rows = (rows - rows.mean(axis=0)) * weights[:, None]
-        class_sizes = np.bincount(public.labels[mask], weights, public.class_count)[:, None]
-        class_sums = sum_groups(rows, public.labels[mask], public.class_count)
-        class_offsets.append((class_sums / (class_sizes + 10))[mixture.classes])
-        class_means = (class_sums / (class_sizes + 1e-9))[mixture.classes]
-        sizes = np.bincount(groups[mask], weights, len(mixture.counts) + 1)[:-1, None]
-        sums = sum_groups(rows, groups[mask], len(sizes) + 1)[:-1]
-        sums -= sizes * class_means[mixture.component_classes]
-        component_offsets.append(sums / (sizes + 30))
-    return np.array(class_offsets), np.array(component_offsets)
+    means = public.source_means[:, None]
+    class_sizes = public.classes.source_masses[:, mixture.classes, None]
+    class_sums = public.classes.source_sums[:, mixture.classes] - class_sizes * means
+    class_means = means + class_sums / (class_sizes + 1e-9)
+    sizes = partition.source_masses[..., None]
+    sums = partition.source_sums - sizes * class_means[:, mixture.component_classes]
+    return class_sums / (class_sizes + 10), sums / (sizes + 30)
 
 
 def _denoise_centers(
-    public: PublicRows, mixture: Mixture, groups: IntArray
+    public: PublicRows, mixture: Mixture, partition: Partition
 ) -> tuple[FloatArray, FloatArray]:
     """Return centers and label shifts whose class, component and label offsets are denoised."""
-    class_priors, component_priors = _measure_public_offsets(public, mixture, groups)
+    class_priors, component_priors = _measure_public_offsets(public, mixture, partition)
     classes, counts, bands = mixture.component_classes, mixture.counts, public.bands
     shares, mean = counts / np.bincount(classes, counts)[classes], counts @ mixture.centers
     mean /= counts.sum()

@@ -2,12 +2,18 @@
 
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
 from lattice_exchange.mixtures.geometry import sum_groups
+from lattice_exchange.models.compilation import pack_floats
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.valuation.simulation.coordinates import Coordinates
+from lattice_exchange.valuation.simulation.row_operations import (
+    compute_directions,
+    sum_rows,
+)
 
 _CLUSTER_ROW_COUNT, _LLOYD_ROUND_COUNT = 100, 8
 _DIAGONAL_ROWS_PER_COLUMN = 2
@@ -16,18 +22,41 @@ _RESIDUAL_BAND_EDGES = (0, 64, 192, 448)
 
 @dataclass(frozen=True)
 class Partition:
-    """Groups of the public rows.
+    """Groups of the public rows. A cell is the part of a group from one source, or all of it.
 
     Attributes:
         groups: Each row's group, or `len(means)` for none.
-        masses: The summed weight of each group's rows.
-        directions: Each row's unit offset from the mean of its group and source.
-        norms: The norms of those offsets.
+        source_masses: Shape (2, group_count). The summed weights of the reference set's rows, and
+            of the buyer's.
+        source_sums: The same for the weighted rows.
+        cells: Each row's cell.
     """
 
     groups: IntArray
-    masses: FloatArray
-    means: FloatArray
+    source_masses: FloatArray
+    source_sums: FloatArray
+    cells: IntArray
+    cell_means: FloatArray
+
+    @cached_property
+    def masses(self) -> FloatArray:
+        """The summed weight of each group's rows."""
+        return np.asarray(self.source_masses.sum(axis=0))
+
+    @cached_property
+    def means(self) -> FloatArray:
+        """The weighted mean of each group's rows."""
+        return pack_floats(self.source_sums.sum(axis=0) / np.maximum(self.masses, 1e-9)[:, None])
+
+
+class Offsets(NamedTuple):
+    """One group's rows, relative to the means of their cells.
+
+    Attributes:
+        directions: The offsets, scaled to given norms.
+        norms: Their own norms, corrected for the fitted mean.
+    """
+
     directions: FloatArray
     norms: FloatArray
 
@@ -70,12 +99,27 @@ class PublicRows:
         return self.partition_rows(groups, len(keys), by_source=False), keys // len(points)
 
     @cached_property
+    def cluster_norms(self) -> FloatArray:
+        """The norms of the rows' offsets from the means of `clusters`."""
+        return np.concatenate([offsets.norms for offsets in self._cluster_offsets])
+
+    @cached_property
+    def classes(self) -> Partition:
+        """The partition by `labels`."""
+        return self.partition_rows(self.labels, self.class_count)
+
+    @cached_property
+    def source_means(self) -> FloatArray:
+        """The unweighted means of the reference set's rows, and of the buyer's."""
+        return self.partition_rows(np.zeros_like(self.labels), 1).cell_means[:2]
+
+    @cached_property
     def source_covariances(self) -> list[FloatArray]:
         """The within-cluster covariances of the reference set's and the buyer's directions."""
         clusters = self.clusters[0]
-        directions = self.partition_rows(clusters.groups, len(clusters.means)).directions
-        directions *= np.sqrt(self.weights)[:, None]
-        scatters = (x.T @ x for x in (directions[~self.is_buyer], directions[self.is_buyer]))
+        partition = self.partition_rows(clusters.groups, len(clusters.means))
+        sources = self.measure_offsets(partition, self.is_buyer, 2, np.sqrt(self.weights))
+        scatters = (x.directions.T @ x.directions for x in sources)
         return [x / max(float(np.trace(x)), 1e-9) for x in scatters]
 
     @cached_property
@@ -96,9 +140,8 @@ class PublicRows:
     @cached_property
     def pooled_row_count(self) -> float:
         """The weight of `covariance` in a group's own, in rows (Ledoit and Wolf, 2004)."""
-        clusters = self.clusters[0]
-        directions = clusters.directions
-        parts = [directions[clusters.groups == index] for index in range(len(clusters.means))]
+        parts = [offsets.directions for offsets in self._cluster_offsets]
+        directions = np.vstack(parts)
         # Centering gives the rows of a cluster a mean inner product of -1 / (size - 1).
         within = sum(
             np.sum((x @ x.T) ** 2) - len(x) ** 2 / (len(x) - 1) for x in parts if len(x) > 1
@@ -113,13 +156,35 @@ class PublicRows:
         self, groups: IntArray, group_count: int, *, by_source: bool = True
     ) -> Partition:
         """Describe `groups`. With `by_source`, the buyer's offset is no part of the variance."""
-        masses = np.bincount(groups, self.weights, group_count + 1).astype(float)
-        means = sum_groups(self.rows * self.weights[:, None], groups, group_count + 1)
-        means /= np.maximum(masses, 1e-9)[:, None]
-        cells = 2 * groups + (self.is_buyer & by_source)
-        sizes = np.bincount(cells)[cells].astype(np.float32)
-        offsets = self.rows - sum_groups(self.rows, cells, cells.max() + 1)[cells] / sizes[:, None]
-        norms = np.sqrt(np.vecdot(offsets, offsets))
-        offsets /= np.maximum(norms, 1e-6)[:, None]
-        norms *= np.sqrt(sizes / np.maximum(sizes - 1, 1))
-        return Partition(groups, masses[:-1], means[:-1], offsets, norms)
+        cells, cell_count = 2 * groups.astype(np.int64) + self.is_buyer, 2 * (group_count + 1)
+        masses = np.bincount(cells, self.weights, cell_count).reshape(-1, 2)[:-1].T
+        sums = sum_rows(self.rows, cells, cell_count, self.weights)
+        sums = sums.reshape(group_count + 1, 2, -1)[:-1].swapaxes(0, 1)
+        cells = cells if by_source else cells - self.is_buyer
+        sizes = np.maximum(np.bincount(cells, minlength=cell_count), 1)[:, None]
+        cell_means = pack_floats(sum_rows(self.rows, cells, cell_count) / sizes)
+        return Partition(groups, masses, sums, cells, cell_means)
+
+    def measure_offsets(
+        self,
+        partition: Partition,
+        groups: IntArray | BoolArray,
+        group_count: int,
+        scales: FloatArray,
+    ) -> list[Offsets]:
+        """Return the `Offsets` of each of `groups`. `scales` has each row's new norm."""
+        sizes = np.bincount(partition.cells)[partition.cells].astype(np.float32)
+        corrections, scales = np.sqrt(sizes / np.maximum(sizes - 1, 1)), pack_floats(scales)
+        offsets = []
+        for group in range(group_count):
+            indices = np.flatnonzero(groups == group)
+            directions, norms = compute_directions(
+                self.rows, indices, partition.cell_means, partition.cells, scales
+            )
+            offsets.append(Offsets(directions, norms * corrections[indices]))
+        return offsets
+
+    @cached_property
+    def _cluster_offsets(self) -> list[Offsets]:
+        clusters, ones = self.clusters[0], np.ones(len(self.rows))
+        return self.measure_offsets(clusters, clusters.groups, len(clusters.means), ones)

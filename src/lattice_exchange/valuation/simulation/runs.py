@@ -1,12 +1,14 @@
 """The trainings of one simulation. They depend on no metric."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.simulation.components import DrawnTable
 from lattice_exchange.valuation.simulation.coordinates import Coordinates
@@ -17,6 +19,7 @@ from lattice_exchange.valuation.simulation.pilot_labels import (
     draw_pilot_labels,
     read_accuracy,
 )
+from lattice_exchange.valuation.simulation.public_rows import PublicRows
 from lattice_exchange.valuation.simulation.task_rows import FeatureDecoder, sample_public_rows
 from lattice_exchange.valuation.simulation.training import get_row_limit
 from lattice_exchange.valuation.simulation.training_set import TrainingSet
@@ -80,42 +83,63 @@ def build_buyer_set(context: MarketContext, data: TaskData) -> TrainingSet:
     )
 
 
+@dataclass(frozen=True)
+class TaskRows:
+    """What the simulations of one task share, for any model and mix."""
+
+    buyer: TrainingSet
+    public: PublicRows
+    decoder: FeatureDecoder
+    class_groups: IntArray
+
+    @classmethod
+    def from_task(cls, context: MarketContext, data: TaskData) -> Self:
+        """Sample and encode the real rows. The result is deterministic."""
+        public, features = sample_public_rows(context, data, np.random.default_rng(0))
+        decoder = FeatureDecoder(public, features, Scaler.from_features(data.train_features))
+        return cls(build_buyer_set(context, data), public, decoder, get_class_groups(context, data))
+
+
 def run_trainings(
-    context: MarketContext,
-    data: TaskData,
+    task_rows: TaskRows,
+    model: ModelSpec,
     mix: Mix,
     load_releases: ReleaseLoader,
     *,
     seed: int = 0,
     report_progress: ProgressReporter = lambda _: None,
 ) -> TrainingRuns:
-    """Draw a bounded sample of `mix`, and train `data.model` on it."""
-    rng, buyer, model = np.random.default_rng(seed), build_buyer_set(context, data), data.model
-    public, public_features = sample_public_rows(context, data, rng)
-    decoder = FeatureDecoder(public, public_features, Scaler.from_features(data.train_features))
-    row_limit = get_row_limit(model, context.transform.input_width, buyer.class_count)
+    """Draw a bounded sample of `mix`, and train `model` on it."""
+    rng, buyer, public = np.random.default_rng(seed), task_rows.buyer, task_rows.public
+    width, is_relabelled = buyer.features.shape[1], model.kind == "mlp" and model.has_fast_estimate
+    row_limit = get_row_limit(model, width, buyer.class_count)
     share = min(row_limit / (mix.seller_row_count + mix.buyer_row_count), 1)
     buyer_count = max(round(share * mix.buyer_row_count), _MIN_BUYER_ROW_COUNT)
     buyer = buyer.select_rows(rng.permutation(mix.buyer_row_count)[:buyer_count])
-    features, labels, checks = [buyer.features], [np.stack([buyer.labels] * 2)], []
+    # Rounding adds at most one row to each seller's sample. Unused pages are never allocated.
+    capacity = len(buyer.labels) + math.ceil(share * mix.seller_row_count) + len(mix.profiles)
+    features, sizes = np.empty((capacity, width), np.float32), [len(buyer.labels)]
+    features[: sizes[0]], labels, checks = buyer.features, [np.stack([buyer.labels] * 2)], []
     for seller, table in TableGenerator(public, rng).draw_tables(
         mix.profiles, load_releases, share
     ):
-        table_checks, pilot_labels = _apply_pilots(public.coordinates, seller, table, rng)
-        features.append(decoder.decode_table(table, rng))
-        labels.append(get_class_groups(context, data)[np.stack([table.labels, pilot_labels])])
+        table_checks, pilot_labels = _apply_pilots(
+            public.coordinates, seller, table, rng, is_relabelled=is_relabelled
+        )
+        task_rows.decoder.decode_table(table, rng, features[sum(sizes) :][: len(table.rows)])
+        sizes.append(len(table.rows))
+        labels.append(task_rows.class_groups[np.stack([table.labels, pilot_labels])])
         checks.append(table_checks)
         report_progress(0.4 * len(checks) / len(mix.profiles))
-    sizes, (drawn_labels, pilot_labels) = list(map(len, features)), np.hstack(labels)
+    drawn_labels, pilot_labels = np.hstack(labels)
     masses = np.repeat(np.append(mix.buyer_mass, mix.seller_masses) / np.maximum(sizes, 1), sizes)
-    rows = replace(buyer, features=np.vstack(features), labels=drawn_labels, masses=masses)
-    del features
+    rows = replace(buyer, features=features[: sum(sizes)], labels=drawn_labels, masses=masses)
     is_partial = (rng.random(len(masses)) < PARTIAL_SHARE) | (np.arange(len(masses)) < sizes[0])
     partial = rows.select_rows(np.flatnonzero(is_partial)).predict(model, rng)
     report_progress(0.55)
     whole = relabelled = rows.predict(model, rng)
     mean_checks = TableChecks(*np.average(checks, axis=0, weights=mix.seller_masses).tolist())
-    if model.kind == "mlp" and model.has_fast_estimate:
+    if is_relabelled:
         report_progress(0.8)
         relabelled = replace(rows, labels=pilot_labels).predict(model, rng)
     report_progress(1.0)
@@ -123,9 +147,14 @@ def run_trainings(
 
 
 def _apply_pilots(
-    coordinates: Coordinates, seller: SellerEvidence, table: DrawnTable, rng: np.random.Generator
+    coordinates: Coordinates,
+    seller: SellerEvidence,
+    table: DrawnTable,
+    rng: np.random.Generator,
+    *,
+    is_relabelled: bool,
 ) -> tuple[TableChecks, IntArray]:
-    """Return the checks of `table`, and the MLP pilot's labels, or without one the table's."""
+    """Return the checks of `table`, and if `is_relabelled` an MLP pilot's labels, or its own."""
     pilots, labels, values, histogram_count = seller.profile.pilots, table.labels, [], 0
     for pilot in (pilots.linear, pilots.mlp):
         if pilot is None or pilot.label_counts is None or not len(labels):
@@ -135,7 +164,7 @@ def _apply_pilots(
         accuracy = read_accuracy(pilot.label_counts)
         values += [accuracy, accuracy - float(np.mean(logits.argmax(axis=0) == table.labels))]
         histogram_count += 1
-        if pilot is pilots.mlp:
+        if is_relabelled and pilot is pilots.mlp:
             labels = draw_pilot_labels(logits, pilot.label_counts, labels, rng)
     error_rate = np.count_nonzero(table.labels != table.classes) / max(len(labels), 1)
     return TableChecks(

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from lattice_exchange.protocol.specs import RANKING_METRICS
+from lattice_exchange.protocol.specs import RANKING_METRICS, ModelSpec
 from lattice_exchange.valuation.estimation.estimator import Estimate, adjust_row_values
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -15,15 +15,14 @@ from lattice_exchange.valuation.simulation.measurements import measure_runs
 from lattice_exchange.valuation.simulation.runs import (
     PARTIAL_SHARE,
     ProgressReporter,
+    TaskRows,
     run_trainings,
 )
-from lattice_exchange.valuation.statistics.context import MarketContext
-from lattice_exchange.valuation.types import TaskData
 
 
 def simulate_mix(
-    context: MarketContext,
-    data: TaskData,
+    task_rows: TaskRows,
+    model: ModelSpec,
     session: TaskSession,
     profiles: Sequence[SellerProfile],
     load_releases: ReleaseLoader,
@@ -32,18 +31,18 @@ def simulate_mix(
     seed: int = 0,
     report_progress: ProgressReporter = lambda _: None,
 ) -> Estimate:
-    """Return the score of `data.model` with `profiles`, less the baseline score of `session`.
+    """Return the score of `model` with `profiles`, less the baseline score of `session`.
 
     The result is deterministic for a `seed`. Its time and memory do not grow with the row count.
 
     Args:
-        session: That of `data`, or of the nearest model with a fast estimate. It gives the weights.
+        session: That of `model`, or of the nearest one with a fast estimate. It gives the weights.
         is_corrected: If not, the gain is that of the drawn tables, and its interval has no width.
     """
     fast, task = session.estimate_mix(profiles, is_final=True), session.task
     mix = session.include_stored_rows(fast.mix)
     runs = run_trainings(
-        context, data, mix, load_releases, seed=seed, report_progress=report_progress
+        task_rows, model, mix, load_releases, seed=seed, report_progress=report_progress
     )
     scorer, baseline = task.scorer, task.baseline_score
     partial, whole = map(scorer.compute_score, (runs.partial, runs.whole))

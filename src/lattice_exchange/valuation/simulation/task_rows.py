@@ -7,6 +7,9 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.simulation.components import DrawnTable, draw_normals
 from lattice_exchange.valuation.simulation.coordinates import Coordinates
 from lattice_exchange.valuation.simulation.public_rows import PublicRows
+from lattice_exchange.valuation.simulation.row_operations import (
+    add_vectors,
+)
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.tasks.class_groups import infer_schema_classes
 from lattice_exchange.valuation.tasks.scaler import Scaler
@@ -65,10 +68,11 @@ class FeatureDecoder:
         self._class_means = (mean + max(signal_share, 0) * offsets).astype(np.float32)
         self._deviations = np.sqrt(variances) * (variances > _MIN_REMAINDER_VARIANCE)
 
-    def decode_table(self, table: DrawnTable, rng: np.random.Generator) -> FloatArray:
-        """Return the float32 features of `table`."""
-        features: FloatArray = table.rows @ self._matrix
-        features += self._class_means[table.classes]
+    def decode_table(
+        self, table: DrawnTable, rng: np.random.Generator, features: FloatArray
+    ) -> None:
+        """Write the float32 `features` of `table`."""
+        np.matmul(table.rows, self._matrix, out=features)
+        add_vectors(features, self._class_means, table.classes)
         if self._deviations.any():
             features += draw_normals(len(features), features.shape[1], rng) * self._deviations
-        return features

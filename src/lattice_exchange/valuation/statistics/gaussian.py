@@ -32,7 +32,7 @@ def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatAr
     bounds = np.searchsorted(labels, np.arange(len(moments.means) + 1)).tolist()
     for label, (start, stop) in enumerate(pairwise(bounds)):
         if stop > start:
-            deviations = _multiply_triangular(normals[start:stop], factors[label].T)
+            deviations = multiply_triangular(normals[start:stop], factors[label].T)
             np.add(deviations, moments.means[label], out=rows[start:stop])
     return rows
 
@@ -42,7 +42,9 @@ def _get_normal_rows(dimension: int) -> FloatArray:
     return np.random.default_rng(0).standard_normal((_NORMAL_ROW_COUNT, dimension), np.float32)
 
 
-def _multiply_triangular(rows: FloatArray, upper: FloatArray) -> FloatArray:
+def multiply_triangular(
+    rows: FloatArray, upper: FloatArray, *, overwrites_rows: bool = False
+) -> FloatArray:
     """Return `rows @ upper` in float32, skipping the zeros of the triangular matrix."""
-    products: FloatArray = strmm(1.0, upper, rows.T, trans_a=1).T
+    products: FloatArray = strmm(1.0, upper, rows.T, trans_a=1, overwrite_b=overwrites_rows).T
     return products
