@@ -32,6 +32,7 @@ from lattice_exchange.valuation.types import ReleasedSketch
 
 # A typical linear pilot's clip norm, over its rows' norm. It also limits a row's displacement.
 _PILOT_CLIP_RATIO = 0.4
+_MIN_RELATIVE_TRACE = 1e-4
 
 
 def match_sums(public: PublicRows, table: DrawnTable, sketch: ReleasedSketch) -> None:
@@ -166,7 +167,7 @@ def match_pilot(public: PublicRows, table: DrawnTable, pilot: PilotModel) -> Non
     differences, variances = gradient @ contrasts @ lift - gradient, np.zeros(len(listed))
     left, right = _compute_displacements(table, errors, differences, variances, public.bands)
     right -= right @ contrasts @ lift
-    lengths = np.sqrt(np.vecdot(left @ (right @ right.T), left).clip(min=0))
+    lengths = np.sqrt(np.vecdot(left @ (right.astype(float) @ right.T), left).clip(min=0))
     add_product(rows, left * (clip_norm / np.maximum(lengths, clip_norm))[:, None], right)
 
 
@@ -194,7 +195,8 @@ def _compute_displacements(
     parts = [differences[:, band].astype(float) for band in bands if differences[:, band].size]
     scatters = np.array([values @ values.T / values.shape[1] for values in parts])
     energies, flat_kernels = np.einsum("bii->b", scatters)[:, None], kernels.reshape(len(loads), -1)
-    scales = energies / traces / len(kernels)
+    # The sum of centered coefficients is a rounding error, which must explain nothing.
+    scales = energies / traces / len(kernels) * (traces > _MIN_RELATIVE_TRACE * traces[-1])
     noise = (variances + 1e-6 * energies + 1e-12)[..., None] * np.eye(len(variances))
     ratios = np.ones_like(scales)
     for _ in range(15):
