@@ -160,7 +160,8 @@ def _add_synthetic_rows(
         indices[:, 0] = _draw_balanced_indices(logits, indices[:, 0].shape, rng)
     inputs = allocate_aligned(len(rows) + indices[:, 0].size, rows.shape[1])
     inputs[: len(rows)] = rows
-    _combine_rows(rows, *indices.swapaxes(0, 1).reshape(3, -1).copy(), inputs[len(rows) :])
+    first, second, third = (indices[:, index].flatten() for index in range(3))
+    _combine_rows(rows, first, second, third, inputs[len(rows) :])
     return inputs
 
 

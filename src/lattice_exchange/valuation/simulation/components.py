@@ -101,7 +101,7 @@ def _add_combinations(rows: FloatArray, factor: FloatArray, rng: np.random.Gener
     """Add normal rows whose covariance is the Gram matrix of `factor`."""
     # With more rows to draw than columns, a square factor repays its decomposition.
     if min(len(factor), len(rows)) > 2 * factor.shape[1]:
-        factor = np.linalg.qr(factor, mode="r")
+        factor = np.asarray(np.linalg.qr(factor, mode="r"))
     if len(factor):
         add_product(rows, draw_normals(len(rows), len(factor), rng), factor)
 

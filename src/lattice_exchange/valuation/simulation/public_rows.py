@@ -143,10 +143,10 @@ class PublicRows:
         parts = [offsets.directions for offsets in self._cluster_offsets]
         directions = np.vstack(parts)
         # Centering gives the rows of a cluster a mean inner product of -1 / (size - 1).
-        within = sum(
+        total = sum(
             np.sum((x @ x.T) ** 2) - len(x) ** 2 / (len(x) - 1) for x in parts if len(x) > 1
         )
-        within /= max(sum(len(x) * (len(x) - 1) for x in parts), 1)
+        within = total / max(sum(len(x) * (len(x) - 1) for x in parts), 1)
         overall = (np.sum((directions.T @ directions) ** 2) - len(directions)) / len(
             directions
         ) ** 2
@@ -157,7 +157,7 @@ class PublicRows:
     ) -> Partition:
         """Describe `groups`. With `by_source`, the buyer's offset is no part of the variance."""
         cells, cell_count = 2 * groups.astype(np.int64) + self.is_buyer, 2 * (group_count + 1)
-        masses = np.bincount(cells, self.weights, cell_count).reshape(-1, 2)[:-1].T
+        masses = np.bincount(cells, self.weights, cell_count).astype(float).reshape(-1, 2)[:-1].T
         sums = sum_rows(self.rows, cells, cell_count, self.weights)
         sums = sums.reshape(group_count + 1, 2, -1)[:-1].swapaxes(0, 1)
         cells = cells if by_source else cells - self.is_buyer
