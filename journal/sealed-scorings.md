@@ -181,3 +181,200 @@ Not scored: offered intervals apart from predicted ones, searches, the sealed ma
 | `translations` | balanced_accuracy | 10 / 8 | 0.6 / 4.2 | -0.2 / -4.0 | 100% / 62% | 5.6 / 9.2 |
 | `translations` | auroc | 10 / 8 | 0.6 / 1.4 | +0.3 / -1.4 | 100% / 75% | 5.6 / 5.7 |
 | `translations` | sensitivity | 10 / 8 | 2.1 / 6.3 | +0.1 / -6.3 | 100% / 62% | 10.1 / 15.0 |
+
+## Second scoring: estimator `8-bc7f509d`, fast and simulated
+
+The same 24 markets, enrolled again with mixtures, at `9e0daaf3`. No request failed. The first scoring had shown `styles-wide0`, and method 8 was
+designed against the same kind of failure on unsealed wide families. So `styles` is no longer a wholly unseen case.
+
+Both estimates meet their floors for the MAE over all sources. **Both miss the floor for width**: 7.6 times the MAE for the fast estimate, and 6.9 for the simulated one.
+They cover 95 to 100%, and still 11 and 14 of 192 combinations of market, model and metric have one or more misses in their two to six quotes.
+
+### Fast: quotes
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| All | accuracy | 124 / 124 | 0.9 / 1.6 | -0.1 / +0.6 | 98% / 100% | 6.9 / 13.4 |
+| All | balanced_accuracy | 124 / 124 | 0.9 / 1.8 | -0.1 / -0.2 | 98% / 100% | 6.9 / 13.9 |
+| All | auroc | 124 / 124 | 0.7 / 1.2 | +0.1 / +0.3 | 97% / 100% | 4.7 / 9.6 |
+| All | sensitivity | 124 / 124 | 1.9 / 2.6 | -0.3 / -0.0 | 98% / 99% | 11.7 / 20.9 |
+
+### Fast: quotes by source
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ham10000` | accuracy | 12 / 12 | 1.1 / 3.1 | -0.1 / +2.6 | 100% / 100% | 7.9 / 19.2 |
+| `ham10000` | balanced_accuracy | 12 / 12 | 2.0 / 1.9 | +0.8 / -0.8 | 92% / 100% | 9.9 / 15.6 |
+| `ham10000` | auroc | 12 / 12 | 1.4 / 2.4 | +0.2 / +1.6 | 100% / 100% | 7.7 / 16.9 |
+| `ham10000` | sensitivity | 12 / 12 | 2.5 / 3.1 | -0.4 / +0.6 | 100% / 100% | 16.5 / 22.0 |
+| `faces` | accuracy | 12 / 10 | 2.5 / 2.5 | -0.4 / +1.0 | 75% / 100% | 6.8 / 14.4 |
+| `faces` | balanced_accuracy | 12 / 10 | 1.4 / 1.9 | -0.8 / -0.1 | 100% / 100% | 8.6 / 12.7 |
+| `faces` | auroc | 12 / 10 | 1.2 / 2.0 | +1.0 / +1.2 | 75% / 100% | 5.1 / 16.1 |
+| `faces` | sensitivity | 12 / 10 | 2.2 / 2.3 | +0.8 / +1.2 | 92% / 100% | 8.0 / 20.5 |
+| `malaria` | accuracy | 10 / 12 | 0.3 / 0.7 | +0.2 / +0.3 | 100% / 100% | 6.0 / 9.5 |
+| `malaria` | balanced_accuracy | 10 / 12 | 0.4 / 1.1 | +0.1 / +0.8 | 100% / 100% | 6.7 / 10.7 |
+| `malaria` | auroc | 10 / 12 | 0.5 / 1.0 | -0.3 / +0.8 | 100% / 100% | 3.4 / 6.2 |
+| `malaria` | sensitivity | 10 / 12 | 3.3 / 2.6 | -2.9 / +2.1 | 100% / 100% | 15.6 / 25.4 |
+| `scenes` | accuracy | 12 / 12 | 0.4 / 1.1 | -0.1 / +0.6 | 100% / 100% | 4.7 / 9.2 |
+| `scenes` | balanced_accuracy | 12 / 12 | 0.4 / 1.2 | -0.1 / +0.7 | 100% / 100% | 5.7 / 9.3 |
+| `scenes` | auroc | 12 / 12 | 0.2 / 0.6 | +0.1 / +0.4 | 100% / 100% | 2.3 / 4.4 |
+| `scenes` | sensitivity | 12 / 12 | 3.6 / 2.9 | -1.2 / +2.3 | 100% / 100% | 17.8 / 13.6 |
+| `flows` | accuracy | 16 / 16 | 0.9 / 1.4 | -0.2 / +0.9 | 100% / 100% | 9.0 / 9.9 |
+| `flows` | balanced_accuracy | 16 / 16 | 0.7 / 1.6 | -0.5 / +1.0 | 100% / 100% | 6.0 / 11.5 |
+| `flows` | auroc | 16 / 16 | 0.5 / 1.6 | +0.2 / +1.0 | 100% / 100% | 5.4 / 9.6 |
+| `flows` | sensitivity | 16 / 16 | 1.5 / 1.7 | +0.2 / +0.8 | 100% / 100% | 10.0 / 16.8 |
+| `imaging` | accuracy | 14 / 14 | 0.4 / 2.7 | -0.2 / +0.2 | 100% / 100% | 3.5 / 18.4 |
+| `imaging` | balanced_accuracy | 14 / 14 | 0.8 / 2.2 | -0.1 / -1.4 | 93% / 100% | 4.5 / 18.0 |
+| `imaging` | auroc | 14 / 14 | 0.7 / 1.2 | -0.1 / -0.4 | 100% / 100% | 2.9 / 7.7 |
+| `imaging` | sensitivity | 14 / 14 | 1.4 / 3.6 | -1.1 / -2.9 | 93% / 93% | 6.1 / 20.8 |
+| `stages` | accuracy | 12 / 12 | 0.8 / 1.5 | -0.3 / +0.9 | 100% / 100% | 7.6 / 14.9 |
+| `stages` | balanced_accuracy | 12 / 12 | 0.6 / 1.0 | -0.2 / +0.2 | 100% / 100% | 6.9 / 14.5 |
+| `stages` | auroc | 12 / 12 | 0.4 / 0.7 | -0.2 / +0.2 | 100% / 100% | 6.0 / 12.4 |
+| `stages` | sensitivity | 12 / 12 | 0.7 / 1.5 | +0.1 / -0.6 | 100% / 100% | 9.9 / 20.5 |
+| `styles` | accuracy | 14 / 14 | 1.2 / 0.8 | +0.7 / +0.4 | 100% / 100% | 9.2 / 13.1 |
+| `styles` | balanced_accuracy | 14 / 14 | 1.6 / 1.8 | +0.2 / +1.0 | 93% / 100% | 9.1 / 16.6 |
+| `styles` | auroc | 14 / 14 | 0.5 / 0.2 | +0.3 / -0.1 | 100% / 100% | 4.9 / 6.4 |
+| `styles` | sensitivity | 14 / 14 | 1.9 / 1.6 | +1.3 / +1.0 | 100% / 100% | 14.2 / 17.4 |
+| `topics` | accuracy | 12 / 14 | 0.5 / 1.3 | -0.2 / -0.3 | 100% / 100% | 3.6 / 11.8 |
+| `topics` | balanced_accuracy | 12 / 14 | 0.4 / 1.9 | -0.2 / -1.1 | 100% / 100% | 3.7 / 13.3 |
+| `topics` | auroc | 12 / 14 | 0.8 / 0.8 | -0.6 / -0.5 | 92% / 100% | 3.1 / 8.6 |
+| `topics` | sensitivity | 12 / 14 | 1.0 / 2.9 | +0.3 / -1.0 | 100% / 100% | 7.3 / 24.9 |
+| `translations` | accuracy | 10 / 8 | 0.5 / 1.4 | -0.3 / -1.1 | 100% / 100% | 10.8 / 15.1 |
+| `translations` | balanced_accuracy | 10 / 8 | 1.0 / 3.3 | -0.7 / -3.1 | 100% / 100% | 9.2 / 17.3 |
+| `translations` | auroc | 10 / 8 | 0.5 / 1.5 | +0.1 / -1.5 | 100% / 100% | 5.9 / 9.2 |
+| `translations` | sensitivity | 10 / 8 | 1.9 / 5.2 | -0.7 / -5.0 | 100% / 100% | 13.5 / 32.1 |
+
+### Fast: quotes by mix size
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| Up to 20,000 rows | accuracy | 4 / 4 | 0.6 / 0.9 | +0.1 / +0.9 | 100% / 100% | 6.2 / 12.7 |
+| Up to 20,000 rows | balanced_accuracy | 4 / 4 | 1.0 / 0.9 | -0.3 / -0.5 | 100% / 100% | 9.7 / 14.2 |
+| Up to 20,000 rows | auroc | 4 / 4 | 0.9 / 1.6 | +0.1 / +1.6 | 100% / 100% | 6.5 / 14.3 |
+| Up to 20,000 rows | sensitivity | 4 / 4 | 2.1 / 2.0 | +0.9 / +2.0 | 100% / 100% | 15.3 / 18.4 |
+| Up to 100,000 rows | accuracy | 102 / 99 | 0.9 / 1.6 | -0.1 / +0.8 | 97% / 100% | 7.3 / 13.2 |
+| Up to 100,000 rows | balanced_accuracy | 102 / 99 | 0.9 / 1.5 | -0.1 / -0.0 | 99% / 100% | 7.1 / 13.1 |
+| Up to 100,000 rows | auroc | 102 / 99 | 0.6 / 1.1 | +0.1 / +0.4 | 97% / 100% | 4.7 / 9.6 |
+| Up to 100,000 rows | sensitivity | 102 / 99 | 2.0 / 2.6 | -0.5 / +0.1 | 99% / 99% | 11.7 / 20.3 |
+| Up to 500,000 rows | accuracy | 14 / 18 | 0.8 / 1.8 | +0.1 / +0.0 | 100% / 100% | 5.0 / 14.3 |
+| Up to 500,000 rows | balanced_accuracy | 14 / 18 | 0.6 / 2.4 | -0.1 / +0.1 | 100% / 100% | 5.7 / 16.1 |
+| Up to 500,000 rows | auroc | 14 / 18 | 0.8 / 1.2 | -0.4 / -0.0 | 93% / 100% | 4.3 / 8.5 |
+| Up to 500,000 rows | sensitivity | 14 / 18 | 1.7 / 3.1 | +0.9 / -0.7 | 93% / 100% | 11.8 / 24.9 |
+| Up to 5,000,000 rows | accuracy | 4 / 3 | 0.2 / 2.2 | -0.2 / -2.2 | 100% / 100% | 5.5 / 16.5 |
+| Up to 5,000,000 rows | balanced_accuracy | 4 / 3 | 2.7 / 5.8 | -0.4 / -5.8 | 50% / 100% | 5.8 / 26.8 |
+| Up to 5,000,000 rows | auroc | 4 / 3 | 0.4 / 2.3 | -0.2 / -2.3 | 100% / 100% | 3.0 / 7.7 |
+| Up to 5,000,000 rows | sensitivity | 4 / 3 | 1.2 / 3.0 | -1.2 / -3.0 | 100% / 100% | 6.5 / 20.7 |
+
+### Fast: markets under 85%
+
+11 of 192 combinations of a market, model and metric.
+
+| Market | Model | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ham10000-dinov2-cameras0 | Logistic | balanced_accuracy | 6 | 2.8 | +2.8 | 83% | 10.3 |
+| faces-resnet18-cameras0 | Logistic | accuracy | 6 | 2.0 | +2.0 | 67% | 5.3 |
+| faces-resnet18-cameras0 | Logistic | auroc | 6 | 1.6 | +1.4 | 67% | 5.2 |
+| faces-resnet18-cameras0 | Logistic | sensitivity | 6 | 3.0 | +1.7 | 83% | 9.6 |
+| faces-resnet18-cameras1 | Logistic | accuracy | 6 | 3.1 | -2.7 | 83% | 8.2 |
+| faces-resnet18-cameras1 | Logistic | auroc | 6 | 0.8 | +0.6 | 83% | 5.0 |
+| imaging-cameras0 | Logistic | sensitivity | 6 | 1.6 | -1.3 | 83% | 6.8 |
+| imaging-cameras1 | MLP | sensitivity | 6 | 4.0 | -4.0 | 83% | 19.9 |
+| topics-wide0 | Logistic | auroc | 4 | 1.7 | -1.7 | 75% | 4.5 |
+| styles-wide0 | Logistic | balanced_accuracy | 4 | 2.3 | -1.4 | 75% | 14.2 |
+| imaging-tall0 | Logistic | balanced_accuracy | 4 | 1.2 | +1.2 | 75% | 4.1 |
+
+### Simulated: quotes
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| All | accuracy | 124 / 124 | 0.8 / 1.2 | -0.1 / +0.0 | 98% / 99% | 5.7 / 8.7 |
+| All | balanced_accuracy | 124 / 124 | 0.8 / 1.4 | -0.2 / -0.7 | 100% / 99% | 6.1 / 10.0 |
+| All | auroc | 124 / 124 | 0.6 / 0.9 | -0.1 / -0.3 | 98% / 99% | 3.9 / 6.5 |
+| All | sensitivity | 124 / 124 | 1.8 / 2.2 | -0.7 / -0.9 | 95% / 99% | 9.8 / 16.0 |
+
+### Simulated: quotes by source
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ham10000` | accuracy | 12 / 12 | 1.1 / 2.4 | +0.1 / +2.3 | 100% / 92% | 5.8 / 11.1 |
+| `ham10000` | balanced_accuracy | 12 / 12 | 1.9 / 2.9 | -0.7 / -2.5 | 100% / 100% | 11.4 / 13.1 |
+| `ham10000` | auroc | 12 / 12 | 1.3 / 2.2 | -0.2 / -0.7 | 92% / 100% | 6.5 / 12.2 |
+| `ham10000` | sensitivity | 12 / 12 | 3.9 / 1.6 | -1.1 / +0.5 | 92% / 100% | 15.4 / 17.5 |
+| `faces` | accuracy | 12 / 10 | 1.5 / 1.1 | +0.6 / +0.9 | 75% / 100% | 6.4 / 11.0 |
+| `faces` | balanced_accuracy | 12 / 10 | 0.9 / 1.4 | -0.2 / -0.2 | 100% / 100% | 6.9 / 11.0 |
+| `faces` | auroc | 12 / 10 | 1.0 / 0.9 | +0.9 / +0.3 | 92% / 100% | 5.0 / 10.1 |
+| `faces` | sensitivity | 12 / 10 | 1.8 / 1.6 | +0.5 / +0.5 | 83% / 100% | 7.7 / 16.7 |
+| `malaria` | accuracy | 10 / 12 | 0.3 / 1.1 | -0.0 / -1.0 | 100% / 100% | 5.0 / 5.9 |
+| `malaria` | balanced_accuracy | 10 / 12 | 0.3 / 0.8 | -0.2 / -0.8 | 100% / 100% | 5.0 / 7.2 |
+| `malaria` | auroc | 10 / 12 | 0.5 / 0.8 | -0.5 / -0.8 | 100% / 100% | 3.4 / 5.4 |
+| `malaria` | sensitivity | 10 / 12 | 2.8 / 3.0 | -2.8 / -2.5 | 100% / 100% | 12.3 / 19.6 |
+| `scenes` | accuracy | 12 / 12 | 0.5 / 0.9 | -0.2 / +0.6 | 100% / 100% | 3.8 / 5.9 |
+| `scenes` | balanced_accuracy | 12 / 12 | 0.5 / 1.0 | -0.3 / +0.7 | 100% / 100% | 4.3 / 6.8 |
+| `scenes` | auroc | 12 / 12 | 0.2 / 0.3 | +0.0 / +0.3 | 100% / 100% | 2.0 / 3.3 |
+| `scenes` | sensitivity | 12 / 12 | 4.2 / 1.5 | -1.9 / +0.7 | 100% / 100% | 14.4 / 12.0 |
+| `flows` | accuracy | 16 / 16 | 1.0 / 0.5 | -0.7 / +0.1 | 100% / 100% | 9.1 / 6.9 |
+| `flows` | balanced_accuracy | 16 / 16 | 0.7 / 0.7 | -0.2 / +0.3 | 100% / 100% | 7.7 / 8.8 |
+| `flows` | auroc | 16 / 16 | 0.5 / 0.6 | -0.3 / +0.3 | 100% / 100% | 5.7 / 6.9 |
+| `flows` | sensitivity | 16 / 16 | 1.2 / 1.5 | -0.3 / +0.1 | 100% / 100% | 9.7 / 12.7 |
+| `imaging` | accuracy | 14 / 14 | 0.4 / 1.6 | -0.1 / -1.0 | 100% / 100% | 3.0 / 11.0 |
+| `imaging` | balanced_accuracy | 14 / 14 | 0.7 / 2.2 | +0.1 / -1.9 | 100% / 93% | 3.8 / 11.2 |
+| `imaging` | auroc | 14 / 14 | 0.5 / 1.1 | -0.4 / -1.0 | 100% / 93% | 2.5 / 5.8 |
+| `imaging` | sensitivity | 14 / 14 | 1.2 / 4.1 | -1.0 / -4.0 | 86% / 93% | 4.7 / 16.1 |
+| `stages` | accuracy | 12 / 12 | 0.6 / 1.1 | +0.3 / +1.0 | 100% / 100% | 6.0 / 9.7 |
+| `stages` | balanced_accuracy | 12 / 12 | 0.4 / 1.1 | +0.1 / +0.9 | 100% / 100% | 5.0 / 10.2 |
+| `stages` | auroc | 12 / 12 | 0.3 / 0.8 | +0.1 / +0.8 | 100% / 100% | 3.8 / 7.6 |
+| `stages` | sensitivity | 12 / 12 | 0.4 / 1.1 | -0.1 / +0.7 | 100% / 100% | 6.7 / 14.6 |
+| `styles` | accuracy | 14 / 14 | 1.1 / 1.2 | -0.2 / -0.6 | 100% / 100% | 6.7 / 8.2 |
+| `styles` | balanced_accuracy | 14 / 14 | 1.4 / 1.1 | -0.4 / -0.4 | 100% / 100% | 7.1 / 11.1 |
+| `styles` | auroc | 14 / 14 | 0.4 / 0.2 | -0.4 / -0.1 | 100% / 100% | 3.7 / 3.2 |
+| `styles` | sensitivity | 14 / 14 | 0.8 / 1.1 | -0.1 / -0.5 | 100% / 100% | 11.4 / 12.9 |
+| `topics` | accuracy | 12 / 14 | 0.5 / 0.9 | -0.2 / -0.4 | 100% / 100% | 3.0 / 7.7 |
+| `topics` | balanced_accuracy | 12 / 14 | 0.5 / 0.9 | -0.3 / -0.3 | 100% / 100% | 3.0 / 9.3 |
+| `topics` | auroc | 12 / 14 | 0.7 / 0.6 | -0.6 / -0.5 | 92% / 100% | 2.4 / 5.5 |
+| `topics` | sensitivity | 12 / 14 | 0.8 / 2.0 | -0.3 / -0.7 | 92% / 100% | 6.2 / 17.0 |
+| `translations` | accuracy | 10 / 8 | 0.6 / 1.4 | +0.2 / -1.4 | 100% / 100% | 8.1 / 10.9 |
+| `translations` | balanced_accuracy | 10 / 8 | 0.6 / 3.2 | -0.2 / -3.2 | 100% / 100% | 6.8 / 12.0 |
+| `translations` | auroc | 10 / 8 | 0.3 / 1.7 | -0.1 / -1.7 | 100% / 100% | 4.0 / 6.7 |
+| `translations` | sensitivity | 10 / 8 | 1.2 / 4.8 | -0.6 / -4.8 | 100% / 100% | 10.4 / 25.2 |
+
+### Simulated: quotes by mix size
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| Up to 20,000 rows | accuracy | 4 / 4 | 0.8 / 0.5 | -0.5 / +0.1 | 100% / 100% | 5.0 / 7.9 |
+| Up to 20,000 rows | balanced_accuracy | 4 / 4 | 1.8 / 1.5 | -1.8 / -1.5 | 100% / 100% | 11.0 / 11.3 |
+| Up to 20,000 rows | auroc | 4 / 4 | 1.0 / 0.7 | -0.6 / -0.7 | 100% / 100% | 5.9 / 12.1 |
+| Up to 20,000 rows | sensitivity | 4 / 4 | 3.7 / 0.3 | -0.7 / -0.1 | 100% / 100% | 14.7 / 16.0 |
+| Up to 100,000 rows | accuracy | 102 / 99 | 0.8 / 1.2 | -0.0 / +0.2 | 97% / 99% | 6.1 / 8.7 |
+| Up to 100,000 rows | balanced_accuracy | 102 / 99 | 0.8 / 1.4 | -0.2 / -0.5 | 100% / 100% | 6.2 / 9.7 |
+| Up to 100,000 rows | auroc | 102 / 99 | 0.5 / 0.9 | -0.1 / -0.2 | 98% / 100% | 4.1 / 6.6 |
+| Up to 100,000 rows | sensitivity | 102 / 99 | 1.8 / 2.1 | -0.8 / -0.8 | 96% / 99% | 9.9 / 15.7 |
+| Up to 500,000 rows | accuracy | 14 / 18 | 0.5 / 1.2 | -0.0 / -0.6 | 100% / 100% | 4.0 / 8.5 |
+| Up to 500,000 rows | balanced_accuracy | 14 / 18 | 0.6 / 1.6 | -0.3 / -0.7 | 100% / 100% | 4.5 / 11.0 |
+| Up to 500,000 rows | auroc | 14 / 18 | 0.6 / 0.8 | -0.5 / -0.3 | 93% / 100% | 3.0 / 5.5 |
+| Up to 500,000 rows | sensitivity | 14 / 18 | 1.0 / 2.5 | -0.1 / -1.3 | 93% / 100% | 9.0 / 17.7 |
+| Up to 5,000,000 rows | accuracy | 4 / 3 | 0.7 / 2.3 | -0.7 / -2.3 | 100% / 100% | 4.1 / 8.2 |
+| Up to 5,000,000 rows | balanced_accuracy | 4 / 3 | 1.6 / 3.4 | -0.1 / -3.4 | 100% / 67% | 5.0 / 11.4 |
+| Up to 5,000,000 rows | auroc | 4 / 3 | 0.4 / 1.5 | -0.4 / -1.5 | 100% / 67% | 2.1 / 4.5 |
+| Up to 5,000,000 rows | sensitivity | 4 / 3 | 1.2 / 5.6 | -1.2 / -5.0 | 75% / 100% | 4.2 / 14.3 |
+
+### Simulated: markets under 85%
+
+14 of 192 combinations of a market, model and metric.
+
+| Market | Model | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ham10000-dinov2-cameras0 | Logistic | auroc | 6 | 2.0 | -0.3 | 83% | 6.8 |
+| ham10000-dinov2-cameras0 | Logistic | sensitivity | 6 | 4.6 | -2.3 | 83% | 16.2 |
+| ham10000-dinov2-cameras0 | MLP | accuracy | 6 | 3.8 | +3.6 | 83% | 14.8 |
+| faces-resnet18-cameras0 | Logistic | accuracy | 6 | 2.1 | +2.1 | 50% | 4.8 |
+| faces-resnet18-cameras0 | Logistic | auroc | 6 | 1.5 | +1.5 | 83% | 5.0 |
+| faces-resnet18-cameras0 | Logistic | sensitivity | 6 | 2.4 | +1.7 | 83% | 9.2 |
+| faces-resnet18-cameras1 | Logistic | sensitivity | 6 | 1.2 | -0.7 | 83% | 6.3 |
+| imaging-cameras0 | Logistic | sensitivity | 6 | 1.1 | -0.9 | 83% | 5.4 |
+| imaging-cameras1 | MLP | sensitivity | 6 | 4.3 | -4.2 | 83% | 14.4 |
+| topics-cameras0 | Logistic | sensitivity | 2 | 1.3 | -1.3 | 50% | 5.3 |
+| topics-wide0 | Logistic | auroc | 4 | 1.5 | -1.5 | 75% | 3.5 |
+| imaging-tall0 | Logistic | sensitivity | 4 | 1.0 | -0.6 | 75% | 2.9 |
+| imaging-tall0 | MLP | balanced_accuracy | 4 | 3.4 | -3.4 | 75% | 10.0 |
+| imaging-tall0 | MLP | auroc | 4 | 1.2 | -1.2 | 75% | 4.1 |
