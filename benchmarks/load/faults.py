@@ -39,21 +39,21 @@ class SellerFaults:
     @asynccontextmanager
     async def apply_faults(self) -> AsyncIterator[None]:
         """Keep the faults in force while the context is open."""
-        _send_signal(self._records, signal.SIGSTOP)
+        send_signal(self._records, signal.SIGSTOP)
         try:
             async with run_in_background(self._cycle_slow_sellers()):
                 await asyncio.sleep(_DETECTION_SECONDS)
                 yield
         finally:
-            _send_signal(self._records, signal.SIGCONT)
+            send_signal(self._records, signal.SIGCONT)
 
     async def _cycle_slow_sellers(self) -> None:
         slow_records = [record for record in self._records if record.id not in self.offline_ids]
         while True:
             await asyncio.sleep(_FROZEN_SECONDS)
-            _send_signal(slow_records, signal.SIGCONT)
+            send_signal(slow_records, signal.SIGCONT)
             await asyncio.sleep(_RUNNING_SECONDS)
-            _send_signal(slow_records, signal.SIGSTOP)
+            send_signal(slow_records, signal.SIGSTOP)
 
 
 async def list_sellers_by_popularity(clients: MarketClients) -> list[str]:
@@ -95,6 +95,7 @@ def _is_listening(record: ProcessRecord, port: int) -> bool:
     )
 
 
-def _send_signal(records: Sequence[ProcessRecord], signal_number: signal.Signals) -> None:
+def send_signal(records: Sequence[ProcessRecord], signal_number: signal.Signals) -> None:
+    """Signal the process group of each running process of `records`."""
     for record in filter(processes.is_running, records):
         os.killpg(record.pid, signal_number)

@@ -59,6 +59,14 @@ def set_wide_sizes(spec: MarketSpec) -> MarketSpec:
     )
 
 
+def build_market_spec(feature_count: int, **fields) -> MarketSpec:
+    """Return the market of 64 or 768 features with the given `fields` of `MarketSpec`."""
+    if feature_count == 64:
+        return MarketSpec(**fields)
+    FAMILIES[_WIDE_FAMILY] = WideFamily
+    return set_wide_sizes(MarketSpec(family=_WIDE_FAMILY, **fields))
+
+
 def main() -> None:
     """Generate the market that the command line describes."""
     parser = argparse.ArgumentParser(description=__doc__)
@@ -71,17 +79,14 @@ def main() -> None:
     add("--max-rows", type=int, help=f"default, by features: {_DEFAULT_MAX_ROW_COUNTS}")
     add("--seed", type=int, default=0)
     arguments = parser.parse_args()
-    FAMILIES[_WIDE_FAMILY] = WideFamily
-    spec = MarketSpec(
-        family=DEFAULT_FAMILY if arguments.features == 64 else _WIDE_FAMILY,
+    spec = build_market_spec(
+        arguments.features,
         seed=arguments.seed,
         seller_count=arguments.sellers,
         buyer_count=arguments.buyers,
         min_seller_rows=arguments.min_rows,
         max_seller_rows=arguments.max_rows or _DEFAULT_MAX_ROW_COUNTS[arguments.features],
     )
-    if spec.family == _WIDE_FAMILY:
-        spec = set_wide_sizes(spec)
     generate_market(arguments.output, spec)
 
 

@@ -253,7 +253,7 @@ def test_command_line_says_why_requirements_are_not_met(cluster, buyer_id, task)
     best = json.loads(run_command("price-curve", "--json"))["points"][-1]
     score, price = best["delivered_score"], format_cents(best["price_cents"])
 
-    assert str(score) in run_command("price-curve")
+    assert f"{score:g}" in run_command("price-curve").split()
     assert f"the best score is {score}%" in run_command("quote", "--target-score", 100)
     assert f"without them is {score}%" in run_command("quote", "--min-class-gain", 99)
     assert "needs no purchase" in run_command("quote", "--target-score", 30)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.load.market import build_market_spec
 from benchmarks.load.multi_host.layout import PORT_STRIDE, Host
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.exchange.market_keys import MarketKeys
@@ -24,7 +25,7 @@ from lattice_exchange.simulation.cluster.configuration import (
 )
 from lattice_exchange.simulation.cluster.options import compute_total_worker_count, get_core_count
 from lattice_exchange.simulation.cluster.state import write_state
-from lattice_exchange.simulation.generation import MarketSpec, SyntheticMarket
+from lattice_exchange.simulation.generation import SyntheticMarket
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.config import MongoConfig, load_store_config, open_store
 from lattice_exchange.store.replication.config import ReplicaEndpoint
@@ -165,10 +166,11 @@ def _configure_nodes(
 def _add_parties(host: Host, state: ClusterState, keys: MarketKeys) -> None:
     """Generate and admit this host's parties in batches, so that the first enroll meanwhile."""
     layout = host.layout
-    spec = MarketSpec(
+    spec = build_market_spec(
+        layout.feature_count,
         seller_count=layout.seller_count,
         min_seller_rows=layout.seller_row_count,
-        max_seller_rows=layout.seller_row_count,
+        max_seller_rows=layout.max_seller_row_count or layout.seller_row_count,
         buyer_count=layout.buyer_count,
     )
     source, options = SyntheticMarket(spec), ClusterOptions(tasks_per_day=_TASKS_PER_DAY)

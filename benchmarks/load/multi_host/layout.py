@@ -2,9 +2,11 @@
 
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
+from benchmarks.load.workload import Workload
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from testing.faults.layout import API_PORT, GATEWAY_PORT
 
@@ -26,6 +28,9 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     Attributes:
         node_hosts: One name for each exchange node. A repeated name runs several.
         buyer_store_hosts: The three hosts of each replica set for tasks and quotes.
+        feature_count: 768 for the wide workload, or 64 for the narrow one.
+        max_seller_row_count: If it is set, sizes have a heavy tail above `seller_row_count`.
+        site_hosts: Those whose nodes and replicas the event `lose-site` pauses.
         worker_count: Of each node. By default it is that of `lattice cluster up`.
         node_settings: Further fields of `ExchangeConfig`.
         scripted_seller_count: For `scripted_sellers`, which replace the sellers and buyers.
@@ -37,13 +42,21 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     seller_hosts: list[str] = []
     driver_hosts: list[str] = []
     buyer_store_hosts: list[list[str]] = []
+    site_hosts: list[str] = []
+    feature_count: Literal[64, 768] = 768
     seller_count: int = 4_000
     seller_row_count: int = 20_000
+    max_seller_row_count: int | None = None
     buyer_count: int = 600
     worker_count: int | None = None
     driver_process_count: int = 8
     node_settings: dict[str, object] = {}
     scripted_seller_count: int = 0
+
+    @property
+    def workload(self) -> Workload:
+        """The name of the load that the drivers send."""
+        return "narrow" if self.feature_count == 64 else "wide"
 
     def list_nodes(self) -> list[NodeAddress]:
         """Return the exchange nodes in the order of `node_hosts`."""

@@ -64,6 +64,7 @@ class HostDrivers:
         self, host: Host, state: ClusterState, seller_ids: list[str], faulty_share: float, seed: int
     ) -> None:
         self._node_count, self._buyer_count = len(state.api_urls), host.layout.buyer_count
+        self._workload = host.layout.workload
         zipf_weights = compute_zipf_weights(self._buyer_count)
         weights = {x: zipf_weights[int(x.removeprefix("b"))] for x in sorted(state.buyer_api_keys)}
         self._parts = split_load(weights, host.layout.driver_process_count) if weights else []
@@ -96,7 +97,8 @@ class HostDrivers:
                 "run_period",
                 Rates(
                     quotes=period.quotes_per_hour * sum(part.values()) / 3_600,
-                    quotes_per_task=QUOTES_PER_TASK["narrow"],
+                    quotes_per_task=QUOTES_PER_TASK[self._workload],
+                    workload_name=self._workload,
                     purchases=purchase_rate * len(part),
                     ranking_size=period.ranking_size,
                 ),

@@ -196,8 +196,10 @@ async def test_undelivered_gain_is_refunded_by_a_balanced_entry(market):
 
 @run_with_market()
 async def test_model_that_loses_to_the_free_alternative_is_replaced_and_refunded(market):
-    # The buyer has many rows, with the opposite labels to the seller's.
-    datasets = [encode_dataset(rows, 1 - LABELS) for rows in (ALL_FEATURES[-1_000:], FEATURES)]
+    # The buyer's labels are opposite to the seller's, and so easy that no noise can improve them.
+    offsets = 20 * FEATURES.std() * LABELS[:, None]
+    train, validation = ALL_FEATURES[-1_000:] + offsets, FEATURES + offsets
+    datasets = [encode_dataset(rows, 1 - LABELS) for rows in (train, validation)]
     task = await market.nodes[0].tasks.create_task(BUYER_ID, TaskRequest(*datasets))
 
     payment = await market.pay_quote([await market.add_listed_seller()], task_id=task.task_id)
@@ -205,7 +207,7 @@ async def test_model_that_loses_to_the_free_alternative_is_replaced_and_refunded
 
     assert (delivery.model_source, delivery.refunded_cents) == ("free_alternative", LINE_CENTS)
     assert delivery.realized_gain >= 0
-    assert estimator.score(FEATURES, 1 - LABELS) > 0.65
+    assert estimator.score(validation, 1 - LABELS) == 1
 
 
 @run_with_market()
