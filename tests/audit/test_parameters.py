@@ -38,8 +38,9 @@ def test_honest_bound_matches_its_definition(class_count):
     weights = stats.binom.pmf(positive_counts, excess_count, 0.5)
 
     threshold = optimize.brentq(
-        lambda value: weights @ stats.chi2.sf(value, positive_counts) - 1e-8, 1, 10_000
+        lambda value: weights @ stats.chi2.sf(value, positive_counts) - 1e-8, 1, 20_000
     )
 
     expected = math.floor((64 * threshold**0.5 + excess_count**0.5) ** 2)
-    assert parameters.get_honest_bound(class_count) == expected
+    max_bound = expected if class_count <= 128 else 1.03 * expected
+    assert expected <= parameters.get_honest_bound(class_count) <= max_bound

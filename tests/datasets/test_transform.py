@@ -129,7 +129,7 @@ def test_schema_hash_covers_classes_encoder_and_transform():
         ({"format_version": 2}, "unsupported_version"),
         ({"dimension": 5}, "invalid_request"),
         ({"class_names": ("a", "A")}, "invalid_request"),
-        ({"class_names": tuple(map(str, range(129)))}, "limit_exceeded"),
+        ({"class_names": tuple(map(str, range(513)))}, "limit_exceeded"),
     ],
 )
 def test_invalid_schema_is_refused(changes, code):

@@ -145,6 +145,24 @@ def test_surrogate_matches_training_on_gaussian_rows(class_count):
     assert np.abs(differences).mean() < 0.005
 
 
+def test_surrogate_of_hundreds_of_classes_is_nearly_as_accurate_as_training():
+    rng, class_count = np.random.default_rng(0), 150
+    means = rng.standard_normal((class_count, 16))
+    labels = np.arange(200 * class_count) % class_count
+    rows, new_rows = (means[labels] + rng.standard_normal((2, len(labels), 16))).astype(np.float32)
+    own_rows = ObservedRows(append_bias_column(rows[:150]), labels[:150], np.eye(17, dtype="f4"))
+    trained_weights = train_logistic(rows, labels, class_count, l2_penalty=1)
+
+    moments = measure_moments(rows, labels, class_count)
+    weights = train_surrogate(moments, own_rows, np.zeros((class_count, 17), np.float32))
+
+    accuracy, trained_accuracy = (
+        np.mean((append_bias_column(new_rows) @ x.T).argmax(axis=1) == labels)
+        for x in (weights, trained_weights)
+    )
+    assert accuracy > trained_accuracy - 0.02
+
+
 def test_a_sketch_without_rows_is_refused():
     sketch, _ = draw_sketch(3000, 1)
 

@@ -13,7 +13,7 @@ NORM_PADDING_COLUMN_COUNT = 4
 SLACK_ENTRY_COUNT = 16
 
 MAX_DIMENSION = 256
-MAX_CLASS_COUNT = 128
+MAX_CLASS_COUNT = 512
 MAX_ROW_COUNT = 2**21
 MIN_TESTED_COUNT = 32
 MAX_MANIFEST_SIZE = 24 * 2**20
@@ -162,8 +162,13 @@ def compute_excess_bound(class_count: int, verdict_deviation: int) -> int:
 
 
 def get_honest_bound(class_count: int) -> int:
-    """Return the squared norm that an honest table's excesses exceed with probability 1e-8."""
-    return _HONEST_BOUNDS[class_count - 1]
+    """Return the squared norm that an honest table's excesses exceed with probability 1e-8.
+
+    The bound is concave in `class_count`. Beyond the table, its tangent is at most 3% above it.
+    """
+    if (extra_count := class_count - len(_HONEST_BOUNDS)) <= 0:
+        return _HONEST_BOUNDS[class_count - 1]
+    return _HONEST_BOUNDS[-1] + extra_count * (_HONEST_BOUNDS[-1] - _HONEST_BOUNDS[-2])
 
 
 def _convert_decimal(value: float) -> Fraction:

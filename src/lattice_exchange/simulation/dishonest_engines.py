@@ -67,7 +67,7 @@ class ExactCopiesEngine(UncheckedEngine):
 
     copy_count = INFLATION_FACTOR
 
-    def arrange_records(self, labels: NDArray[np.int8], rho: float) -> Table:
+    def arrange_records(self, labels: NDArray[np.int16], rho: float) -> Table:
         table = super().arrange_records(labels, rho)
         indices = table.source_indices[table.source_indices != PADDING_INDEX]
         labels = labels[indices]

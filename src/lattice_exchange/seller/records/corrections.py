@@ -119,7 +119,7 @@ def _read_corrections(
     labels = encode_labels(np.where(texts == "", class_names[0], texts), class_names)
     records = FileRecords(
         np.empty((sheet.row_count, 0), np.int8),
-        np.where(texts == "", NO_LABEL, labels).astype(np.int8),
+        np.where(texts == "", NO_LABEL, labels).astype(np.int16),
         np.zeros(sheet.row_count, IDENTITY_DTYPE),
         {role: hash_ids(sheet.get_ids(role), hash_key) for role in ID_ROLES},
     )

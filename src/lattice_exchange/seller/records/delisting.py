@@ -37,7 +37,7 @@ class DelistingReporter:
     """
 
     def __init__(
-        self, store: RecordStore, labels: NDArray[np.int8], batch_ids: Sequence[int] = ()
+        self, store: RecordStore, labels: NDArray[np.int16], batch_ids: Sequence[int] = ()
     ) -> None:
         self._store, self._batch_ids = store, batch_ids
         live = [item for item in store.state.list_segments(*LIVE_STATES) if item.segment_id]
@@ -87,7 +87,7 @@ class DelistingReporter:
 
 
 def _list_remaining_rows(
-    store: RecordStore, sequence_number: int, labels: NDArray[np.int8]
+    store: RecordStore, sequence_number: int, labels: NDArray[np.int16]
 ) -> IntArray:
     try:
         rows = SegmentStore(store, sequence_number).read_row_indices()

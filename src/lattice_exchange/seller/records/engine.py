@@ -115,7 +115,7 @@ class Engine:
             scope, unit_counts, hash_manifest(manifest.encoded), table.class_ids, covered_ids
         )
 
-    def arrange_records(self, labels: NDArray[np.int8], rho: float) -> Table:
+    def arrange_records(self, labels: NDArray[np.int16], rho: float) -> Table:
         """Return the table of the stored rows that have an entry in `labels`."""
         return arrange_table(
             self.store.map_rows(),

@@ -19,7 +19,7 @@ Entries = NDArray[np.void]
 IdRole = Literal["record_id", "patient_id"]
 ID_ROLES: tuple[IdRole, ...] = ("record_id", "patient_id")
 
-METADATA_DTYPE = np.dtype([("label", "i1"), ("budget_batch_id", "<i8"), ("patient", "<u8")])
+METADATA_DTYPE = np.dtype([("label", "<i2"), ("budget_batch_id", "<i8"), ("patient", "<u8")])
 IDENTITY_DTYPE = np.dtype(
     [("record", "<u8"), ("fingerprint", "<u8"), ("tokens", "<u8", TOKEN_COUNT), ("data_row", "<u4")]
 )

@@ -97,7 +97,7 @@ class RecordStore:
 
     def select_labels(
         self, batch_ids: Iterable[int], budget_batch_ids: Iterable[int] | None = None
-    ) -> NDArray[np.int8]:
+    ) -> NDArray[np.int16]:
         """Return each row's class index, or `NO_LABEL` if it is not selected.
 
         Args:
@@ -106,7 +106,7 @@ class RecordStore:
         """
         batch_ids = list(batch_ids)
         metadata = self.map_metadata()
-        labels = np.full(len(metadata), NO_LABEL, np.int8)
+        labels = np.full(len(metadata), NO_LABEL, np.int16)
         for batch in map(self.state.get_batch, batch_ids):
             labels[batch.row_range] = metadata["label"][batch.row_range]
         paying_ids = batch_ids if budget_batch_ids is None else list(budget_batch_ids)

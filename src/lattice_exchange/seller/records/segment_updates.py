@@ -80,7 +80,7 @@ def _is_damage(
 
 
 def _write_update(
-    store: RecordStore, segment: Segment, labels: NDArray[np.int8], *, is_empty: bool
+    store: RecordStore, segment: Segment, labels: NDArray[np.int16], *, is_empty: bool
 ) -> SegmentVersion:
     """Durably store the next version, and advance `segment` to it in memory.
 

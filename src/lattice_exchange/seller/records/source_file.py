@@ -107,7 +107,7 @@ class FileRecords:
     """
 
     rows: Rows
-    labels: NDArray[np.int8]
+    labels: NDArray[np.int16]
     identities: Entries
     ids: dict[IdRole, Entries]
     other_tokens: list[Keys] = field(default_factory=list)
@@ -133,7 +133,7 @@ def read_records(
         if reads_labels:
             require_encoder(block.encoder_hashes, schema.encoder_sha256)
             labels = encode_labels(block.labels, schema.class_names, first_row_index=offset)
-            label_bytes += labels.astype(np.int8).tobytes()
+            label_bytes += labels.astype(np.int16).tobytes()
             summary.add_block(features, labels)
         row_bytes += projection.quantize_features(features).tobytes()
         identities = np.zeros(len(features), IDENTITY_DTYPE)
@@ -150,7 +150,7 @@ def read_records(
     token_shape = (len(identities), len(hashers[1:]), TOKEN_COUNT)
     return FileRecords(
         np.frombuffer(row_bytes, np.int8).reshape(-1, schema.dimension),
-        np.frombuffer(label_bytes, np.int8),
+        np.frombuffer(label_bytes, np.int16),
         identities,
         {role: np.frombuffer(data, ID_DTYPE) for role, data in id_bytes.items()},
         list(np.frombuffer(token_bytes, np.uint64).reshape(token_shape).swapaxes(0, 1)),

@@ -1,10 +1,12 @@
 """Logistic regression trained on class Gaussians instead of rows.
 
 Under a Gaussian, the logits are Gaussian too, so the expected loss is an integral over class space
-whatever the dimension. Stein's lemma turns the same quadrature into the gradient.
+whatever the dimension. Stein's lemma turns the same quadrature into the gradient. Its cost is cubic
+in the class count, so for hundreds of classes a sample of rows replaces it.
 """
 
 import functools
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -16,15 +18,19 @@ from lattice_exchange.models.logistic import append_bias_column, compute_summed_
 from lattice_exchange.models.network import compute_softmax_pair
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.statistics.gaussian import draw_gaussian_rows
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.statistics.solver import Preconditioner, minimize_python_objective
 
 _POINTS_PER_CLASS = 16
 _MIN_POINT_COUNT = 192
 _MAX_POINT_COUNT = 512
+_MAX_QUADRATURE_CLASS_COUNT, _SAMPLED_ROWS_PER_CLASS = 128, 128
 _DAMPING = 0.2
 # In nats a row.
 _LOSS_TOLERANCE = 2e-5
+
+LossTerms = tuple[float, FloatArray, FloatArray]
 
 
 @dataclass(frozen=True)
@@ -42,9 +48,7 @@ class ObservedRows:
     penalty: FloatArray
 
 
-def compute_gaussian_loss(
-    weights: FloatArray, moments: ClassMoments
-) -> tuple[float, FloatArray, FloatArray]:
+def compute_gaussian_loss(weights: FloatArray, moments: ClassMoments) -> LossTerms:
     """Return the mean expected cross-entropy, its gradient, and its Hessian in the logits.
 
     Raises:
@@ -71,6 +75,27 @@ def compute_gaussian_loss(
     return loss, gradient, hessians.sum(axis=0)
 
 
+def _build_sampled_loss(moments: ClassMoments) -> Callable[[FloatArray], LossTerms]:
+    """Return `compute_gaussian_loss` as a function of the weights, on antithetic rows."""
+    class_count, dimension = moments.means.shape
+    shape = (class_count, _SAMPLED_ROWS_PER_CLASS // 2, dimension)
+    normals = np.random.default_rng(0).standard_normal(shape, np.float32)
+    labels = np.repeat(np.arange(class_count), _SAMPLED_ROWS_PER_CLASS)
+    normals = np.concatenate([normals, -normals], axis=1).reshape(-1, dimension)
+    inputs = append_bias_column(draw_gaussian_rows(moments, labels, normals))
+    row_weights = pack_floats(moments.shares[labels] / _SAMPLED_ROWS_PER_CLASS)
+    targets = labels, np.arange(len(labels))
+
+    def compute_loss(weights: FloatArray) -> LossTerms:
+        probabilities, log_probabilities = compute_softmax_pair(weights @ inputs.T)
+        errors = probabilities * row_weights
+        hessian = np.diag(errors.sum(axis=1)) - errors @ probabilities.T
+        errors[targets] -= row_weights
+        return -float(log_probabilities[targets] @ row_weights), errors @ inputs, hessian
+
+    return compute_loss
+
+
 def train_surrogate(
     moments: ClassMoments, rows: ObservedRows, initial_weights: FloatArray
 ) -> FloatArray:
@@ -82,9 +107,14 @@ def train_surrogate(
     total_count = float(moments.counts.sum()) + len(rows.labels)
     gaussian_share, row_share = float(moments.counts.sum()) / total_count, 1 / total_count
     penalty = rows.penalty / total_count
+    compute_loss = (
+        functools.partial(compute_gaussian_loss, moments=moments)
+        if len(initial_weights) <= _MAX_QUADRATURE_CLASS_COUNT
+        else _build_sampled_loss(moments)
+    )
 
-    def compute_objective(weights: FloatArray) -> tuple[float, FloatArray, FloatArray]:
-        loss, gradient, hessian = compute_gaussian_loss(weights, moments)
+    def compute_objective(weights: FloatArray) -> LossTerms:
+        loss, gradient, hessian = compute_loss(weights)
         row_loss, row_gradient = compute_summed_loss(weights, rows.inputs[:, :-1], rows.labels)
         penalty_gradient = weights @ penalty
         return (
