@@ -118,6 +118,12 @@ class ReplicaSet:
             with self._connect_directly(index) as client:
                 client.admin.command("configureFailPoint", name, mode=mode, data=data)
 
+    def set_parameters(self, **parameters: object) -> None:
+        """Change server parameters of all replicas, until they restart."""
+        for index in REPLICA_INDEXES:
+            with self._connect_directly(index) as client:
+                client.admin.command("setParameter", **parameters)
+
     def insert_uncommitted_rows(self, leader: int, values: dict[str, bytes]) -> None:
         """Insert `values` by key, without waiting for a secondary."""
         with self._connect_directly(leader) as client:

@@ -1,6 +1,8 @@
 """The delays between a node's rounds of connection attempts, on a simulated clock."""
 
 import asyncio
+import socket
+import ssl
 import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -8,7 +10,11 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
+from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.seller.node import dialer as dialer_module
+from lattice_exchange.seller.node.outbox import open_outbox
+from testing.virtual_time import VirtualTimeLoop
+from testing.waiting import await_with_timeout
 
 
 def test_only_a_lasting_session_resets_the_backoff(node, state, monkeypatch):
@@ -77,3 +83,45 @@ def test_silent_gateway_delays_no_other_and_a_failed_one_is_dialled_last(node, s
         asyncio.run(dialer.keep_connected())
 
     assert {dialled_urls[0], *session_urls} == set(config.gateway_urls)
+
+
+@pytest.mark.parametrize("is_accepting", [False, True])
+def test_next_gateway_is_dialled_sooner_if_no_machine_accepts_the_connection(
+    node, state, monkeypatch, is_accepting
+):
+    """A busy gateway accepts at once, and more connections would only make it busier."""
+    config = msgspec.structs.replace(node.config, gateway_urls=tuple(f"wss://{x}" for x in "abcd"))
+    dial_times = []
+
+    async def open_silent_outbox(_config, _state, _url, _context, on_tcp_connection):
+        dial_times.append(asyncio.get_running_loop().time())
+        if is_accepting:
+            on_tcp_connection()
+        await asyncio.Future()
+
+    async def dial_gateways():
+        async with run_in_background(dialer_module.Dialer(config, state, None).keep_connected()):
+            await asyncio.sleep(10)
+
+    monkeypatch.setattr(dialer_module, "create_client_context", lambda _: None)
+    monkeypatch.setattr(dialer_module, "open_outbox", open_silent_outbox)
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        runner.run(dial_gateways())
+
+    assert dial_times == pytest.approx(
+        [index * (1.5 if is_accepting else 0.4) for index in range(4)]
+    )
+
+
+def test_tcp_connection_is_reported_before_the_tls_handshake(node, state):
+    async def dial_silent_server():
+        has_connected, context = asyncio.Event(), ssl.create_default_context()
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            url = f"wss://127.0.0.1:{server.getsockname()[1]}"
+            config = msgspec.structs.replace(node.config, proxy_url="")
+            async with run_in_background(
+                open_outbox(config, state, url, context, has_connected.set)
+            ):
+                return await await_with_timeout(has_connected.wait())
+
+    assert asyncio.run(dial_silent_server())

@@ -1,4 +1,4 @@
-"""Faults that still stop all writes for a time. No write is lost."""
+"""Faults that stop all writes for a time. No write is lost."""
 
 import asyncio
 import os
@@ -28,7 +28,6 @@ async def run_transaction():
 
 asyncio.run(run_transaction())
 """
-SETTLEMENT_TIMEOUT_SECONDS = 5.0
 CRASH_IN_TRANSACTION = """
 import asyncio, os, sys, msgspec
 from lattice_exchange.store.config import MongoConfig, open_store
@@ -89,12 +88,9 @@ def test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen(tmp_p
         asyncio.run(write_document(config))
 
 
-@pytest.mark.xfail(
-    raises=(StoreError, TimeoutError),
-    strict=False,
-    reason="the server frees a dead node's lock only after 3 to 4.5 s, which add to the election",
-)
-def test_transaction_commits_in_time_if_a_node_dies_during_a_failover(tmp_path):
+def test_waiter_frees_the_lock_of_a_node_that_dies_during_a_failover(tmp_path):
+    """The server's own limit is off, so only the waiting client can end the transaction."""
+
     async def commit_after_faults(holder):
         store = await open_store(config)
         try:
@@ -102,16 +98,17 @@ def test_transaction_commits_in_time_if_a_node_dies_during_a_failover(tmp_path):
             await asyncio.to_thread(
                 lambda: replica_set.pause_replicas(replica_set.wait_for_primary())
             )
-            async with asyncio.timeout(SETTLEMENT_TIMEOUT_SECONDS):
-                os.write(holder.stdin.fileno(), b"\n")
-                await asyncio.to_thread(holder.wait)
-                await store.run_transaction(InsertingProgram())
+            os.write(holder.stdin.fileno(), b"\n")
+            assert await asyncio.to_thread(holder.wait) == 0
+            await store.run_transaction(InsertingProgram())
+            assert await store.get_document("ledger/key")
         finally:
             holder.kill()
             await store.close()
 
     with ReplicaSet(tmp_path).run() as replica_set:
-        config = replica_set.store_config
+        replica_set.set_parameters(transactionLifetimeLimitSeconds=3_600)
+        config = msgspec.structs.replace(replica_set.store_config, timeout_seconds=60.0)
         command = [sys.executable, "-c", CRASH_IN_TRANSACTION, msgspec.json.encode(config)]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
             asyncio.run(commit_after_faults(holder))

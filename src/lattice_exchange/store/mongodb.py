@@ -55,6 +55,7 @@ from lattice_exchange.store.mongodb_feeds import (
     build_feed_update,
     find_feed_changes,
 )
+from lattice_exchange.store.mongodb_lock_monitor import LOCK_ID
 from lattice_exchange.store.mongodb_rows import (
     build_batch_operations,
     build_prefix_filter,
@@ -66,7 +67,6 @@ from lattice_exchange.store.mongodb_rows import (
     is_single_put,
 )
 from lattice_exchange.store.mongodb_transactions import (
-    LOCK_ID,
     MAJORITY,
     ExclusiveTransactions,
     commit_transaction,

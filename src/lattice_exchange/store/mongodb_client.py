@@ -75,7 +75,11 @@ def create_client(
 
 
 def create_set_client(
-    addresses: Sequence[str], tls: TlsFiles, min_connection_count: int = 0, *listeners: object
+    addresses: Sequence[str],
+    tls: TlsFiles,
+    min_connection_count: int = 0,
+    *listeners: object,
+    **options: Any,
 ) -> MongoClient:
     """Return a client of the primary that keeps `min_connection_count` open to every replica.
 
@@ -84,7 +88,12 @@ def create_set_client(
     # The driver logs a traceback whenever it fails to refill the pool of an absent replica.
     logging.getLogger("pymongo.client").setLevel(logging.CRITICAL)
     return create_client(
-        addresses, tls, *listeners, replicaSet=REPLICA_SET_NAME, minPoolSize=min_connection_count
+        addresses,
+        tls,
+        *listeners,
+        replicaSet=REPLICA_SET_NAME,
+        minPoolSize=min_connection_count,
+        **options,
     )
 
 

@@ -24,14 +24,15 @@ from lattice_exchange.store.mongodb_client import (
     close_client,
     create_set_client,
 )
+from lattice_exchange.store.mongodb_lock_monitor import LOCK_CLIENT_NAME, LOCK_ID, LockMonitor
 from lattice_exchange.store.mongodb_rows import TOUCH, build_row_operations
 
 MAJORITY = WriteConcern(w="majority", j=True)
-# Not a string, so no key or scan reaches it.
-LOCK_ID = 0
 
 _SNAPSHOT = ReadConcern("snapshot")
 _WRITE_CONFLICT = 112
+# Of a command that was running when a `LockMonitor` killed its session.
+_INTERRUPTED = 11601
 _COMMIT_RETRY_DELAY_SECONDS = 0.01
 _FIRST_CONFLICT_DELAY_RANGE_SECONDS = (0.032, 0.048)
 _MIN_CONFLICT_DELAY_SECONDS = 0.006
@@ -47,7 +48,9 @@ class ExclusiveTransactions:
 
     def __init__(self, config: MongoConfig) -> None:
         self._timeout_seconds = config.timeout_seconds
-        self._client = create_set_client(config.addresses, config.tls, _LOCK_CONNECTION_COUNT)
+        self._client = create_set_client(
+            config.addresses, config.tls, _LOCK_CONNECTION_COUNT, appname=LOCK_CLIENT_NAME
+        )
         self._collection = self._client[DATABASE_NAME][COLLECTION_NAME]
 
     async def run_program(self, program: TransactionProgram) -> None:
@@ -56,8 +59,12 @@ class ExclusiveTransactions:
         # This read only predicts the keys that depend on rows, so one read under the lock suffices.
         with suppress(PyMongoError):
             keys = program.list_required_keys(await self._read_values(keys, None))
-        body = partial(self._apply_program, program, keys)
-        await commit_transaction(self._client, body, self._timeout_seconds)
+        monitor = LockMonitor(self._client)
+        try:
+            body = partial(self._apply_program, program, keys, monitor)
+            await commit_transaction(self._client, body, self._timeout_seconds)
+        finally:
+            monitor.stop()
 
     async def close(self) -> None:
         """Close the connections."""
@@ -67,11 +74,14 @@ class ExclusiveTransactions:
         self,
         program: TransactionProgram,
         predicted_keys: Collection[str],
+        monitor: LockMonitor,
         session: AsyncClientSession,
     ) -> None:
+        monitor.start()
         # This write is the lock. It turns snapshot isolation into serial execution, and it makes a
         # batch of refusals and replays wait for a majority too.
         await self._collection.update_one({"_id": LOCK_ID}, TOUCH, True, session=session)
+        monitor.stop()
         rows = await self._read_values(predicted_keys, session)
         while keys := [key for key in program.list_required_keys(rows) if key not in rows]:
             rows |= await self._read_values(keys, session)
@@ -111,21 +121,29 @@ async def commit_transaction(
     async with client.start_session() as session:
         for attempt_count in itertools.count(1):
             await session.start_transaction(_SNAPSHOT, MAJORITY)
+            is_committing = False
             try:
                 await body(session)
+                is_committing = True
                 await _commit_until_decided(session, deadline)
                 return
             except PyMongoError as error:
                 await _abort_transaction(session, error)
                 is_transient = error.has_error_label("TransientTransactionError")
+                # An interrupted commit may have succeeded, so only its own loop may repeat it.
+                is_transient |= not is_committing and _has_code(error, _INTERRUPTED)
                 if not is_transient or time.monotonic() >= deadline:
                     raise
             delay_seconds = random.uniform(*_FIRST_CONFLICT_DELAY_RANGE_SECONDS) / attempt_count
             await asyncio.sleep(max(delay_seconds, _MIN_CONFLICT_DELAY_SECONDS))
 
 
+def _has_code(error: PyMongoError, code: int) -> bool:
+    return isinstance(error, OperationFailure) and error.code == code
+
+
 async def _abort_transaction(session: AsyncClientSession, error: PyMongoError) -> None:
-    if isinstance(error, OperationFailure) and error.code == _WRITE_CONFLICT:
+    if _has_code(error, _WRITE_CONFLICT):
         # The server has aborted it. `abort_transaction` would still append a no-op to the log and
         # wait for a majority, while the lock may be free. The driver has no public way to skip it.
         await session._transaction.reset()
@@ -141,6 +159,7 @@ async def _commit_until_decided(session: AsyncClientSession, deadline: float) ->
             return
         except PyMongoError as error:
             is_unknown = error.has_error_label("UnknownTransactionCommitResult")
+            is_unknown |= _has_code(error, _INTERRUPTED)
             if not is_unknown or time.monotonic() >= deadline:
                 raise
         await asyncio.sleep(_COMMIT_RETRY_DELAY_SECONDS)

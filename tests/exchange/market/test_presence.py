@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from lattice_exchange.exchange.gateway import gateway, interval_timer, liveness, outages
-from lattice_exchange.exchange.gateway.liveness import NODE_TIMEOUT_FACTOR
+from lattice_exchange.exchange.gateway.liveness import NODE_OVERDUE_FACTOR, NODE_TIMEOUT_FACTOR
 from lattice_exchange.exchange.gateway.presence_feed import MAX_LAG_SECONDS
 from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
@@ -84,8 +84,9 @@ async def test_late_polls_do_not_extend_the_timeout_of_a_node(market, clock):
     await market.crash_node(0)
     await market.nodes[1].presence_feed.monitor_peers()
 
-    for _ in range(math.ceil(NODE_TIMEOUT_FACTOR / 0.21)):
-        assert get_reason(market.nodes[1], seller) is None
+    for index in range(math.ceil(NODE_TIMEOUT_FACTOR / 0.21)):
+        expected_reason = None if 0.21 * index < NODE_OVERDUE_FACTOR else "presence_unconfirmed"
+        assert get_reason(market.nodes[1], seller) == expected_reason
         await clock.delay_checks(0.21 * TIMEOUT_SECONDS, timer_count=2)
 
     await market.wait_for_reason(seller, "offline", node_indices=[1])

@@ -124,6 +124,33 @@ async def test_stopped_nodes_sellers_go_offline_on_every_node(nodes, views, stop
     assert all(view.sellers.keys() == expected_ids for view in survivors)
 
 
+@pytest.mark.parametrize("poll_seconds", [1.0, 1.5])
+@pytest.mark.parametrize("stopped_count", [1, VIEW_COUNT // 2, VIEW_COUNT - 2])
+async def test_seller_that_froze_just_before_its_node_stopped_is_offered_for_under_20_seconds(
+    nodes, views, stopped_count, poll_seconds
+):
+    """On a busy node, each poll takes longer."""
+    survivors, stopped_at = views[stopped_count:], nodes.seconds
+
+    async def list_reasons_after(seconds):
+        while nodes.seconds + poll_seconds <= stopped_at + seconds:
+            nodes.seconds += poll_seconds - 1
+            await nodes.run_views(survivors, seconds=1)
+        stopped_ids = [f"s{index}" for index in range(stopped_count)]
+        return {view.get_unavailable_reason(x, None) for view in survivors for x in stopped_ids}
+
+    assert await list_reasons_after(11) == {None}
+    assert await list_reasons_after(19.5 - TIMEOUT_SECONDS) == {"presence_unconfirmed"}
+
+
+async def test_sellers_of_an_overdue_node_are_offered_again_when_it_resumes(nodes, views):
+    await nodes.run_views(views[1:], seconds=15)
+
+    await nodes.run_views(views, seconds=2)
+
+    assert {view.get_unavailable_reason("s0", None) for view in views} == {None}
+
+
 async def test_removed_node_returns_and_catches_up_with_what_it_missed(nodes, views):
     paused, _, *running = views
     connect_seller(running[0], "new")

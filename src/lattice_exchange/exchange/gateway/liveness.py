@@ -2,14 +2,16 @@
 
 A new node watches each peer until it has seen that peer's heartbeat advance, and afterwards only
 its successors on a ring. While any of them is silent, it watches all peers, whose own watchers may
-have stopped too. A process ID names one run of one node.
+have stopped too, and has every other node watch the silent ones.
+
+A process ID names one run of one node.
 """
 
 import bisect
 import math
 import time
 import zlib
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Set
 from dataclasses import dataclass
 
 import msgspec
@@ -17,8 +19,9 @@ import msgspec
 from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
 from lattice_exchange.store.base import Put, Store
 
-# A node's silence says nothing about its sellers. They need two timeouts to notice it, and may then
-# dial several other silent nodes.
+# A node's silence says nothing about its sellers, which need two timeouts to notice it. Those that
+# have not moved after the first of these factors are unconfirmed, and after the second offline.
+NODE_OVERDUE_FACTOR = 3
 NODE_TIMEOUT_FACTOR = 5
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 RETENTION_SECONDS = 86_400.0
@@ -48,6 +51,11 @@ class _Observation:
     silent_seconds: float = 0.0
     initial_age_seconds: float | None = math.inf
 
+    @property
+    def age_seconds(self) -> float:
+        """The time for which the peer is known to have been silent."""
+        return self.silent_seconds + (self.initial_age_seconds or 0.0)
+
 
 class LivenessMonitor:
     """Measures the silence of the peers that this process watches."""
@@ -56,8 +64,9 @@ class LivenessMonitor:
         self._store = store
         self._process_id = process_id
         self._node_timeout_seconds = NODE_TIMEOUT_FACTOR * timeout_seconds
-        # After a store outage, the other nodes need most of the timeout to write again.
-        self._poll_timer = IntervalTimer(max(timeout_seconds / 4, HEARTBEAT_INTERVAL_SECONDS))
+        self._overdue_seconds = NODE_OVERDUE_FACTOR * timeout_seconds
+        # On a busy node, a poll's own duration lengthens the interval.
+        self._poll_timer = IntervalTimer(max(timeout_seconds / 2, HEARTBEAT_INTERVAL_SECONDS))
         self._observations: dict[str, _Observation] = {}
         self._successor_ids: set[str] = set()
         self._watched_ids: set[str] = set()
@@ -83,25 +92,39 @@ class LivenessMonitor:
             self._successor_ids = set((ring[index:] + ring[:index])[:_SUCCESSOR_COUNT])
 
     def is_live(self, peer_id: str) -> bool:
-        """Return whether this node should offer the sellers of `peer_id`."""
-        observation = self._observations[peer_id]
-        age_seconds = observation.silent_seconds + (observation.initial_age_seconds or 0.0)
-        return age_seconds < self._node_timeout_seconds
+        """Return whether the reports of `peer_id` belong in this node's view."""
+        return self._observations[peer_id].age_seconds < self._node_timeout_seconds
+
+    def is_overdue(self, peer_id: str) -> bool:
+        """Return whether the running sellers of `peer_id` have had time to leave it."""
+        return self._observations[peer_id].age_seconds >= self._overdue_seconds
+
+    def list_suspected_peers(self) -> frozenset[str]:
+        """Return the silent peers that the other nodes should watch, if a successor is one."""
+        silent_ids = frozenset(
+            x for x, item in self._observations.items() if item.silent_seconds >= _SUSPICION_SECONDS
+        )
+        return silent_ids if silent_ids & self._successor_ids else frozenset()
 
     def has_advanced(self, peer_id: str) -> bool:
         """Return whether `peer_id` has written to the store since this process started."""
         return self._observations[peer_id].initial_age_seconds is None
 
-    async def find_stopped_peers(self) -> list[str]:
-        """Poll the watched peers. Return those that this node itself saw silent for the timeout."""
-        max_silent_seconds = max((x.silent_seconds for x in self._observations.values()), default=0)
+    async def find_stopped_peers(self, suspected_ids: Set[str]) -> list[str]:
+        """Poll the watched peers. Return those that this node itself saw silent for the timeout.
+
+        Args:
+            suspected_ids: The union of the other nodes' `list_suspected_peers`.
+        """
+        has_silent_successor = bool(self.list_suspected_peers())
         watched = {
             peer_id: observation
             for peer_id, observation in self._observations.items()
             if peer_id in self._successor_ids
             or observation.initial_age_seconds is not None
             or observation.silent_seconds
-            or max_silent_seconds >= _SUSPICION_SECONDS
+            or peer_id in suspected_ids
+            or has_silent_successor
         }
         heartbeats = await _read_heartbeats(self._store, [self._process_id, *watched])
         interval_seconds = self._measure_interval(heartbeats.get(self._process_id))
@@ -115,7 +138,8 @@ class LivenessMonitor:
                 observation.heartbeat_number, observation.silent_seconds = heartbeat.number, 0.0
                 was_unwatched = not is_first and peer_id not in self._watched_ids
                 if was_unwatched and age_seconds >= _SUSPICION_SECONDS:
-                    observation.silent_seconds = _SUSPICION_SECONDS
+                    # The age may include an outage of the store, so it is capped.
+                    observation.silent_seconds = min(age_seconds, 2 * _SUSPICION_SECONDS)
         self._watched_ids = set(watched)
         return [
             x for x, item in watched.items() if item.silent_seconds >= self._node_timeout_seconds

@@ -101,6 +101,7 @@ class Announcements(msgspec.Struct, frozen=True):
             connection which this node has recently closed. A new node has not seen that one.
         redialing_seller_ids: The sellers that have just left the node, and probably still run.
         has_recent_outage: Whether the node has just refused all sellers for lack of the store.
+        suspected_process_ids: The silent nodes that every other should watch.
         chunk_holder: Its node ID and failure domain, if it keeps copies of tasks' chunks.
     """
 
@@ -113,6 +114,7 @@ class Announcements(msgspec.Struct, frozen=True):
     outdated_reports: frozenset[tuple[str, int]] = frozenset()
     redialing_seller_ids: frozenset[str] = frozenset()
     has_recent_outage: bool = False
+    suspected_process_ids: frozenset[str] = frozenset()
     chunk_holder: tuple[str, str] | None = None
 
 
@@ -128,6 +130,7 @@ class PresenceView:
             started. Until then, a seller's absence says nothing about it.
         cache_version: Identifies the code of the profiles that this node offers, once it has all.
         has_recent_outage: See `Announcements`.
+        suspected_process_ids: See `Announcements`.
         chunk_holder: Likewise.
     """
 
@@ -143,6 +146,8 @@ class PresenceView:
         self.is_initialized = False
         self.cache_version: str | None = None
         self.has_recent_outage = False
+        self.suspected_process_ids: frozenset[str] = frozenset()
+        self._overdue_process_ids: set[str] = set()
         self.chunk_holder: tuple[str, str] | None = None
         self._policies: dict[str, tuple[Policy, ...]] = {}
         self._redialing_ids: TTLCache[str, None] = TTLCache(math.inf, GRACE_SECONDS)
@@ -230,6 +235,7 @@ class PresenceView:
             frozenset(self._outdated_reports),
             frozenset(self._redialing_ids),
             self.has_recent_outage,
+            self.suspected_process_ids,
             self.chunk_holder,
         )
 
@@ -238,6 +244,14 @@ class PresenceView:
         self.peer_announcements[process_id] = announcements
         for seller_id, _ in announcements.outdated_reports:
             if seller_id in self._reports:
+                self._merge_reports(seller_id)
+
+    def set_overdue_processes(self, process_ids: set[str]) -> None:
+        """Treat the connections of exactly `process_ids` as silent, and as possibly moving."""
+        changed_ids = self._overdue_process_ids ^ process_ids
+        self._overdue_process_ids = process_ids
+        for seller_id, reports in list(self._reports.items()) if changed_ids else ():
+            if not changed_ids.isdisjoint(reports):
                 self._merge_reports(seller_id)
 
     def rank_nodes(self, key: str, cache_version: str | None = None) -> list[str]:
@@ -316,7 +330,12 @@ class PresenceView:
         return is_newer
 
     def _list_current_reports(self, seller_id: str) -> list[Presence]:
-        reports = self._reports.get(seller_id, {}).values()
+        reports = [
+            msgspec.structs.replace(report, is_responsive=False, may_be_failing_over=True)
+            if process_id in self._overdue_process_ids and report.is_responsive
+            else report
+            for process_id, report in self._reports.get(seller_id, {}).items()
+        ]
         return [item for item in reports if not any(map(item.is_superseded_by, reports))]
 
     def _discard_outdated_reports(self, closed: Presence, *, is_local: bool) -> None:

@@ -109,7 +109,11 @@ class PresenceFeed:
         if self._is_in_use or not self.view.is_initialized:
             self._is_in_use = False
             await self.poll_rosters()  # Requests then need not wait in `catch_up`.
-        stopped_ids = await self._liveness.find_stopped_peers()
+        peers = self.view.peer_announcements.values()
+        stopped_ids = await self._liveness.find_stopped_peers(
+            {process_id for peer in peers for process_id in peer.suspected_process_ids}
+        )
+        self.view.suspected_process_ids = self._liveness.list_suspected_peers()
         self._update_liveness()
         if not self.view.is_initialized:
             self.view.is_initialized = self._has_initialized_peer() or self._have_arrivals_ended()
@@ -232,6 +236,7 @@ class PresenceFeed:
             self.view.set_announcements(process_id, peer.roster.announcements)
 
     def _update_liveness(self) -> None:
+        self.view.set_overdue_processes(set(filter(self._liveness.is_overdue, self._peers)))
         for process_id, peer in self._peers.items():
             if self._liveness.is_live(process_id) != peer.is_live:
                 self._set_live(process_id, not peer.is_live)

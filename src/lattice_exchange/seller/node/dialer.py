@@ -7,6 +7,7 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -27,6 +28,9 @@ _MIN_RECONNECT_SECONDS = 0.1
 _MAX_RECONNECT_SECONDS = 3.0
 # A gateway that has not answered by then may be dead, so the next one is dialled beside it.
 _DIAL_STAGGER_SECONDS = 1.5
+# The same for its machine, which accepts a TCP connection however busy the gateway is. A lost site
+# can have many, and the exchange offers a seller for only a few seconds while it dials them.
+_TCP_STAGGER_SECONDS = 0.4
 
 _logger = logging.getLogger(__name__)
 
@@ -56,6 +60,7 @@ class Dialer:
         self._notice = GatewayNotice()
         self._has_new_notice = asyncio.Event()
         self._status: ConnectionStatus | None = None
+        self._accepting_urls: set[str] = set()
         self._dial_problems: dict[str, str] = {}
 
     async def keep_connected(self) -> None:
@@ -129,14 +134,13 @@ class Dialer:
         try:
             while outbox is None and (remaining_urls or not all(x.done() for x in attempts)):
                 if remaining_urls:
-                    attempts.append(
-                        asyncio.create_task(self._dial_gateway(remaining_urls.popleft()))
-                    )
-                await asyncio.wait(
-                    [attempt for attempt in attempts if not attempt.done()],
-                    timeout=_DIAL_STAGGER_SECONDS,
-                    return_when=asyncio.FIRST_COMPLETED,
-                )
+                    self._accepting_urls.discard(url := remaining_urls.popleft())
+                    attempts.append(asyncio.create_task(self._dial_gateway(url)))
+                pending = [attempt for attempt in attempts if not attempt.done()]
+                wait = partial(asyncio.wait, pending, return_when=asyncio.FIRST_COMPLETED)
+                await wait(timeout=_TCP_STAGGER_SECONDS)
+                if url in self._accepting_urls:
+                    await wait(timeout=_DIAL_STAGGER_SECONDS - _TCP_STAGGER_SECONDS)
                 outbox = next(filter(None, (x.result() for x in attempts if x.done())), None)
             return outbox
         finally:
@@ -153,7 +157,8 @@ class Dialer:
             self._record_problem(url, f"cannot load the files in [tls]: {error!r}")
             return None
         try:
-            return await open_outbox(self._config, self._state, url, context)
+            record_acceptance = partial(self._accepting_urls.add, url)
+            return await open_outbox(self._config, self._state, url, context, record_acceptance)
         except Exception as error:
             problem = diagnosis.explain_dial_failure(self._config, url, error)
             if isinstance(error, InvalidMessage | ConnectionResetError):

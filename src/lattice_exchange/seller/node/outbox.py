@@ -5,8 +5,10 @@ import logging
 import secrets
 import ssl
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from email.utils import parsedate_to_datetime
+from typing import Any, cast
 
 import msgspec
 from websockets.asyncio.client import ClientConnection, connect
@@ -93,9 +95,18 @@ class _DirectConnect(connect):
 
 
 async def open_outbox(
-    config: SellerConfig, state: SellerState, gateway_url: str, context: ssl.SSLContext
+    config: SellerConfig,
+    state: SellerState,
+    gateway_url: str,
+    context: ssl.SSLContext,
+    on_tcp_connection: Callable[[], object] = lambda: None,
 ) -> Outbox:
     """Dial `gateway_url`. This is the only function in which a node opens a network connection."""
+
+    def create_connection(*arguments: Any, **options: Any) -> ClientConnection:
+        on_tcp_connection()  # asyncio creates the protocol before the TLS handshake.
+        return MonitoredConnection(*arguments, **options)
+
     socket = await _DirectConnect(
         gateway_url,
         ssl=context,
@@ -105,7 +116,7 @@ async def open_outbox(
         max_size=MAX_FRAME_BYTES,
         open_timeout=_OPEN_TIMEOUT_SECONDS,
         ping_interval=None,
-        create_connection=MonitoredConnection,
+        create_connection=cast(type[ClientConnection], create_connection),
         close_timeout=1.0,
         user_agent_header=None,
     )

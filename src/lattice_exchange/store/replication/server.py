@@ -53,7 +53,7 @@ _SERVER_PARAMETERS = {
     # A secondary collects entries for this long, and then writes and acknowledges them at once.
     # It trades latency for processor time. See journal/store-reads.md.
     "oplogBatchDelayMillis": 10,
-    # Bounds how long a paused or dead exchange node keeps the ledger's lock.
+    # Bounds how long a paused or dead exchange node blocks the documents of its transaction.
     "transactionLifetimeLimitSeconds": 3,
     # By default, a secondary waits 6 s on a silent primary and reconnects to it once, and until
     # then acknowledges nothing for the new one. Its timeout must still follow the failure of the
