@@ -202,6 +202,19 @@ async def test_checkpoint_never_moves_backwards_at_any_node(market):
     assert await seller.send_request(older, messages.Checkpoint) == newer
 
 
+@run_with_market(node_count=2)
+async def test_node_does_not_overwrite_a_checkpoint_that_another_stored_after_its_own(market):
+    seller = await market.add_seller(node_index=0)
+    first, second, third = (messages.Checkpoint(counter, 1, ()) for counter in (1, 2, 3))
+    assert await seller.send_request(first, messages.Checkpoint) == first
+    await seller.connect_to_gateway(node_index=1)
+    assert await seller.send_request(third, messages.Checkpoint) == third
+
+    await seller.connect_to_gateway(node_index=0)
+
+    assert await seller.send_request(second, messages.Checkpoint) == third
+
+
 @run_with_market()
 async def test_request_flood_is_rate_limited(market):
     seller = await market.add_seller()

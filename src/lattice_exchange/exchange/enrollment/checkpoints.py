@@ -5,6 +5,7 @@ its disk from a backup does not give it back any budget.
 """
 
 import msgspec
+from cachetools import LRUCache
 
 from lattice_exchange.privacy.accounting import ORDERS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -15,6 +16,7 @@ from lattice_exchange.store.base import Store
 # `_MAX_FREE_VALUE`, a value therefore rises too slowly ever to reach `MAX_ADOPTED_VALUE`.
 _MAX_FREE_VALUE = 2**40
 _MAX_INCREMENT = 2**10
+_MAX_CACHED_SELLER_COUNT = 256
 
 
 class _StoredCheckpoint(msgspec.Struct, frozen=True):
@@ -28,23 +30,48 @@ async def get_checkpoint(store: Store, seller_id: str) -> Checkpoint | None:
     return None if document is None else _find_adoptable(document.decode(_StoredCheckpoint))
 
 
-async def advance_checkpoint(store: Store, seller_id: str, checkpoint: Checkpoint) -> Checkpoint:
-    """Store `checkpoint` if its counter exceeds the stored one, and return what is then stored."""
+class CheckpointWriter:
+    """Remembers the revisions that it has written, so that a training round costs no read."""
 
-    def choose_newer(stored: _StoredCheckpoint | None) -> _StoredCheckpoint:
-        previous = None if stored is None else _find_adoptable(stored)
-        if previous is not None and previous.counter >= checkpoint.counter:
-            return _StoredCheckpoint(previous)
-        max_value = max(previous.largest_value if previous else 0, _MAX_FREE_VALUE) + _MAX_INCREMENT
-        if not _is_valid(checkpoint, max_value):
-            raise LatticeError(
-                ErrorCode.INVALID_REQUEST,
-                f"expected {len(ORDERS)} divergences an entry, and values up to {max_value=}",
-            )
-        return _StoredCheckpoint(checkpoint)
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._written: LRUCache[str, tuple[str, Checkpoint]] = LRUCache(_MAX_CACHED_SELLER_COUNT)
 
-    stored = await store.update_object(_build_key(seller_id), _StoredCheckpoint, choose_newer)
-    return stored.checkpoint
+    async def advance_checkpoint(self, seller_id: str, checkpoint: Checkpoint) -> Checkpoint:
+        """Store `checkpoint` if its counter exceeds the stored one; return what is then stored."""
+        key = _build_key(seller_id)
+        revision: str | None
+        revision, previous = self._written.pop(seller_id, (None, None))
+        while True:
+            # Only a refusal is not confirmed by the write, so it must not rest on the cache.
+            if revision is None or not _is_valid(checkpoint, _compute_max_value(previous)):
+                document = await self._store.get_document(key)
+                revision = None if document is None else document.revision
+                previous = (
+                    None
+                    if document is None
+                    else _find_adoptable(document.decode(_StoredCheckpoint))
+                )
+            newest = _choose_newest(checkpoint, previous)
+            value = msgspec.msgpack.encode(_StoredCheckpoint(newest))
+            if revision := await self._store.compare_and_swap(key, revision, value):
+                self._written[seller_id] = (revision, newest)
+                return newest
+
+
+def _choose_newest(checkpoint: Checkpoint, previous: Checkpoint | None) -> Checkpoint:
+    if previous is not None and previous.counter >= checkpoint.counter:
+        return previous
+    if not _is_valid(checkpoint, max_value := _compute_max_value(previous)):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"expected {len(ORDERS)} divergences an entry, and values up to {max_value=}",
+        )
+    return checkpoint
+
+
+def _compute_max_value(previous: Checkpoint | None) -> float:
+    return max(previous.largest_value if previous else 0, _MAX_FREE_VALUE) + _MAX_INCREMENT
 
 
 def _find_adoptable(stored: _StoredCheckpoint) -> Checkpoint | None:

@@ -7,7 +7,7 @@ import msgspec
 
 from lattice_exchange.exchange.audits.challenges import Challenger
 from lattice_exchange.exchange.audits.reports import list_seller_reports
-from lattice_exchange.exchange.enrollment.checkpoints import advance_checkpoint, get_checkpoint
+from lattice_exchange.exchange.enrollment.checkpoints import CheckpointWriter, get_checkpoint
 from lattice_exchange.exchange.enrollment.credentials import SellerCredentials
 from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
 from lattice_exchange.exchange.enrollment.listings import ListingService
@@ -43,6 +43,7 @@ class SellerRequestHandler:
 
     def __post_init__(self) -> None:
         self._schema_hash: str | None = None
+        self._checkpoints = CheckpointWriter(self.store)
         self._welcome_slots = asyncio.Semaphore(_MAX_CONCURRENT_WELCOME_COUNT)
 
     async def handle_request(self, session: SellerSession, request: Message) -> Message:
@@ -53,7 +54,7 @@ class SellerRequestHandler:
                 async with self._welcome_slots:
                     return await self._build_welcome(session, request)
             case messages.Checkpoint():
-                return await advance_checkpoint(self.store, seller_id, request)
+                return await self._checkpoints.advance_checkpoint(seller_id, request)
             case messages.RenewCertificate():
                 return self.credentials.renew_certificate(request, seller_id, session.key_hash)
             case messages.StatementRequest():
