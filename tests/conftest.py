@@ -16,6 +16,7 @@ REPLICATED_PATHS = (
     "store/",
     "system/test_cluster_command.py",
     "system/test_deployment.py",
+    "system/test_monitoring.py",
     "system/test_restore_drill.py",
 )
 MAX_WORKER_COUNT_FOR_ONE_REPLICA_SET = 2

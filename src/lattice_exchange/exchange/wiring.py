@@ -431,6 +431,7 @@ class ExchangeNode:
             clock=self.clock,
             config=self.config,
             store=self.store,
+            buyer_stores=self.buyer_stores,
             ledger=self.ledger,
             archive=self.archive,
             receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.public_key),

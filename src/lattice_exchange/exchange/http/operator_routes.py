@@ -15,6 +15,7 @@ from lattice_exchange.exchange.http.endpoints import (
     Upload,
     implement_route,
 )
+from lattice_exchange.exchange.http.health_metrics import collect_health_metrics
 from lattice_exchange.exchange.market.schemas import describe_schema
 from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.exchange.parties.accounts import (
@@ -255,7 +256,8 @@ async def get_cluster_status(call: ApiCall) -> ClusterStatus:
 @implement_route(api_routes.GET_METRICS, media_type="text/plain")
 async def get_metrics(call: ApiCall) -> bytes:
     """Return this node's metrics in the Prometheus text format."""
-    return generate_latest(call.services.metrics.registry)
+    health_registry = await collect_health_metrics(call.services)
+    return generate_latest(call.services.metrics.registry) + generate_latest(health_registry)
 
 
 async def _confirm_transfer(call: ApiCall, party: Party, transfer: Transfer) -> Account:

@@ -1,5 +1,6 @@
 """The services that request handlers may call."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
@@ -37,6 +38,7 @@ class ApiServices:
     config: ExchangeConfig
     clock: MarketClock
     store: Store
+    buyer_stores: Mapping[str, Store]
     ledger: Ledger
     archive: ArchiveMonitor
     receipt_copies: ReceiptCopies

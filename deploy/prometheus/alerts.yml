@@ -1,0 +1,87 @@
+# docs/monitoring.md says what to do about each alert.
+groups:
+  - name: lattice
+    rules:
+      - alert: LatticeNodeDown
+        expr: up{job="lattice"} == 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+
+      - alert: LatticeMajorityMissing
+        expr: lattice_store_has_majority == 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} reaches no majority of the store {{ $labels.store }}."
+
+      - alert: LatticeReplicaDown
+        expr: max by (job, store) (lattice_store_unavailable_replicas) > 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A replica of the store {{ $labels.store }} is unavailable."
+
+      - alert: LatticeArchiveLagging
+        expr: min by (job) (lattice_archive_lag_seconds) > 60
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The archive is {{ $value }} s behind."
+
+      - alert: LatticeChunksDegraded
+        expr: lattice_degraded_chunks > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} chunks of buyers' tasks are only on {{ $labels.instance }}."
+
+      - alert: LatticePaymentHeld
+        expr: max by (job) (lattice_oldest_open_payment_age_seconds{state="held"}) > 180
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A payment has been in escrow for {{ $value }} s."
+
+      - alert: LatticeAuditFailed
+        expr: max by (job) (lattice_unreviewed_failed_audits) > 0
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: "Failed audits that await a review: {{ $value }}."
+
+      - alert: LatticeWorkersSaturated
+        # Seconds of waiting in each second are the mean number of waiting jobs, in all queues.
+        expr: |
+          sum by (job, instance) (rate(lattice_worker_queue_seconds_sum[2m])) > 2 * lattice_workers
+        for: 3m
+        labels:
+          severity: warning
+        annotations:
+          summary: "On average {{ $value | humanize }} jobs wait for the workers of {{ $labels.instance }}."
+
+      - alert: LatticeRequestsRefused
+        expr: |
+          sum by (job, instance) (rate(lattice_http_request_seconds_count{status="429"}[2m]))
+            / sum by (job, instance) (rate(lattice_http_request_seconds_count[2m])) > 0.05
+        for: 3m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of its requests."
+
+      - alert: LatticeCertificateExpiring
+        expr: (lattice_certificate_expiry_timestamp_seconds - time()) / 86400 < 30
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} or its store expires in {{ $value | humanize }} days."

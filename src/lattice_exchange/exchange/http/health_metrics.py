@@ -1,0 +1,72 @@
+"""The gauges of the stores' and the market's health, which each scrape reads from the store."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+from prometheus_client import CollectorRegistry, Gauge
+
+from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.http.services import ApiServices
+from lattice_exchange.ledger.types import Payment
+from lattice_exchange.protocol.api import MAX_PAGE_SIZE
+from lattice_exchange.store.base import Store, StoreError
+
+# Well below the 10 s after which Prometheus abandons a scrape by default.
+_READ_TIMEOUT_SECONDS = 2.0
+
+
+async def collect_health_metrics(services: ApiServices) -> CollectorRegistry:
+    """Return the gauges. Those that need an unavailable store are absent, and never outdated."""
+    registry = CollectorRegistry()
+    workers = Gauge("lattice_workers", "Worker processes of this node.", registry=registry)
+    workers.set(services.workers.worker_count)
+    await asyncio.gather(
+        _add_store_gauges(registry, {"": services.store, **services.buyer_stores}),
+        _add_market_gauges(registry, services),
+    )
+    return registry
+
+
+async def _add_store_gauges(registry: CollectorRegistry, stores: Mapping[str, Store]) -> None:
+    has_majority, unreachable_count = (
+        Gauge(f"lattice_store_{name}", description, ["store"], registry=registry)
+        for name, description in [
+            ("has_majority", "Whether a majority of replicas has just confirmed a read."),
+            ("unavailable_replicas", "Replicas that this node cannot use."),
+        ]
+    )
+    statuses = await asyncio.gather(*(store.get_status() for store in stores.values()))
+    for name, status in zip(stores, statuses, strict=True):
+        label = f"buyers/{name}" if name else "main"
+        has_majority.labels(label).set(status.is_available)
+        unreachable_count.labels(label).set(sum(x.role == "unavailable" for x in status.replicas))
+
+
+async def _add_market_gauges(registry: CollectorRegistry, services: ApiServices) -> None:
+    with suppress(StoreError, TimeoutError):
+        async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
+            held = await services.ledger.list_held_payments()
+            undelivered = await services.ledger.list_undelivered_payments()
+            failures = await reports.list_failed_reports(services.store, None, MAX_PAGE_SIZE)
+        _add_payment_gauges(registry, {"held": held, "undelivered": undelivered}, services.clock())
+        Gauge(
+            "lattice_unreviewed_failed_audits",
+            f"Those of the latest {MAX_PAGE_SIZE} failed audits that have no review.",
+            registry=registry,
+        ).set(sum(not report.review_count for report in failures.items))
+
+
+def _add_payment_gauges(
+    registry: CollectorRegistry, payments_by_state: Mapping[str, Sequence[Payment]], now: float
+) -> None:
+    count, age = (
+        Gauge(f"lattice_{name}", description, ["state"], registry=registry)
+        for name, description in [
+            ("open_payments", "The market's payments that await their audits or their delivery."),
+            ("oldest_open_payment_age_seconds", "The longest that one has been in its state."),
+        ]
+    )
+    for state, payments in payments_by_state.items():
+        count.labels(state).set(len(payments))
+        age.labels(state).set(max((now - payment.updated_at for payment in payments), default=0))

@@ -1,0 +1,70 @@
+"""The systemd units and the Prometheus files pass their own tools."""
+
+import re
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from testing.cli import call_lattice
+from testing.guides import REPOSITORY_DIRECTORY
+from testing.prometheus import (
+    DEPLOY_DIRECTORY,
+    list_alert_names,
+    locate_program,
+    write_configuration,
+)
+
+UNIT_FILES = sorted((DEPLOY_DIRECTORY / "systemd").iterdir())
+parametrize_by_unit = pytest.mark.parametrize("unit_file", UNIT_FILES, ids=lambda path: path.name)
+
+
+def run_program(name, *arguments):
+    """Return the exit code and all output."""
+    process = subprocess.run([locate_program(name), *arguments], capture_output=True, text=True)
+    return process.returncode, process.stdout + process.stderr
+
+
+@parametrize_by_unit
+def test_systemd_accepts_the_unit_without_a_warning(unit_file, tmp_path):
+    path = tmp_path / unit_file.name.replace("@", "@instance")
+    text = unit_file.read_text().replace("/opt/lattice/bin", str(Path(sys.executable).parent))
+
+    def verify_unit(content):
+        path.write_text(content)
+        return run_program("systemd-analyze", "verify", "--recursive-errors=no", path)
+
+    assert verify_unit(text) == (0, "")
+    assert "Restrat" in verify_unit(text.replace("Restart=", "Restrat="))[1]
+
+
+@parametrize_by_unit
+def test_units_command_gets_as_far_as_its_configuration(unit_file, tmp_path):
+    (command,) = re.findall(r"^ExecStart=\S+ (.*)", unit_file.read_text(), re.MULTILINE)
+
+    process = call_lattice(*shlex.split(command.replace("/var/lib", str(tmp_path))))
+
+    assert process.returncode == 1
+    assert str(tmp_path) in process.stderr
+
+
+def test_promtool_accepts_the_configuration_and_every_rule(tmp_path):
+    (tmp_path / "ca.pem").touch()
+    state = SimpleNamespace(api_urls=["https://node0.example:8443"], ca_file=tmp_path / "ca.pem")
+    write_configuration(tmp_path, state, "key", is_accelerated=False)
+
+    exit_code, output = run_program("promtool", "check", "config", tmp_path / "prometheus.yml")
+
+    assert exit_code == 0, output
+    assert f"SUCCESS: {len(list_alert_names())} rules found" in output
+
+
+def test_guide_explains_every_alert():
+    guide = (REPOSITORY_DIRECTORY / "docs" / "monitoring.md").read_text()
+
+    assert sorted(re.findall(r"^\| `(Lattice\w+)`", guide, re.MULTILINE)) == sorted(
+        list_alert_names()
+    )
