@@ -151,7 +151,8 @@ def _configure_nodes(
     for node in layout.list_nodes():
         if node.host == host.name:
             endpoint = NodeEndpoint(node.host, node.api_port, node.gateway_port, node.host)
-            node_settings = {"failure_domain": node.host, **settings}
+            domain = "site" if node.host in layout.site_hosts else node.host
+            node_settings = {"failure_domain": domain, **settings}
             config_file = provision_node(
                 host.directory / node.node_id,
                 node.node_id,
