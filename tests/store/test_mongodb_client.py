@@ -15,7 +15,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store import mongodb_client, mongodb_transactions
 from lattice_exchange.store.base import RowChanges, StoreError
-from lattice_exchange.store.config import MongoConfig, open_store
+from lattice_exchange.store.config import open_store
 from lattice_exchange.store.mongodb_client import (
     DATABASE_NAME,
     FORMAT_COLLECTION_NAME,
@@ -25,6 +25,7 @@ from lattice_exchange.store.mongodb_client import (
 )
 from lattice_exchange.store.replication import server
 from lattice_exchange.store.replication.installation import locate_mongod
+from lattice_exchange.store.settings import MongoConfig
 
 HANG_TIMEOUT_SECONDS = 60
 

@@ -30,7 +30,8 @@ asyncio.run(run_transaction())
 """
 CRASH_IN_TRANSACTION = """
 import asyncio, os, sys, msgspec
-from lattice_exchange.store.config import MongoConfig, open_store
+from lattice_exchange.store.config import open_store
+from lattice_exchange.store.settings import MongoConfig
 
 class CrashingProgram:
     def list_required_keys(self, rows):

@@ -15,7 +15,6 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.administration import open_stores
 from lattice_exchange.store.archive.locations import open_objects
 from lattice_exchange.store.archive.snapshot import Snapshot, read_snapshot
-from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.replication import provisioning
 from lattice_exchange.store.replication.config import (
     ReplicaConfig,
@@ -25,6 +24,7 @@ from lattice_exchange.store.replication.config import (
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.supervisor import run_supervisor
 from lattice_exchange.store.replication.transport import SupervisorClient
+from lattice_exchange.store.settings import MongoConfig
 
 DEFAULT_DATABASE_PORT = 27017
 

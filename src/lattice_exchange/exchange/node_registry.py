@@ -15,7 +15,7 @@ from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.certificates import get_expiry_time
 from lattice_exchange.protocol.formatting import format_time
 from lattice_exchange.store.base import MarketClock, Store
-from lattice_exchange.store.config import MongoConfig
+from lattice_exchange.store.settings import MongoConfig
 
 HEARTBEAT_INTERVAL_SECONDS = 2.0
 CERTIFICATE_CHECK_INTERVAL_SECONDS = 3_600.0

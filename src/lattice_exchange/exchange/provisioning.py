@@ -19,7 +19,8 @@ from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.archive.locations import load_archive_location
-from lattice_exchange.store.config import MongoConfig, StoreConfig, load_buyer_store_configs
+from lattice_exchange.store.config import StoreConfig, load_buyer_store_configs
+from lattice_exchange.store.settings import MongoConfig
 
 CONFIG_FILE_NAME = "config.toml"
 _SHARED_SETTING_NAMES = (

@@ -6,8 +6,9 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
-from lattice_exchange.store.config import MongoConfig, SqliteConfig, StoreConfig, open_store
+from lattice_exchange.store.config import SqliteConfig, StoreConfig, open_store
 from lattice_exchange.store.mongodb import MongoStore
+from lattice_exchange.store.settings import MongoConfig
 
 
 @asynccontextmanager

@@ -6,48 +6,15 @@ import msgspec
 
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formats import require_format_version
-from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.base import Store
-
-STORE_CONFIG_FORMAT_VERSION = 1
-
-
-class _StoreSettings(
-    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="kind"
-):
-    format_version: int = STORE_CONFIG_FORMAT_VERSION
-
-    def __post_init__(self) -> None:
-        require_format_version(
-            "the store's configuration", self.format_version, STORE_CONFIG_FORMAT_VERSION
-        )
+from lattice_exchange.store.settings import MongoConfig, StoreSettings
 
 
-class SqliteConfig(_StoreSettings, frozen=True, tag="sqlite"):
+class SqliteConfig(StoreSettings, frozen=True, tag="sqlite"):
     """One SQLite file, which several processes on one machine may share."""
 
     path: str
     timeout_seconds: float = 10.0
-
-
-class MongoConfig(_StoreSettings, frozen=True, tag="mongodb"):
-    """A replica set of three supervised MongoDB servers.
-
-    Attributes:
-        addresses: `host:port` of every replica.
-        tls: The replica set's authority, and the client certificate that it issued.
-        timeout_seconds: Deadline of one operation, including retries across an election.
-        primary_only: Whether quotes read and write through the primary, as payments do. It keeps
-            new quotes off the secondaries, and is off because quotes then wait for each
-            election. Turn it on, on all nodes together, only if both secondaries are much further
-            away than the primary. journal/quotes-without-primary.md has the comparison.
-    """
-
-    addresses: tuple[str, ...]
-    tls: TlsFiles
-    timeout_seconds: float = 8.0
-    primary_only: bool = False
 
 
 StoreConfig = SqliteConfig | MongoConfig

@@ -32,7 +32,6 @@ from lattice_exchange.store.base import (
     create_revision,
 )
 from lattice_exchange.store.batching import Batcher, CoalescedLookup
-from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.mongodb_changes import encode_position, read_changes
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
@@ -74,6 +73,7 @@ from lattice_exchange.store.mongodb_transactions import (
 )
 from lattice_exchange.store.purge_clock import PurgeClock
 from lattice_exchange.store.replica_group import ReplicaGroup
+from lattice_exchange.store.settings import MongoConfig
 from lattice_exchange.store.spool import Spool
 
 T = TypeVar("T")

@@ -18,13 +18,13 @@ from lattice_exchange.store.base import (
     create_revision,
 )
 from lattice_exchange.store.batching import Batcher, OverlappingBatcher
-from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb import MongoStore
 from lattice_exchange.store.mongodb_feeds import find_feed_changes
 from lattice_exchange.store.mongodb_rows import build_prefix_filter, decode_document, encode_put
 from lattice_exchange.store.quorum_reads import AppliedDocuments, Selector
 from lattice_exchange.store.replica_link import ReplicaLink
+from lattice_exchange.store.settings import MongoConfig
 
 T = TypeVar("T")
 

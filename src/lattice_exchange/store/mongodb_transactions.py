@@ -15,7 +15,6 @@ from pymongo.read_concern import ReadConcern
 from pymongo.write_concern import WriteConcern
 
 from lattice_exchange.store.base import TransactionProgram
-from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
     DATABASE_NAME,
@@ -26,6 +25,7 @@ from lattice_exchange.store.mongodb_client import (
 )
 from lattice_exchange.store.mongodb_lock_monitor import LOCK_CLIENT_NAME, LOCK_ID, LockMonitor
 from lattice_exchange.store.mongodb_rows import TOUCH, build_row_operations
+from lattice_exchange.store.settings import MongoConfig
 
 MAJORITY = WriteConcern(w="majority", j=True)
 

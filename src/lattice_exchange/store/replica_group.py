@@ -10,7 +10,6 @@ from typing import TypeVar
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
-from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT, MongoClient
 from lattice_exchange.store.replica_health import (
@@ -19,6 +18,7 @@ from lattice_exchange.store.replica_health import (
     find_suspected_address,
 )
 from lattice_exchange.store.replica_link import ReplicaLink, ServerProcess, VoterView
+from lattice_exchange.store.settings import MongoConfig
 
 T = TypeVar("T")
 ReplicaCall = Callable[[ReplicaLink], Awaitable[T]]

@@ -14,7 +14,6 @@ from pymongo.write_concern import WriteConcern
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
-from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
     DATABASE_NAME,
@@ -28,6 +27,7 @@ from lattice_exchange.store.mongodb_client import (
     run_driver_call,
 )
 from lattice_exchange.store.replica_health import HealthReport, ProbeHistory
+from lattice_exchange.store.settings import MongoConfig
 
 T = TypeVar("T")
 

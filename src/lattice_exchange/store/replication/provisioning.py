@@ -18,7 +18,6 @@ from lattice_exchange.protocol.certificates import (
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.mongodb_client import REPLICA_COUNT
 from lattice_exchange.store.replication.config import (
     REPLICA_CONFIG_FORMAT_VERSION,
@@ -41,6 +40,7 @@ from lattice_exchange.store.replication.planning import (
 )
 from lattice_exchange.store.replication.recovery import OPERATOR_PRIORITY, run_round
 from lattice_exchange.store.replication.transport import SupervisorClient
+from lattice_exchange.store.settings import MongoConfig
 
 _POLL_SECONDS = 0.2
 
