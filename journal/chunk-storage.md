@@ -10,20 +10,21 @@ became unavailable, and throughput halved. Under 1% of those tasks are ever sold
 
 | Where unsold chunks go | Bandwidth grows with | Verdict |
 | --- | --- | --- |
-| The ledger's store, paced | Nothing | Measured. Kept as the fallback, and for sold tasks |
+| The ledger's store, paced | Nothing | Measured. Kept within a budget, as the fallback, and for sold tasks |
 | `buyer_stores` | Further replica sets | Not measured: it runs the same code, so only the location of the cost changes. One archiver still copies every byte |
 | Files beside the replicas | Further replica sets | On paper. Two of three disks take every byte, and their `fsync` competes with the ledger's journal |
 | An object store | The bucket | On paper. A market without one gains nothing, nodes would need its credentials, and a local directory in its place would be a single copy |
-| **Files on two exchange nodes** | Nodes | Chosen. The receiving node is one holder, so a chunk crosses the network once more |
+| **Files on two exchange nodes** | Nodes | Chosen for the excess. The receiving node is one holder, so a chunk crosses the network once more |
 
 `python -m benchmarks.load.upload_storage`: 55 MB/s offered, three nodes, three replicas and the archiver on four cores of a machine at a load of 50 to 150.
-The first and the last row alternated, at 10 s a run. The second ran afterwards, at 8 s. No run was held for minutes, because the store's runs filled 5 GB in 10 s.
+The first and the third row alternated, at 10 s a run. The second ran afterwards, at 8 s. No run was held for minutes, because the store's runs filled 5 GB in 10 s.
 
 | | Stored, MB/s | Replicas, cores | Archiver | Nodes | Deposit: median, s | Slowest |
 | --- | --- | --- | --- | --- | --- | --- |
 | Store, two writes a node at a time | 45, 46, 54 | 2.1, 1.8, 1.8 | 0.24-0.33 | 0.6-0.8 | 0.39, 0.93, 0.29 | 7.3, 6.6, 0.7 |
 | That, waiting for the archiver's backlog | 51, 43, 39 | 1.6, 1.8, 1.8 | 0.28-0.33 | 0.6-0.7 | 0.35, 0.55, 1.68 | 0.9, 1.6, 1.8 |
 | **Nodes' disks** | 54, 54, 55 | 0.6, 0.8, 0.8 | 0.11-0.13 | 0.9-1.3 | 0.14, 0.13, 0.15 | 0.32, 0.30, 0.30 |
+| The default budget: two runs of 20 s, with 27% of the bytes in the store | 54, 55 | 1.2, 1.2 | 0.18-0.19 | 1.0-1.1 | 0.17, 0.17 | 0.58, 0.54 |
 | Idle | 0 | 0.5-0.6 | 0.10-0.13 | 0.2 | 0.10 | 0.17-0.40 |
 
 An upload of 16 MB took 0.34 to 0.39 s at the median on the nodes, against 0.45 to 1.5 s. Wrong guess: fewer concurrent writes would protect deposits.
@@ -33,6 +34,8 @@ They wait for the archiver, which falls behind even when the replicas keep up.
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
+| Which chunks leave the store? | Those beyond a budget of 256 MiB and 2 MiB a second. Holders copy them to the store with what is left | All unsold ones, as first built. An ordinary market's tasks were then missing from backups, and lost with all nodes' disks, which 0.3.0 survived |
+| How do nodes share that budget? | One document with the time at which it is full. An empty budget costs no writes | An equal share for each node: with 40 nodes, no task would fit |
 | Which nodes hold chunks? | Those that the operator gives a `failure_domain` | Inferring it from the host name. Earlier guides promised that a node's disk is only a cache, and a host name does not show a site |
 | Who repairs? | Each holder, for its own files | One leaseholder that scans all locations: its work grows with the market |
 | Where does a repair go without a second domain? | Nowhere, and a gauge shows it | The store, as first built. One of two nodes being off for ten minutes would copy every unsold task to the ledger's disks |
@@ -43,7 +46,8 @@ They wait for the archiver, which falls behind even when the replicas keep up.
 
 ## What remains
 
-- Two copies are 6.6 GB a minute at 55 MB/s. Erasure coding would need three domains or more. Buyers cannot delete a task before it expires.
+- Two copies are 6.6 GB a minute at 55 MB/s. Erasure coding would need three domains or more. Buyers cannot delete a task before it expires:
+  tasks share chunks without reference counts, and a signed quote must stay payable.
 - A task whose holders are both lost is restored only by an upload with the same `dtype`, because other bytes have other hashes.
 - A node that is cut from all other nodes cannot prepare or sell a task of which it holds no copy. It answers `unavailable`, and the SDK moves on.
 - The runs shared one disk and one machine, so the growth with nodes follows from the design, and was not measured.

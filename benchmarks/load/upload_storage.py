@@ -31,7 +31,11 @@ BUYER_COUNT = 4
 NODE_COUNT = 3
 CHUNKS_PER_UPLOAD = 8
 # Nodes of a single failure domain leave every chunk in the store.
-SETTINGS_BY_DESIGN = {"store": {"failure_domain": "shared"}, "nodes": {}}
+SETTINGS_BY_DESIGN = {
+    "store": {"failure_domain": "shared"},
+    "nodes": {"store_upload_bytes_per_second": 0},
+    "default": {},
+}
 
 
 def run_uploads(

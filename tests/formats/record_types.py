@@ -21,6 +21,7 @@ from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedMo
 from lattice_exchange.exchange.tasks import (
     chunk_store,
     storage_quota,
+    store_budget,
     task_jobs,
     task_quota,
     task_store,
@@ -102,6 +103,7 @@ DOCUMENT_TYPES = {
     "task-storage/*": storage_quota._StorageUsage,
     "task/*": task_store.StoredTask,
     "update-usage/*": listings._UpdateUsage,
+    "upload-budget": store_budget._Budget,
     "valuation/job/*": valuation_jobs._JobRecord,
 }
 # None marks a manifest or a model file, which other tests read.

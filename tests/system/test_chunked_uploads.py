@@ -170,7 +170,8 @@ def test_task_on_the_nodes_disks_survives_the_loss_of_each_and_its_sale_survives
     for node in nodes:
         cluster.stop_process(node.id)
         config_file = Path(node.config_file)
-        config_file.write_text(f'failure_domain = "{node.id}"\n{config_file.read_text()}')
+        settings = f'failure_domain = "{node.id}"\nstore_upload_bytes_per_second = 0\n'
+        config_file.write_text(settings + config_file.read_text())
     cluster.start()
     directories = [Path(node.data_directory, "chunks", buyer_id) for node in nodes]
 

@@ -51,7 +51,7 @@ def test_accuracy_matches_scikit_learn(row_count, width, class_count, l2_penalty
     assert accuracy == pytest.approx(expected_accuracy, abs=0.01)
 
 
-@pytest.mark.parametrize("l2_penalty", [1e4, 1e5, 1e6, 1e8, 1e12])
+@pytest.mark.parametrize("l2_penalty", [1e4, 1e5, 3e5, 1e6, 3e6, 1e8, 1e12])
 @pytest.mark.parametrize("class_count", [2, 5])
 def test_balanced_weights_under_a_strong_penalty_predict_as_scikit_learn(class_count, l2_penalty):
     features, labels = draw_rows(600, 32, class_count, 1)

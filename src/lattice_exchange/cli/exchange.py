@@ -52,7 +52,7 @@ def initialize_node(
     ] = None,
     failure_domain: Annotated[
         str | None,
-        typer.Option(help="The node's machine or site. Its disk then keeps buyers' rows."),
+        typer.Option(help="The node's machine or site. Its disk then keeps heavy uploads."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:

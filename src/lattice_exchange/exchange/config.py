@@ -23,9 +23,10 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     Attributes:
         data_directory: Holds this node's cache, and with `failure_domain` its copies of chunks.
         failure_domain: Names the machine or site whose disks can fail together. Nodes of two
-            domains then keep unsold tasks' rows instead of the store, which takes most bytes off
-            the replicas. It is unset by default, because `data_directory` must then persist. Set it
-            on every node with a persistent disk (journal/chunk-storage.md).
+            domains then keep the uploads that exceed `store_upload_bytes_per_second`, which would
+            delay payments. It is unset by default, because `data_directory` must then persist. Set
+            it on every node with a persistent disk (journal/chunk-storage.md).
+        store_upload_bytes_per_second: See `failure_domain`. It is the budget of all nodes together.
         advertised_host: The name under which clients and other nodes reach this node.
         ca_key_file: Signs the certificates of sellers. The gateway trusts the `ca.pem` beside it.
         signing_key_file: This node's own key. A rotation replaces the file.
@@ -58,6 +59,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     node_id: Identifier
     data_directory: str
     failure_domain: Identifier | None = None
+    store_upload_bytes_per_second: Annotated[int, msgspec.Meta(ge=0)] = 2 * 2**20
     listen_host: str = "127.0.0.1"
     advertised_host: str = "127.0.0.1"
     api_port: Port = 8443

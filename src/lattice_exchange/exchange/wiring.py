@@ -39,7 +39,7 @@ from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY, SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties import directory
-from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
+from lattice_exchange.exchange.parties.buyer_stores import BuyerStores, StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.parties.transfer_log import reconcile_transfer_log
 from lattice_exchange.exchange.placement import peers
@@ -71,6 +71,7 @@ from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory
 from lattice_exchange.exchange.tasks.chunk_holders import ChunkHolders
 from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
 from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
+from lattice_exchange.exchange.tasks.store_budget import StoreBudget
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.training import reservations, slots, solo_pilots
@@ -153,7 +154,7 @@ class ExchangeNode:
         )
         self._build_placement()
         find_quote = PurchaseStore(store).find_quote
-        self._build_chunk_storage(ChunkStore(get_buyer_store))
+        self._build_chunk_storage(get_buyer_store)
         self.tasks = TaskService(
             config,
             self.clock,
@@ -217,12 +218,14 @@ class ExchangeNode:
         self.peer_transfers = PeerTransfers(self.router)
         self.peer_cache = PeerCache(self.presence, self.peer_transfers, compute_code_fingerprint())
 
-    def _build_chunk_storage(self, chunk_store: ChunkStore) -> None:
+    def _build_chunk_storage(self, get_store: StoreLookup) -> None:
+        chunk_store = ChunkStore(get_store)
+        budget = StoreBudget(get_store, self.config.store_upload_bytes_per_second, self.clock)
         files = ChunkDirectory(Path(self.config.data_directory) / "chunks")
         holders = ChunkHolders(
             files, self.config.failure_domain, self.presence, self.peer_transfers
         )
-        self.chunk_replicator = ChunkReplicator(chunk_store, holders, self.archive)
+        self.chunk_replicator = ChunkReplicator(chunk_store, holders, budget, self.archive)
         self.chunk_repairer = chunk_repair.ChunkRepairer(
             files, chunk_store, holders, self.chunk_replicator, self.clock, self.metrics.registry
         )
@@ -613,6 +616,9 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
                 node.chunk_repairer.repair_if_due, chunk_repair.CHECK_INTERVAL_SECONDS
             ),
             run_periodically(node.chunk_repairer.scrub_chunks, chunk_repair.SCRUB_INTERVAL_SECONDS),
+            run_periodically(
+                node.chunk_repairer.copy_chunks_to_store, chunk_repair.COPY_INTERVAL_SECONDS
+            ),
             _run_on_one_node(node, "payments", node.run_payment_sweeps),
             run_on_change(
                 deliveries.sweep_deliveries,

@@ -46,7 +46,7 @@ _MIN_LOGIT_DEVIATION = 1e-3
 # With logits of under 100 times that and classes of equal mass, the biases decide many predictions,
 # and scikit-learn can meet its tolerance before it has fitted them.
 _MIN_EARLY_STOP_EXCESS = 0.01
-# From here on it stops after one iteration, and float32 losses could not guide the line search.
+# From here on it stops after one iteration, whose direction does not depend on the penalty.
 _MAX_FOLLOWED_EXCESS = 100.0
 
 
@@ -175,8 +175,8 @@ class LogisticTrainer:
             if excess > _MIN_EARLY_STOP_EXCESS and not self._has_class_prior(row_weights):
                 followed_excess = min(excess, _MAX_FOLLOWED_EXCESS)
                 followed_penalty = penalty * followed_excess / excess
-                fit = self._fit_unwhitened(followed_penalty, row_weights, _GRADIENT_TOLERANCE)
-                # If float32 losses end the path first, scikit-learn continues to the minimum.
+                fit = self._fit_unwhitened(followed_penalty, row_weights, is_quadratic=True)
+                # If rounding ends the path first, scikit-learn continues to the minimum.
                 if fit.has_converged:
                     return fit.weights * np.float32(max(followed_excess, 1))
             penalty /= max(excess, 1)
@@ -245,27 +245,33 @@ class LogisticTrainer:
         return loss, gradient, probabilities
 
     def _fit_unwhitened(
-        self,
-        penalty: float,
-        row_weights: FloatArray | None,
-        max_gradient: float = _MAX_ACCEPTED_GRADIENT,
+        self, penalty: float, row_weights: FloatArray | None, *, is_quadratic: bool = False
     ) -> _Fit:
         """Run L-BFGS in scikit-learn's coordinates, from its start and to its tolerance.
 
         Where many models meet the tolerance, the solver's path selects one. A whitened path gives
         directions of small variance large weights, and so a far worse model.
+
+        Args:
+            is_quadratic: Integrate the gradient, because tiny logits do not change a float32 loss.
         """
         row_count, width = self._features.shape
         # scikit-learn fits two classes by one logit.
         outputs = np.array([[-0.5], [0.5]]) if self._class_count == 2 else np.eye(self._class_count)
+
+        initial_gradient: FloatArray | None = None
 
         def build_weights(parameters: FloatArray) -> FloatArray:
             weights: FloatArray = outputs @ parameters.reshape(-1, width + 1)
             return weights
 
         def compute_objective(parameters: FloatArray) -> tuple[float, FloatArray]:
+            nonlocal initial_gradient
             weights = build_weights(parameters)
             loss, gradient, _ = self._compute_objective(weights, penalty, row_weights)
+            if is_quadratic:
+                initial_gradient = gradient if initial_gradient is None else initial_gradient
+                loss = float(np.vdot(weights, initial_gradient + gradient)) / 2
             return loss / row_count, (outputs.T @ gradient).ravel() / row_count
 
         iteration_count = self._count_unwhitened_iterations()
@@ -281,6 +287,7 @@ class LogisticTrainer:
                 "ftol": 0,
             },
         )
+        max_gradient = _GRADIENT_TOLERANCE if is_quadratic else _MAX_ACCEPTED_GRADIENT
         has_converged = bool(np.abs(result.jac).max() <= max_gradient)
         return _Fit(pack_floats(build_weights(result.x)), has_converged, result.fun * row_count)
 

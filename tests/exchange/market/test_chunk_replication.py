@@ -11,7 +11,7 @@ import pytest
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
-from lattice_exchange.exchange.tasks import chunk_cache, chunk_repair
+from lattice_exchange.exchange.tasks import chunk_cache, chunk_repair, store_budget
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, ChunkId
 from lattice_exchange.exchange.tasks.chunk_store import LOCATION_PREFIX, TASK_CHUNK_PREFIX
 from lattice_exchange.exchange.tasks.task_store import TaskStore
@@ -22,6 +22,17 @@ from tests.exchange.node.test_task_store import build_task
 
 CONTENT = b"features" * 100_000
 CHUNK = ChunkId(BUYER_ID, hash_chunk(CONTENT))
+
+
+@pytest.fixture(autouse=True)
+def set_budget_bytes(monkeypatch):
+    """Give the store no budget, unless a test calls the result."""
+
+    def set_bytes(byte_count):
+        monkeypatch.setattr(store_budget, "BURST_SECONDS", byte_count / 2**21)
+
+    set_bytes(0)
+    return set_bytes
 
 
 async def start_holders(market, *domains):
@@ -98,6 +109,56 @@ async def test_each_chunk_is_in_two_failure_domains_and_not_in_the_store(market)
     assert await list_stored_expiries(market) == []
     with pytest.raises(LatticeError, match="not_found"):
         await holders[2].chunk_replicator.read_chunk(ChunkId("other", chunk_hash))
+
+
+@run_with_market()
+async def test_upload_within_the_budget_survives_the_loss_of_all_nodes_disks(
+    market, set_budget_bytes
+):
+    set_budget_bytes(2**28)
+    holders = await start_holders(market, "east", "west")
+
+    await upload_chunk(holders[0])
+
+    for holder in holders:
+        await destroy_node(market, holder)
+    assert await read_chunk(market.nodes[0]) == CONTENT
+
+
+@run_with_market()
+async def test_upload_beyond_the_budget_reaches_the_store_once_it_has_refilled(
+    market, set_budget_bytes
+):
+    holders = await start_holders(market, "east", "west")
+    await upload_chunk(holders[0])
+    copy = asyncio.gather(*(holder.chunk_repairer.copy_chunks_to_store() for holder in holders))
+    assert not (await asyncio.wait([copy], timeout=0.2))[0]
+
+    set_budget_bytes(2**28)
+    await copy
+
+    (location,) = await holders[0].store.scan_documents(LOCATION_PREFIX)
+    for holder in holders:
+        await destroy_node(market, holder)
+    assert await list_stored_expiries(market) == [location.expires_at]
+    assert await read_chunk(market.nodes[0]) == CONTENT
+
+
+@run_with_market()
+async def test_nodes_share_the_stores_budget(market, set_budget_bytes):
+    set_budget_bytes(100 * 2**21)
+    get_store, clock = AsyncMock(return_value=market.nodes[0].store), Mock(return_value=1_000.0)
+    budgets = [store_budget.StoreBudget(get_store, 1.0, clock) for _ in range(3)]
+
+    async def count_grants(max_share=1.0):
+        calls = (budget.try_take_bytes(BUYER_ID, 10, max_share) for budget in budgets * 5)
+        return sum(await asyncio.gather(*calls))
+
+    assert [await count_grants(0.25), await count_grants(), await count_grants()] == [2, 8, 0]
+    clock.return_value += 30
+    assert await count_grants() == 3
+    clock.return_value -= 500
+    assert await count_grants() == 10
 
 
 @run_with_market()

@@ -98,6 +98,10 @@ class ChunkHolders:
         """Return the number of failure domains of `node_ids`. An unknown node counts as one."""
         return len({self._holders[x].failure_domain if x in self._holders else x for x in node_ids})
 
+    def has_enough_domains(self) -> bool:
+        """Return whether the live holders could take `COPY_COUNT` copies."""
+        return self.count_domains(self.refresh_holders()) >= COPY_COUNT
+
     async def write_copies(self, chunk: ChunkId, content: bytes, expires_at: float) -> list[str]:
         """Return the holders of `COPY_COUNT` copies in distinct failure domains, or else none.
 

@@ -1,4 +1,4 @@
-"""Each holder keeps its own chunks replicated, and deletes those that no task needs.
+"""Each holder keeps its own chunks replicated, copies them to the store, and deletes expired ones.
 
 The surviving copy of a chunk repairs the other, so the work is divided between the nodes.
 """
@@ -16,10 +16,11 @@ from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, Chun
 from lattice_exchange.exchange.tasks.chunk_holders import ChunkHolders
 from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
 from lattice_exchange.exchange.tasks.chunk_store import ChunkRecord, ChunkStore
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.store.base import MarketClock
 
 CHECK_INTERVAL_SECONDS = 1.0
+COPY_INTERVAL_SECONDS = 30.0
 SCRUB_INTERVAL_SECONDS = 3_600.0
 # A holder that is absent for longer is replaced. A restart thus copies nothing.
 MAX_ABSENCE_SECONDS = 600.0
@@ -76,11 +77,20 @@ class ChunkRepairer:
             except LatticeError as error:  # Another buyer's store may be available.
                 _logger.warning("chunk_repair_failed", error=str(error))
                 degraded_count += len(chunks)
-            await asyncio.sleep(
-                min(_PAUSE_RATIO * (time.monotonic() - started_at), _MAX_PAUSE_SECONDS)
-            )
+            await _pause_after_work(started_at)
         self._degraded_gauge.set(degraded_count)
         return degraded_count
+
+    async def copy_chunks_to_store(self) -> None:
+        """Copy each chunk of which this node is the first holder, as the store's budget allows."""
+        async for chunks in self._iterate_batches():
+            started_at, buyer_id = time.monotonic(), chunks[0].buyer_id
+            with suppress_error(ErrorCode.UNAVAILABLE):  # Another buyer's store may be available.
+                records = await self.store.get_records(buyer_id, [x.chunk_hash for x in chunks])
+                await _pause_after_work(started_at)
+                for chunk_hash, record in records.items():
+                    if record.holder_ids[:1] == (self.holders.node_id,) and not record.is_in_store:
+                        await self._copy_chunk(ChunkId(buyer_id, chunk_hash), record.expiry)
 
     async def scrub_chunks(self) -> None:
         """Read every file, which deletes a damaged one. Its other holder then replaces it."""
@@ -88,6 +98,11 @@ class ChunkRepairer:
             for chunk in chunks:
                 await asyncio.to_thread(self.directory.read_chunk, chunk)
                 await asyncio.sleep(_SCRUB_SECONDS_PER_CHUNK)
+
+    async def _copy_chunk(self, chunk: ChunkId, expiry: float) -> None:
+        if content := await asyncio.to_thread(self.directory.read_chunk, chunk):
+            await self.replicator.budget.take_spare_bytes(chunk.buyer_id, len(content))
+            await self.replicator.write_to_store(chunk, content, expiry)
 
     async def _iterate_batches(self) -> AsyncIterator[list[ChunkId]]:
         batches = self.directory.iterate_batches(_BATCH_SIZE)
@@ -123,3 +138,7 @@ class ChunkRepairer:
                 self.directory.delete_if_expired(chunk, market_time)
             elif record.expiry < math.inf:
                 self.directory.postpone_deletion(chunk, record.expiry)
+
+
+async def _pause_after_work(started_at: float) -> None:
+    await asyncio.sleep(min(_PAUSE_RATIO * (time.monotonic() - started_at), _MAX_PAUSE_SECONDS))

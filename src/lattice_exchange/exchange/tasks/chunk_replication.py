@@ -1,4 +1,4 @@
-"""Makes each chunk durable: on two nodes' disks, or in the store if it is sold or they fail."""
+"""Makes each chunk durable: in the store, or on two nodes' disks beyond the store's budget."""
 
 import asyncio
 import math
@@ -14,6 +14,7 @@ from lattice_exchange.exchange.tasks.chunk_store import (
     ChunkStore,
     build_missing_chunk_error,
 )
+from lattice_exchange.exchange.tasks.store_budget import StoreBudget
 from lattice_exchange.exchange.workers.fair_slots import FairSlots
 from lattice_exchange.protocol.errors import LatticeError
 
@@ -25,18 +26,29 @@ _CONCURRENT_STORE_WRITE_COUNT = 2
 class ChunkReplicator:
     """Writes, finds and reads the durable copies of chunks, wherever they are."""
 
-    def __init__(self, store: ChunkStore, holders: ChunkHolders, archive: ArchiveMonitor) -> None:
+    def __init__(
+        self, store: ChunkStore, holders: ChunkHolders, budget: StoreBudget, archive: ArchiveMonitor
+    ) -> None:
+        self.budget = budget
         self._archive = archive
         self._store = store
         self._holders = holders
         self._store_slots = FairSlots(_CONCURRENT_STORE_WRITE_COUNT)
 
     async def write_chunk(self, chunk: ChunkId, content: bytes, expiry: float) -> None:
-        """Return once `content` is durable until `expiry`, which is `math.inf` after a sale."""
-        if expiry == math.inf or not await self.write_to_holders(chunk, content, expiry):
-            async with self._store_slots.acquire_slot(chunk.buyer_id):
-                await self._archive.wait_for_capacity()
-                await self._store.write_content(*chunk, content, expiry)
+        """Return once `content` is durable until `expiry`."""
+        if (
+            not self._holders.has_enough_domains()
+            or await self.budget.try_take_bytes(chunk.buyer_id, len(content))
+            or not await self.write_to_holders(chunk, content, expiry)
+        ):
+            await self.write_to_store(chunk, content, expiry)
+
+    async def write_to_store(self, chunk: ChunkId, content: bytes, expiry: float) -> None:
+        """Like `write_chunk`, whatever the budget. `expiry` is `math.inf` after a sale."""
+        async with self._store_slots.acquire_slot(chunk.buyer_id):
+            await self._archive.wait_for_capacity()
+            await self._store.write_content(*chunk, content, expiry)
 
     async def write_to_holders(self, chunk: ChunkId, content: bytes, expiry: float) -> bool:
         """Like `write_chunk`, but return False instead of writing `content` to the store."""
@@ -93,7 +105,7 @@ class ChunkReplicator:
 
         async def retain_chunk(chunk_hash: str) -> None:
             chunk = ChunkId(buyer_id, chunk_hash)
-            await self.write_chunk(chunk, await self.read_chunk(chunk), math.inf)
+            await self.write_to_store(chunk, await self.read_chunk(chunk), math.inf)
 
         records = await self._store.get_records(buyer_id, chunk_hashes)
         unsold_hashes = [key for key, x in records.items() if x.content_expiry < math.inf]

@@ -1,0 +1,68 @@
+"""The rate of chunks that a store takes without delaying payments, shared by all nodes."""
+
+import asyncio
+import math
+from collections import defaultdict
+
+import msgspec
+
+from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
+from lattice_exchange.store.base import MarketClock, Store
+
+# A full budget holds the bytes of this many seconds.
+BURST_SECONDS = 128.0
+
+_BUDGET_KEY = "upload-budget"
+# Background writes leave the rest of the budget to new uploads.
+_BACKGROUND_SHARE = 0.25
+_POLL_SECONDS = 1.0
+
+
+class _Budget(msgspec.Struct, frozen=True):
+    """A token bucket, as the market time at which it is full again."""
+
+    full_at: float
+    format_version: int = 1
+
+
+class StoreBudget:
+    """Each store has its own budget. A node reads an empty one only once it can have refilled."""
+
+    def __init__(self, get_store: StoreLookup, bytes_per_second: float, clock: MarketClock) -> None:
+        self._get_store = get_store
+        self._bytes_per_second = bytes_per_second
+        self._clock = clock
+        self._known_full_at = defaultdict[Store, float](lambda: -math.inf)
+        self._locks = defaultdict[Store, asyncio.Lock](asyncio.Lock)
+
+    async def take_spare_bytes(self, buyer_id: str, byte_count: int) -> None:
+        """Wait until the budget is nearly full, and charge it for a background write."""
+        while True:
+            if await self.try_take_bytes(buyer_id, byte_count, _BACKGROUND_SHARE):
+                return
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def try_take_bytes(self, buyer_id: str, byte_count: int, max_share: float = 1.0) -> bool:
+        """Charge the buyer's store, unless over `max_share` of its budget would then be in use."""
+        if not self._bytes_per_second:
+            return False
+        store, cost_seconds = await self._get_store(buyer_id), byte_count / self._bytes_per_second
+
+        def compute_full_at() -> float | None:
+            now, full_at = self._clock(), self._known_full_at[store]
+            # Only a clock that has stepped back gives a time so far ahead.
+            full_at = cost_seconds + (full_at if now < full_at < now + 2 * BURST_SECONDS else now)
+            return full_at if full_at <= now + max_share * BURST_SECONDS else None
+
+        async with self._locks[store]:
+            while compute_full_at() is not None:
+                if document := await store.get_document(_BUDGET_KEY):
+                    self._known_full_at[store] = document.decode(_Budget).full_at
+                if (full_at := compute_full_at()) is not None and await store.compare_and_swap(
+                    _BUDGET_KEY,
+                    document.revision if document else None,
+                    msgspec.msgpack.encode(_Budget(full_at)),
+                ):
+                    self._known_full_at[store] = full_at
+                    return True
+        return False
