@@ -153,9 +153,12 @@ class SimulatedNode:
         if self.state == "down":
             raise ConnectionError
 
-    async def create_task(self, buyer_id, task_id):
+    async def create_task(self, buyer_id, task_id, *, may_forward=True):
         """Receive, train and store a task, and own it."""
         await self._use_loop(self.cluster.costs.rows_loop_seconds, piece_count=16)
+        if may_forward and (url := await self.owners.find_better_node(buyer_id, task_id)):
+            self.cluster.counts["forwarded_task"] += 1
+            return await self.cluster.nodes[url].create_task(buyer_id, task_id, may_forward=False)
         async with self.preparations.admit_task(buyer_id):
             await self._prepare_task(buyer_id, task_id, has_networks=False)
         self.cluster.task_keys.add((buyer_id, task_id))

@@ -343,8 +343,8 @@ class _Call:
     def _select_unused_node(self) -> Node | None:
         used_nodes = {*self._round_failures, *(x.node for x in self._attempts.values())}
         unused_nodes = [node for node in self._dispatcher.nodes if node not in used_nodes]
-        if self._dispatcher.monitor.overload.is_suspected():
-            # Prefer the nodes to which a connection is still open.
+        if self._dispatcher.monitor.overload.is_suspected() and not self._request.route.is_upload:
+            # Prefer the nodes to which a connection is still open. They forward a valuation.
             min_time = get_loop_time() - IDLE_TIMEOUT_SECONDS
             connected_nodes = [x for x in unused_nodes if x.get_last_response_time() > min_time]
             unused_nodes = connected_nodes or unused_nodes

@@ -347,6 +347,8 @@ def create_task_at_first_node(cluster, api, name):
 
     def is_forwarded():
         request = build_task_request(cluster, f"{name}-{next(attempt_numbers)}")
+        placement = PlacementRequest(request.name, "rows", frozenset(api.api_urls[:1]))
+        api.send_request(api_routes.PLACE_TASK, "buyer", placement)
         task_id = api.send_request(api_routes.CREATE_TASK, "buyer", request).json()["task_id"]
         body = {"task_id": task_id, "seller_ids": SELLER_IDS}
         response = api.send_request(api_routes.CREATE_QUOTE, "buyer", body, node_index=1)
@@ -369,6 +371,26 @@ def test_other_node_forwards_valuations_and_copies_the_prepared_task_for_a_job(c
     with cluster.create_client(OWNER_ID, api_urls=api.api_urls[1:]) as client:
         client.wait_for_job(client.submit_quote_job(body["task_id"], SELLER_IDS))
     assert count_jobs(api, 1, "write_task") == counts["write_task"]
+
+
+def test_busy_node_forwards_an_upload_that_was_not_placed(cluster, api, operator):
+    def is_prepared_by_second_node():
+        name = f"unplaced-{next(attempt_numbers)}"
+        for index in range(40):  # Reservations count as load, until the node refuses them.
+            placement = PlacementRequest(f"{name}-{index}", "rows", frozenset(api.api_urls[:1]))
+            if api.send_request(api_routes.PLACE_TASK, "other buyer", placement).status_code == 429:
+                break
+        count = count_jobs(api, 1, "write_task")
+        request = build_task_request(cluster, name)
+        response = api.send_request(api_routes.CREATE_TASK, api_key, request)
+        return count_jobs(api, 1, "write_task") > count and response.json()
+
+    attempt_numbers, api_key = itertools.count(), operator.admit_party("unplaced", "buyer").api_key
+    task = wait_until(is_prepared_by_second_node, "the first node forwards an upload")
+
+    body = {"task_id": task["task_id"], "seller_ids": SELLER_IDS}
+    response = api.send_request(api_routes.CREATE_QUOTE, api_key, body)
+    assert (response.status_code, response.headers[TASK_NODE_HEADER]) == (200, api.api_urls[1])
 
 
 def test_quote_survives_a_lost_owner_with_the_same_baseline(cluster, api):

@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import itertools
 from collections import Counter
 from functools import wraps
 
@@ -226,7 +227,7 @@ async def test_busy_task_gets_replicas_and_survives_their_loss(cluster):
 @run_in_cluster
 async def test_overload_of_all_nodes_adds_no_replica(cluster):
     for url, node in cluster.nodes.items():
-        await node.create_task(url, "task")
+        await node.create_task(url, "task", may_forward=False)
 
     await asyncio.gather(*(run_load(node, 48, 10, url) for url, node in cluster.nodes.items()))
 
@@ -246,6 +247,22 @@ async def test_new_tasks_go_to_the_idle_nodes(cluster):
 
     assert not {"node-0", "node-1"} & set(urls)
     await asyncio.gather(*jobs)
+
+
+@run_in_cluster
+async def test_unplaced_upload_leaves_only_a_node_that_is_busier_than_another(cluster):
+    async def find_better_node():
+        return await cluster.nodes["node-0"].owners.find_better_node("buyer", "rows")
+
+    def reserve_tasks(urls):
+        for url, index in itertools.product(urls, range(4)):
+            cluster.nodes[url].preparations.reserve_task("other", str(index))
+
+    assert await find_better_node() is None
+    reserve_tasks(["node-0"])
+    assert await find_better_node() in cluster.nodes.keys() - {"node-0"}
+    reserve_tasks(cluster.nodes)
+    assert await find_better_node() is None
 
 
 @run_in_cluster

@@ -7,8 +7,10 @@ entry costs only a second preparation.
 """
 
 import asyncio
+import math
 import random
 from collections.abc import Collection, Sequence
+from operator import itemgetter
 from typing import TypeVar
 
 import msgspec
@@ -31,6 +33,8 @@ _MAX_ENTRY_COUNT = 65_536
 _AFFINITY_SECONDS = 0.2
 # After the first ready candidate has answered, the others have this long.
 _CANDIDATE_TIMEOUT_SECONDS = 0.15
+# An upload that has arrived is sent on only to a node with this much less load.
+_FORWARDING_SECONDS = 1.0
 _MAX_DIRECTORY_ATTEMPT_COUNT = 3
 
 
@@ -122,6 +126,16 @@ class TaskOwners:
         url = await self._call_directory(key, _ASSIGN_OWNER, request)
         return None if url in excluded_urls else nodes.get(url)
 
+    async def find_better_node(self, buyer_id: str, training_key: str) -> str | None:
+        """Return a much less loaded node for an upload that arrived here without a placement."""
+        if self.preparations.has_reservation(buyer_id):
+            return None
+        own_load = await self.peers.probe_node(self.peers.own_url)
+        if own_load is None or own_load.load_seconds < _FORWARDING_SECONDS:
+            return None
+        url, seconds = await self._select_node(f"{buyer_id}/{training_key}", [self.peers.own_url])
+        return url if seconds + _FORWARDING_SECONDS < own_load.load_seconds else None
+
     async def probe_candidates(self, urls: Sequence[str]) -> dict[str, NodeLoad]:
         """Return the loads of those of `urls` that are ready and answer promptly."""
         probes = {url: asyncio.create_task(self.peers.probe_node(url)) for url in urls}
@@ -163,7 +177,9 @@ class TaskOwners:
             )
 
         if (url := find_entry()) is None:
-            url = request.holder_url or await self._select_node(request)
+            buyer_id, task_id = request.key
+            key = f"{buyer_id}/{request.training_key or task_id}"
+            url = request.holder_url or (await self._select_node(key, request.excluded_urls))[0]
             url = find_entry() or url  # A concurrent request may have assigned one.
         if request.training_key is not None:
             with suppress_error(ErrorCode.UNAVAILABLE):  # The client fails over by itself.
@@ -171,20 +187,15 @@ class TaskOwners:
         self._directory[request.key] = url
         return url
 
-    async def _select_node(self, request: _Assignment) -> str:
-        """Return the least loaded of the training set's first node and a few random others."""
-        buyer_id, task_id = request.key
-        ranked_urls = self.peers.rank_nodes(f"{buyer_id}/{request.training_key or task_id}")
-        urls = [url for url in ranked_urls if url not in request.excluded_urls]
-        if len(urls) <= 1:
-            return urls[0] if urls else self.peers.own_url
-        other_urls = random.sample(urls[1:], min(CANDIDATE_COUNT, len(urls)) - 1)
-        loads = await self.probe_candidates([urls[0], *other_urls])
-        return min(
-            loads,
-            key=lambda url: loads[url].load_seconds - _AFFINITY_SECONDS * (url == urls[0]),
-            default=self.peers.own_url,
-        )
+    async def _select_node(self, key: str, excluded_urls: Collection[str]) -> tuple[str, float]:
+        """Return the best of the first node for `key` and a few random others, and its load."""
+        urls = [url for url in self.peers.rank_nodes(key) if url not in excluded_urls]
+        candidate_urls = urls[:1] + random.sample(urls[1:], len(urls[1:CANDIDATE_COUNT]))
+        seconds = {
+            url: load.load_seconds - _AFFINITY_SECONDS * (url == urls[0])
+            for url, load in (await self.probe_candidates(candidate_urls)).items()
+        }
+        return min(seconds.items(), key=itemgetter(1), default=(self.peers.own_url, math.inf))
 
     async def _get_entry(self, key: TaskKey) -> str:
         return self._directory.get(key, "")

@@ -52,6 +52,10 @@ class PreparationQueue:
         """Return the time in which the workers would finish the pending and the reserved tasks."""
         return self._count_tasks() * self._cost_seconds / self._worker_count
 
+    def has_reservation(self, buyer_id: str) -> bool:
+        """Return whether the buyer's next task has already been admitted."""
+        return self._find_reservation(buyer_id) is not None
+
     def reserve_task(self, buyer_id: str, task_id: str) -> None:
         """Admit a task that is about to be uploaded, or raise `RateLimitError`."""
         if (buyer_id, task_id) not in self._reservations:
@@ -83,7 +87,7 @@ class PreparationQueue:
         return next((key for key in self._reservations if key[0] == buyer_id), None)
 
     def _check_admission(self, buyer_id: str) -> None:
-        has_pending_task = buyer_id in self._pending_counts or self._find_reservation(buyer_id)
+        has_pending_task = buyer_id in self._pending_counts or self.has_reservation(buyer_id)
         factor = _DELAY_FACTOR if has_pending_task else _FIRST_TASK_DELAY_FACTOR
         delay_seconds, max_seconds = (
             self.estimate_backlog_seconds(),

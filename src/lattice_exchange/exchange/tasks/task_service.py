@@ -19,6 +19,7 @@ from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.placement.owners import TaskOwners
 from lattice_exchange.exchange.placement.peer_files import PeerFiles
+from lattice_exchange.exchange.placement.peers import PeerMethod
 from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
 from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
@@ -48,13 +49,16 @@ from lattice_exchange.protocol.api_quotes import (
     TaskRequest,
     TaskSpelling,
 )
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.store.base import MarketClock
 
 _MAX_CACHED_BYTES = 4 * 2**30
 # A chunk is stored this much longer than a task, so that the tasks of one day need not extend it.
 _CHUNK_REUSE_SECONDS = 86_400.0
 _DEFAULT_SPELLING = TaskSpelling()
+# A request is forwarded in one message, and its large features as chunks.
+_MAX_FORWARDED_REQUEST_BYTES = 2 * 2**20
+_CREATE_TASK = PeerMethod("create_task", tuple[str, bytes, TaskSpelling], Task, is_bulk=True)
 
 
 @dataclass(frozen=True)
@@ -111,6 +115,7 @@ class TaskService:
         )
         self._preparations: KeyedTasks[CachedTask] = KeyedTasks("prepare_task")
         self._creations: KeyedTasks[Task] = KeyedTasks("create_task")
+        owners.peers.register_method(_CREATE_TASK, self._create_forwarded_task)
 
     async def create_task(
         self, buyer_id: str, request: TaskRequest, spelling: TaskSpelling = _DEFAULT_SPELLING
@@ -123,7 +128,7 @@ class TaskService:
         self._check_feature_bytes(request)
         split = await asyncio.to_thread(SplitRequest.from_request, request)
         creation = self._creations.start_task(
-            (buyer_id, split.request_hash), self._find_or_store_task, buyer_id, split, spelling
+            (buyer_id, split.request_hash), self._place_task, buyer_id, split, spelling
         )
         task = await asyncio.shield(creation)
         if task.get_spelling() == spelling:
@@ -173,6 +178,28 @@ class TaskService:
         """Cancel the unfinished creations and preparations."""
         await asyncio.gather(self._creations.close(), self._preparations.close())
         await asyncio.gather(self._preparer.close(), self.chunks.close())
+
+    async def _place_task(self, buyer_id: str, split: SplitRequest, spelling: TaskSpelling) -> Task:
+        """Create the task on a much less loaded node if there is one, and otherwise here."""
+        can_forward = (
+            not split.is_large and len(split.encoded_request) <= _MAX_FORWARDED_REQUEST_BYTES
+        )
+        if can_forward and (
+            url := await self._owners.find_better_node(buyer_id, split.training_hash)
+        ):
+            upload = await self._loader.load_upload(buyer_id, split)
+            await self.chunks.store_files(buyer_id, upload.chunk_files)
+            with suppress_error(ErrorCode.UNAVAILABLE):
+                request = buyer_id, split.encoded_request, spelling
+                return await self._owners.peers.call_node(url, _CREATE_TASK, request)
+        return await self._find_or_store_task(buyer_id, split, spelling)
+
+    async def _create_forwarded_task(self, forwarded: tuple[str, bytes, TaskSpelling]) -> Task:
+        buyer_id, encoded_request, spelling = forwarded
+        await self._directory.require_majority()
+        request = decode_task_request(encoded_request)
+        split = await asyncio.to_thread(SplitRequest.from_request, request)
+        return await self._find_or_store_task(buyer_id, split, spelling)
 
     async def _find_or_store_task(
         self, buyer_id: str, split: SplitRequest, spelling: TaskSpelling
