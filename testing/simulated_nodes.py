@@ -123,7 +123,7 @@ class SimulatedNode:
         metrics = NodeMetrics()
         self.pool = worker_pool.WorkerPool(worker_count, MAX_QUEUE_SECONDS, metrics)
         self.admission = ValuationAdmission(self, self.pool)
-        self._upload_slots = FairSlots(worker_count)
+        self._upload_slots = FairSlots(worker_count), FairSlots(worker_count)
         self._restorations = KeyedTasks("restore_task")
         self._loop_free_at = 0.0
         self.presence = PresenceView(url, url, url)
@@ -160,7 +160,7 @@ class SimulatedNode:
             self.cluster.counts["forwarded_task"] += 1
             return await self.cluster.nodes[url].create_task(buyer_id, task_id, may_forward=False)
         async with self.preparations.admit_task(buyer_id):
-            await self._prepare_task(buyer_id, task_id, has_networks=False)
+            await self._prepare_task(buyer_id, task_id, is_restoration=False)
         self.cluster.task_keys.add((buyer_id, task_id))
         self.owners.claim_task((buyer_id, task_id))
 
@@ -254,14 +254,16 @@ class SimulatedNode:
         self.cluster.counts["restoration"] += 1
         async with self.preparations.acquire_restoration_slot(key[0]):
             await self._use_loop(self.cluster.costs.rows_loop_seconds, piece_count=16)
-            await self._prepare_task(*key, has_networks=True)
+            await self._prepare_task(*key, is_restoration=True)
 
-    async def _prepare_task(self, buyer_id, task_id, *, has_networks):
+    async def _prepare_task(self, buyer_id, task_id, *, is_restoration):
         async def run_job(seconds):
-            async with self._upload_slots.acquire_slot(buyer_id):
-                await self._run_job(seconds, PREPARATION_WEIGHT)
+            async with self._upload_slots[is_restoration].acquire_slot(buyer_id):
+                await self._run_job(
+                    seconds, VALUATION_WEIGHT if is_restoration else PREPARATION_WEIGHT
+                )
 
-        costs, fit_count = self.cluster.costs, 0 if has_networks else FIT_JOB_COUNT
+        costs, fit_count = self.cluster.costs, 0 if is_restoration else FIT_JOB_COUNT
         await run_job(costs.loading_seconds / 2)
         await asyncio.gather(
             *(run_job(costs.training_seconds / fit_count) for _ in range(fit_count))
@@ -289,6 +291,8 @@ class SimulatedCluster:
         self.task_keys, self.counts, self.calls = set(), Counter(), KeyedTasks("peer_call")
         urls = [f"node-{index}" for index in range(node_count)]
         self.nodes = {url: SimulatedNode(self, url, worker_count) for url in urls}
+        for index, (url, node) in enumerate(self.nodes.items()):
+            node.presence.chunk_holder = url, f"site-{3 * index // node_count}"
         for node in self.nodes.values():
             for url, peer in self.nodes.items():
                 if peer is not node:

@@ -32,12 +32,14 @@ async def publish_networks(cluster, directory, damage=b""):
     return stores
 
 
-async def test_every_node_finds_the_networks_after_the_loss_of_their_node(tmp_path):
-    async with run_cluster(node_count=5, worker_count=1) as cluster:
+@pytest.mark.parametrize("site_index", range(3))
+async def test_every_node_finds_the_networks_after_the_loss_of_a_site(tmp_path, site_index):
+    async with run_cluster(node_count=9, worker_count=1) as cluster:
         stores = await publish_networks(cluster, tmp_path)
-        assert len(list(tmp_path.glob("node-*/networks-*"))) == 2
-        cluster.nodes["node-0"].state = "down"
-        del stores["node-0"]
+        assert len(list(tmp_path.glob("node-*/networks-*"))) <= 2
+        for index in range(3 * site_index, 3 * site_index + 3):
+            cluster.nodes[f"node-{index}"].state = "down"
+            del stores[f"node-{index}"]
 
         for store in stores.values():
             assert load_object(await store.find_file("key")) == CONTENT

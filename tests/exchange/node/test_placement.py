@@ -117,6 +117,16 @@ async def test_recovered_node_is_no_longer_suspected(cluster):
 
 
 @run_in_cluster
+async def test_node_whose_heartbeats_stop_is_suspected_without_any_request(cluster):
+    cluster.nodes["node-0"].state = "paused"
+    cluster.nodes["node-1"].presence.suspected_process_ids = frozenset({"node-0", "node-2"})
+
+    await asyncio.sleep(3)
+
+    assert cluster.nodes["node-1"].peers.suspected_urls == {"node-0"}
+
+
+@run_in_cluster
 async def test_node_that_reaches_no_other_values_the_quote_itself(cluster):
     cluster.nodes["node-1"].blocked_urls = set(cluster.nodes)
 

@@ -164,7 +164,10 @@ class TaskOwners:
         self, key: TaskKey, method: PeerMethod[RequestT, ReplyT], request: RequestT
     ) -> ReplyT:
         """Call the task's first directory node that answers. The last resort is this node."""
-        for url in self.peers.rank_nodes("/".join(key))[:_MAX_DIRECTORY_ATTEMPT_COUNT]:
+        urls = self.peers.rank_nodes("/".join(key))[:_MAX_DIRECTORY_ATTEMPT_COUNT]
+        if self.peers.suspected_urls:  # Nodes fail together, and their timeouts must not add up.
+            urls = list(await self.probe_candidates(urls))
+        for url in urls:
             with suppress_error(ErrorCode.UNAVAILABLE):
                 return await self.peers.call_node(url, method, request)
         return await self.peers.call_node(self.peers.own_url, method, request)

@@ -6,9 +6,11 @@ passes another. Only late calls and suspected nodes cause probes, so idle pairs 
 """
 
 import asyncio
+import itertools
 import math
 import uuid
-from collections.abc import Awaitable, Callable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
@@ -18,7 +20,7 @@ from prometheus_client import CollectorRegistry, Counter
 from lattice_exchange.exchange.background import get_loop_time, start_subtask
 from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
 from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
-from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.presence import Announcements, PresenceView
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.workers.worker_pool import NodeLoad
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
@@ -105,6 +107,14 @@ class Peers:
         urls = self._presence.rank_nodes(key, self._code_version)
         return [url for url in urls if url not in self.suspected_urls]
 
+    def spread_nodes(self, key: str) -> list[str]:
+        """Return `rank_nodes(key)`, with one node of each failure domain before any second one."""
+        nodes: list[Announcements | PresenceView]
+        nodes = [self._presence, *self._presence.peer_announcements.values()]
+        domains = {x.gateway_url: x.chunk_holder[1] for x in nodes if x.chunk_holder}
+        counters = defaultdict[str | None, Iterator[int]](itertools.count)
+        return sorted(self.rank_nodes(key), key=lambda url: next(counters[domains.get(url, url)]))
+
     def list_api_urls(self) -> dict[str, str]:
         """Return the API URL of each live node with this code, and of this one, by gateway URL."""
         announcements = self._presence.peer_announcements.values()
@@ -165,10 +175,16 @@ class Peers:
         return await asyncio.shield(self._probes.start_task(url, self._run_probe, url))
 
     async def probe_suspected_nodes(self) -> None:
-        """Notice the recovery of suspected nodes. Call it every `RECOVERY_INTERVAL_SECONDS`."""
-        if self.suspected_urls:
-            self.suspected_urls &= self.list_api_urls().keys()
-        for url in self.suspected_urls:
+        """Probe the nodes that this one suspects, or whose heartbeats any node has missed.
+
+        Call it every `RECOVERY_INTERVAL_SECONDS`.
+        """
+        peers, silent_ids = self._presence.peer_announcements, self._presence.suspected_process_ids
+        silent_ids = silent_ids.union(*(x.suspected_process_ids for x in peers.values()))
+        silent_urls = {peers[process_id].gateway_url for process_id in silent_ids & peers.keys()}
+        live_urls = self.list_api_urls().keys()
+        self.suspected_urls &= live_urls
+        for url in self.suspected_urls | (silent_urls & live_urls):
             self._probes.start_task(url, self._run_probe, url)
 
     async def close(self) -> None:

@@ -1,4 +1,4 @@
-"""Trained networks by training set, with copies on two other nodes.
+"""Trained networks by training set, with copies on two nodes.
 
 A new owner then prepares a task without training, after a failure or for another validation set.
 This is a cache: on a miss the node trains the networks itself.
@@ -6,7 +6,9 @@ This is a cache: on a miss the node trains the networks itself.
 
 import asyncio
 from collections.abc import MutableMapping
+from contextlib import AsyncExitStack
 
+from lattice_exchange.exchange.background import start_subtask
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.placement.peer_files import PeerFiles
 from lattice_exchange.exchange.placement.peers import PeerMethod, Peers
@@ -22,7 +24,7 @@ _HAS_NETWORKS = PeerMethod("has_networks", str, bool)
 
 
 class NetworkStore:
-    """A key's copies are on the first nodes of its rendezvous order, apart from the trainer."""
+    """A key's copies are on two nodes of different failure domains, by rendezvous hashing."""
 
     def __init__(self, peers: Peers, cache_directory: CacheDirectory) -> None:
         self._peers = peers
@@ -51,20 +53,25 @@ class NetworkStore:
                 return url if await self._peers.call_node(url, _HAS_NETWORKS, key) else None
             return None
 
-        if self._get_file(key) is None:
-            for url in filter(
-                None, await asyncio.gather(*map(find_holder, self._list_holders(key)))
-            ):
-                await self._copy_file((key, url))
-        return self._get_file(key)
+        if (file := self._get_file(key)) is not None:
+            return file
+        async with AsyncExitStack() as stack:
+            subtasks = (start_subtask(find_holder(url)) for url in self._list_holders(key))
+            lookups = [await stack.enter_async_context(subtask) for subtask in subtasks]
+            for lookup in asyncio.as_completed(lookups):
+                if (url := await lookup) is not None:
+                    await self._copy_file((key, url))
+                if (file := self._get_file(key)) is not None:
+                    break
+        return file
 
     async def close(self) -> None:
         """Cancel the unfinished publications."""
         await self._publications.close()
 
     def _list_holders(self, key: str) -> list[str]:
-        urls = self._peers.rank_nodes(key)
-        return [url for url in urls if url != self._peers.own_url][:_COPY_COUNT]
+        urls = self._peers.spread_nodes(key)[:_COPY_COUNT]
+        return [url for url in urls if url != self._peers.own_url]
 
     def _get_file(self, key: str) -> CacheFile | None:
         file = self._files.get(key)

@@ -1,6 +1,7 @@
 """Prepares tasks in the workers. Tasks with the same training rows and model train only once."""
 
 from dataclasses import dataclass
+from functools import partial
 
 from lattice_exchange.exchange.background import gather_or_cancel, start_subtask
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
@@ -25,10 +26,16 @@ class TaskPreparer:
     network_store: NetworkStore
 
     async def prepare_task(
-        self, buyer_id: str, split: SplitRequest, upload: TaskUpload
+        self,
+        buyer_id: str,
+        split: SplitRequest,
+        upload: TaskUpload,
+        *,
+        is_restoration: bool = False,
     ) -> CacheFile:
         """Return the file of the `PreparedTask`. New networks are published in the background."""
-        run_job, is_large = self.workers.run_upload_job, split.is_large
+        run_job = partial(self.workers.run_upload_job, is_restoration=is_restoration)
+        is_large = split.is_large
         allocate_file = self.cache_directory.allocate_file
         rows_file, task_file, networks_file = map(allocate_file, ("rows", "task", "networks"))
         # Without `buyer_id`, a fast upload would reveal that another buyer has the rows.

@@ -305,7 +305,9 @@ class TaskService:
             split = await self._load_request(task)
             async with self._acquire_slot(buyer_id, split, is_new=False):
                 upload = await self._loader.load_upload(buyer_id, split)
-                file = await self._preparer.prepare_task(buyer_id, split, upload)
+                file = await self._preparer.prepare_task(
+                    buyer_id, split, upload, is_restoration=True
+                )
         return self._cache_task(CachedTask(task, file))
 
     def _get_cached_file(self, key: str) -> CacheFile | None:

@@ -44,9 +44,9 @@ ResultT = TypeVar("ResultT")
 
 # With more workers than cores, the node's event loop must not wait for a core.
 _NICE_INCREMENT = 5
-# A valuation then gets three times a preparation's share of a busy core.
-_UPLOAD_NICE_INCREMENT = 10
 _LOW_PRIORITY_NICE_INCREMENT = 19
+# A valuation gets three times a new task's share of a busy core. A quote waits for a restoration.
+_UPLOAD_NICE_INCREMENTS = {"new": 10, "restoration": _NICE_INCREMENT, "large": 19}
 # One exit may be an accident. A second one, of a new worker, is the job's fault.
 _MAX_EXIT_COUNT = 2
 _RESTART_DELAY_SECONDS = 1.0
@@ -105,12 +105,12 @@ class WorkerPool:
         self._low_priority_workers: TemporaryWorkers | None = None
         self._idle_priority_workers: TemporaryWorkers | None = None
         self.idle_priority_slots = FairSlots(worker_count)
-        # Both are indexed by `is_large`.
-        self._upload_slots = (
-            FairSlots(worker_count),
-            FairSlots(min(worker_count, MAX_LARGE_UPLOAD_JOB_COUNT)),
-        )
-        self._upload_workers: list[TemporaryWorkers] = []
+        self._upload_slots = {
+            "new": FairSlots(worker_count),
+            "restoration": FairSlots(worker_count),
+            "large": FairSlots(min(worker_count, MAX_LARGE_UPLOAD_JOB_COUNT)),
+        }
+        self._upload_workers: dict[str, TemporaryWorkers] = {}
         metrics.queued_jobs.set_function(self.count_queued_jobs)
 
     @asynccontextmanager
@@ -132,12 +132,10 @@ class WorkerPool:
                 self._idle_priority_workers = create_workers(
                     self.idle_priority_slots.max_running_count
                 )
-                self._upload_workers = [
-                    create_workers(
-                        self._upload_slots[False].max_running_count, _UPLOAD_NICE_INCREMENT
-                    ),
-                    create_workers(self._upload_slots[True].max_running_count),
-                ]
+                self._upload_workers = {
+                    kind: create_workers(slots.max_running_count, _UPLOAD_NICE_INCREMENTS[kind])
+                    for kind, slots in self._upload_slots.items()
+                }
                 async with self.supervise_workers(start_worker):
                     yield
 
@@ -260,20 +258,23 @@ class WorkerPool:
         function: Callable[[*ArgumentsT], ResultT],
         *arguments: *ArgumentsT,
         is_large: bool = False,
+        is_restoration: bool = False,
     ) -> ResultT:
         """Run a step of a task's preparation in a separate worker, so that no valuation waits.
 
         The kernel shares the cores between both. A job that `is_large` has the lowest priority,
-        and its worker then exits to free its memory. Cancelling the call kills the worker.
+        and its worker then exits to free its memory. One that `is_restoration` waits for no new
+        task. Cancelling the call kills the worker.
         """
         if not self._upload_workers:
             raise LatticeError(ErrorCode.UNAVAILABLE, "the node has not started its workers")
-        workers, key = self._upload_workers[is_large], None if is_large else "upload"
+        kind = "large" if is_large else "restoration" if is_restoration else "new"
+        workers, key = self._upload_workers[kind], None if is_large else "upload"
 
         @asynccontextmanager
         async def acquire_worker() -> AsyncIterator[WorkerProcess]:
             async with (
-                self._upload_slots[is_large].acquire_slot(buyer_id),
+                self._upload_slots[kind].acquire_slot(buyer_id),
                 workers.acquire_worker(buyer_id, key, _UPLOAD_CACHED_ROW_COUNT) as worker,
             ):
                 if is_large:
