@@ -48,6 +48,17 @@ def test_call_leaves_a_silent_site_of_three_nodes(runner, monkeypatch):
     assert max(latencies) < 10
 
 
+def test_call_leaves_a_silent_node_for_one_that_has_just_answered(runner):
+    for index in range(16):
+        market = SimulatedMarket(runner, node_count=6)
+        for node in market.nodes[:2]:
+            node.delay_seconds = math.inf
+
+        market.run(market.measure_call(index))
+
+        assert sum(len(node.attempt_times) for node in market.nodes[:2]) <= 1
+
+
 def test_call_resumes_after_a_short_outage_that_drops_its_connection(runner):
     market = SimulatedMarket(runner)
     market.run_load(1)

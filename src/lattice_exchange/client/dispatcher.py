@@ -91,10 +91,16 @@ class Dispatcher:
         latency = self._get_latency_estimator(request)
         return await _Call(self, request, latency, max_seconds).run()
 
-    def select_node(self, nodes: Sequence[Node], task_id: str | None) -> Node | None:
-        """Return the best of `nodes` for a call about `task_id`, or None without nodes."""
-        affinity_key = task_id or self._default_affinity_key
-        return select_node(nodes, affinity_key, self._task_nodes.get(affinity_key))
+    def select_node(self, nodes: Sequence[Node], request: Request) -> Node | None:
+        """Return the best of `nodes` for `request`, or None without nodes."""
+        affinity_key, min_time = request.task_id or self._default_affinity_key, -math.inf
+        if self.monitor.overload.is_suspected():
+            min_time = get_loop_time() - IDLE_TIMEOUT_SECONDS  # Their connections are still open.
+        elif times := [x.degraded_at for x in self.nodes if x.health is not NodeHealth.HEALTHY]:
+            min_time = max(times) - PROMPT_RESPONSE_SECONDS  # Nodes often fail together.
+        if request.route.is_upload:  # The chunks of a task must agree on their node.
+            min_time = -math.inf
+        return select_node(nodes, affinity_key, self._task_nodes.get(affinity_key), min_time)
 
     def list_placement_urls(self) -> frozenset[str]:
         """Return the healthy nodes' URLs, or none unless the exchange has a choice among them."""
@@ -159,7 +165,7 @@ class _Call:
     ) -> None:
         self._dispatcher = dispatcher
         self._request = request
-        first_node = dispatcher.select_node(dispatcher.nodes, request.task_id)
+        first_node = dispatcher.select_node(dispatcher.nodes, request)
         self._limiter = (first_node or dispatcher.nodes[0]).quote_limiter
         self._latency = latency
         self._called_at = get_loop_time()
@@ -343,12 +349,7 @@ class _Call:
     def _select_unused_node(self) -> Node | None:
         used_nodes = {*self._round_failures, *(x.node for x in self._attempts.values())}
         unused_nodes = [node for node in self._dispatcher.nodes if node not in used_nodes]
-        if self._dispatcher.monitor.overload.is_suspected() and not self._request.route.is_upload:
-            # Prefer the nodes to which a connection is still open. They forward a valuation.
-            min_time = get_loop_time() - IDLE_TIMEOUT_SECONDS
-            connected_nodes = [x for x in unused_nodes if x.get_last_response_time() > min_time]
-            unused_nodes = connected_nodes or unused_nodes
-        return self._dispatcher.select_node(unused_nodes, self._request.task_id)
+        return self._dispatcher.select_node(unused_nodes, self._request)
 
     def _start_attempt(self, node: Node, *, reuse_connection: bool = True) -> None:
         def release_node(_finished_task: object) -> None:

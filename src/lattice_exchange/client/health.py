@@ -196,7 +196,8 @@ class HealthMonitor:
                 self._discard_all_connections()
             elif not await request:
                 return None
-            return get_loop_time() - started_at
+            node.probed_at = get_loop_time()
+            return node.probed_at - started_at
         finally:
             request.cancel()
 

@@ -31,6 +31,7 @@ class Node:
         quote_limiter: Limits the quotes that start at this node.
         refused_at: When the node last answered with HTTP 429.
         succeeded_at: When the node last completed a call.
+        probed_at: When it last passed a probe.
         degraded_at: When the node last stopped being healthy.
         degradation_count: How often that has happened since its last successful call.
         next_check_at: The earliest start of its next health check.
@@ -42,6 +43,7 @@ class Node:
     quote_limiter: QuoteLimiter = field(default_factory=QuoteLimiter)
     refused_at: float = -math.inf
     succeeded_at: float = -math.inf
+    probed_at: float = -math.inf
     degraded_at: float = -math.inf
     connections_discarded_at: float = -math.inf
     degradation_count: int = 0
@@ -52,13 +54,19 @@ class Node:
         return max(self.succeeded_at, self.refused_at)
 
 
-def select_node(nodes: Iterable[Node], affinity_key: str, task_node: Node | None) -> Node | None:
-    """Return one of the healthiest `nodes`: `task_node`, or else by rendezvous hashing."""
-    return min(
-        nodes,
-        key=lambda x: (x.health, x is not task_node, _hash_pair(x.api_url, affinity_key)),
-        default=None,
-    )
+def select_node(
+    nodes: Iterable[Node], affinity_key: str, task_node: Node | None, min_response_time: float
+) -> Node | None:
+    """Return one of the healthiest `nodes`: `task_node`, or else by rendezvous hashing.
+
+    Nodes that have answered since `min_response_time` precede the other ones.
+    """
+
+    def compute_rank(node: Node) -> tuple[NodeHealth, bool, bool, bytes]:
+        is_silent = max(node.get_last_response_time(), node.probed_at) < min_response_time
+        return node.health, node is not task_node, is_silent, _hash_pair(node.api_url, affinity_key)
+
+    return min(nodes, key=compute_rank, default=None)
 
 
 @lru_cache(maxsize=16_384)

@@ -31,6 +31,8 @@ ReplyT = TypeVar("ReplyT")
 RECOVERY_INTERVAL_SECONDS = 1.0
 # A call is late if its node has sent no reply for this long.
 _SILENCE_SECONDS = 0.25
+# Under overload all calls are late, so a node that has passed a probe gets no other for this long.
+_PROBE_INTERVAL_SECONDS = 1.0
 # A probe fails if it takes at least this much longer than this node's own check of the store.
 _PROBE_TOLERANCE_SECONDS = 0.5
 _PROBE_TIMEOUT_SECONDS = 5.0
@@ -95,6 +97,7 @@ class Peers:
         self._check_store = check_store
         self._report_load = report_load
         self._replied_at: dict[str, float] = {}
+        self._next_probe_times: dict[str, float] = {}
         self._local_handlers: dict[str, Callable[..., Awaitable[object]]] = {}
         self._served_calls: dict[bytes, asyncio.Task[object] | None] = {}
         self._probes: KeyedTasks[NodeLoad | None] = KeyedTasks("probe_node")
@@ -219,8 +222,10 @@ class Peers:
         """Return once the node is suspected."""
         while True:
             await asyncio.sleep(_SILENCE_SECONDS)
-            if get_loop_time() - self._replied_at.get(url, -math.inf) >= _SILENCE_SECONDS:
-                await self.probe_node(url)
+            late_at = self._replied_at.get(url, -math.inf) + _SILENCE_SECONDS
+            is_due = get_loop_time() >= max(late_at, self._next_probe_times.get(url, -math.inf))
+            if is_due and await self.probe_node(url):
+                self._next_probe_times[url] = get_loop_time() + _PROBE_INTERVAL_SECONDS
             if url in self.suspected_urls:
                 return
 
