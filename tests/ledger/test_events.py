@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -11,7 +12,7 @@ from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.settlement.event_feed import EventFeed
-from lattice_exchange.ledger import keys
+from lattice_exchange.ledger import journal_tail, keys
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api import Identity
@@ -34,6 +35,13 @@ pytestmark = pytest.mark.anyio
 
 BUYER, SELLER = Identity("buyer", "b"), Identity("seller", "x")
 OPERATOR = Identity("operator", "operator")
+
+
+@pytest.fixture(params=[0, 4, journal_tail.MAX_ENTRY_COUNT])
+def tail_length(request):
+    """A reader further behind than this uses the indexes."""
+    with patch.object(journal_tail, "MAX_ENTRY_COUNT", request.param):
+        yield request.param
 
 
 def create_feed(store):
@@ -74,7 +82,7 @@ async def write_history(store, ledger):
     await reports.review_failure(store, "aud_1", AuditReview("uphold", "asked by buyer b"))
 
 
-async def test_each_party_gets_only_its_own_events_in_order(store, ledger):
+async def test_each_party_gets_only_its_own_events_in_order(store, ledger, tail_length):
     await write_history(store, ledger)
 
     buyer_events, seller_events, operator_events = [
@@ -109,7 +117,7 @@ async def test_each_party_gets_only_its_own_events_in_order(store, ledger):
     assert [event.kind for event in operator_events[-2:]] == ["audit.failed", "audit.reviewed"]
 
 
-async def test_every_cursor_continues_after_its_event(store, other_store, ledger):
+async def test_every_cursor_continues_after_its_event(store, other_store, ledger, tail_length):
     await write_history(store, ledger)
     # These share one transaction, and so one row of each log.
     await asyncio.gather(*(ledger.publish_commitment(f"z{index}", "z") for index in range(4)))
@@ -123,7 +131,7 @@ async def test_every_cursor_continues_after_its_event(store, other_store, ledger
 
 
 async def test_reader_misses_nothing_of_concurrent_writers(
-    store, other_store, ledger, other_ledger
+    store, other_store, ledger, other_ledger, tail_length
 ):
     async def write_events(name, writer_store, writer_ledger):
         for index in range(8):
@@ -145,6 +153,36 @@ async def test_reader_misses_nothing_of_concurrent_writers(
         assert [item for item in names if item.removeprefix("aud_")[0] == name] == expected
 
 
+async def test_followers_share_one_read_of_each_entry_and_scan_nothing(store, ledger):
+    feed, (_, cursor) = create_feed(store), await read_events(store, BUYER)
+    await ledger.publish_commitment("x", "x2")
+
+    with (
+        patch.object(store, "scan_documents", side_effect=AssertionError),
+        patch.object(store, "get_many", wraps=store.get_many) as get_many,
+    ):
+        pages = [await feed.list_events(Identity("buyer", name), cursor, 10) for name in "abcd"]
+
+    assert [[event.kind for event in page.items] for page in pages] == [["listing.replaced"]] * 4
+    read_keys = [key for call in get_many.call_args_list for key in call.args[0]]
+    assert sum(key.startswith(keys.JOURNAL_PREFIX) for key in read_keys) == 1
+
+
+async def test_cached_entries_of_another_history_are_discarded(store, ledger, spare_store):
+    feed = create_feed(store)
+    await feed.list_events(BUYER, None, 10)
+    for key in ("a", "b", "c", "d"):
+        await Ledger(spare_store).record_deposit("buyer:b", 1, idempotency_key=key)
+
+    with (
+        patch.object(store, "get_many", spare_store.get_many),
+        patch.object(store, "scan_documents", spare_store.scan_documents),
+    ):
+        page = await feed.list_events(BUYER, None, 10)
+
+    assert [event.reference for event in page.items] == ["a", "b", "c", "d"]
+
+
 async def test_refused_write_adds_no_audit_event(store, ledger):
     assert await record_audit(store, "aud_1", expected_revision="other") is None
 
@@ -163,7 +201,7 @@ async def test_listing_writes_no_row_for_a_buyer(store, ledger):
 
 
 async def test_restore_keeps_cursors_and_refuses_those_of_lost_entries(
-    store, ledger, spare_store, tmp_path
+    store, ledger, spare_store, tmp_path, tail_length
 ):
     await write_history(store, ledger)
     await write_backup(store, tmp_path / "backup")

@@ -339,6 +339,17 @@ def test_command_resumes_from_its_cursor_file(cluster, operator, tmp_path):
             process.terminate()
 
 
+def test_command_keeps_the_latest_cursor_between_runs(cluster, operator, tmp_path):
+    buyer_id = admit_new_buyer(cluster)
+    arguments = ["events", "--cursor", "latest", "--cursor-file", tmp_path / "cursor.txt"]
+    api_key = cluster.state.buyer_api_keys[buyer_id]
+    assert call_command(cluster, api_key, *arguments).stdout == ""
+
+    operator.record_deposit(buyer_id, 5, idempotency_key="between-runs")
+
+    assert "reference=between-runs" in call_command(cluster, api_key, *arguments).stdout
+
+
 def test_guide_creates_and_revokes_a_key(cluster, tmp_path):
     environment = build_buyer_environment(cluster, admit_new_buyer(cluster))
 

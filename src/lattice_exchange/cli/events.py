@@ -15,7 +15,7 @@ from lattice_exchange.cli.connection import (
 )
 from lattice_exchange.cli.output import format_value
 from lattice_exchange.client.base import BaseClient
-from lattice_exchange.protocol.api_events import Event
+from lattice_exchange.protocol.api_events import LATEST_CURSOR, Event
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formatting import format_time
 
@@ -42,10 +42,18 @@ def print_events(
     store_connection_options(context, api_urls, api_key, ca_file)
     if cursor_file is not None and cursor_file.exists():
         cursor = cursor_file.read_text(errors="replace").strip() or cursor
-    for event in connect_client(context, BaseClient).iterate_events(cursor, follow=follow):
+    client = connect_client(context, BaseClient)
+    if cursor == LATEST_CURSOR:  # The next run must start here, even if this one prints nothing.
+        cursor = client.get_latest_event_cursor()
+        _save_cursor(cursor_file, cursor)
+    for event in client.iterate_events(cursor, follow=follow):
         print(msgspec.json.encode(event).decode() if as_json else _format_event(event), flush=True)
-        if cursor_file is not None:
-            write_private_file(cursor_file.resolve(), f"{event.cursor}\n".encode())
+        _save_cursor(cursor_file, event.cursor)
+
+
+def _save_cursor(cursor_file: Path | None, cursor: str) -> None:
+    if cursor_file is not None:
+        write_private_file(cursor_file.resolve(), f"{cursor}\n".encode())
 
 
 def _format_event(event: Event) -> str:

@@ -15,7 +15,7 @@ from lattice_exchange.datasets.probes import ProbeSet
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Health, Identity, KeyScope, SchemaInfo
 from lattice_exchange.protocol.api_access import ApiKey, ApiKeyRequest, CreatedApiKey
-from lattice_exchange.protocol.api_events import Event
+from lattice_exchange.protocol.api_events import LATEST_CURSOR, Event
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
@@ -122,6 +122,11 @@ class BaseClient:
             follow: Wait for new events without end, also through an outage of the market.
         """
         return iterate_events(self._transport, cursor, follow=follow)
+
+    def get_latest_event_cursor(self) -> str:
+        """Return the cursor of the present, which can be saved before any event has followed it."""
+        query = {"cursor": LATEST_CURSOR}
+        return self._transport.call_route(api_routes.LIST_EVENTS, query=query).next_cursor
 
     def get_schema(self) -> SchemaInfo:
         """Return the encoder, feature width and class names that datasets must have."""

@@ -55,6 +55,7 @@ from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
+from lattice_exchange.exchange.settlement.event_feed import EventFeed
 from lattice_exchange.exchange.settlement.issued_documents import IssuedDocuments
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
 from lattice_exchange.exchange.settlement.payments import PaymentService
@@ -457,6 +458,7 @@ class ExchangeNode:
             valuation_jobs=self.valuation_jobs,
             payments=self.payments,
             suspensions=self.suspensions,
+            event_feed=EventFeed(self.store, self.ledger, self.archive),
             delivery_reader=self.delivery_reader,
             seller_statuses=self.seller_statuses,
         )

@@ -11,6 +11,7 @@ from lattice_exchange.ledger.types import (
     Account,
     BuyerActivity,
     BuyerCredit,
+    HashedEntry,
     JournalEntry,
     LedgerHead,
     Listing,
@@ -122,7 +123,7 @@ class LedgerReader:
         prefix = keys.build_statement_prefix(account_id)
         return await self._read_log(prefix, list[tuple[int, StatementLine]], cursor, limit)
 
-    async def get_entries(self, sequences: Sequence[int]) -> list[tuple[JournalEntry, str]]:
+    async def get_entries(self, sequences: Sequence[int]) -> list[HashedEntry]:
         """Return the journal entry of each of `sequences` with its hash, or raise `unavailable`."""
         entry_keys = [keys.build_sequence_key(keys.JOURNAL_PREFIX, x) for x in sequences]
         documents = await (await self._get_checked_store()).get_many(entry_keys)
@@ -130,7 +131,9 @@ class LedgerReader:
             if key not in documents:
                 raise StoreError(ErrorCode.UNAVAILABLE, describe_lost_entry(sequence))
         rows = [documents[key] for key in entry_keys]
-        return [(row.decode(JournalEntry), hash_journal_entry(row.value)) for row in rows]
+        return [
+            HashedEntry(row.decode(JournalEntry), hash_journal_entry(row.value)) for row in rows
+        ]
 
     async def list_log_sequences(self, prefix: str, after_sequence: int, limit: int) -> list[int]:
         """Return the first `limit` journal sequences above `after_sequence` in a log."""

@@ -3,7 +3,7 @@
 import hashlib
 from collections.abc import Mapping
 from enum import StrEnum
-from typing import ClassVar, Generic, TypeVar
+from typing import ClassVar, Generic, NamedTuple, TypeVar
 
 import msgspec
 
@@ -288,6 +288,13 @@ class JournalEntry(msgspec.Struct, frozen=True, kw_only=True):
     def reopens_payment(self) -> bool:
         """Whether it holds a voided payment again, which an imported receipt proves settled."""
         return self.kind is EntryKind.HOLD and IMPORT_DETAIL in self.details
+
+
+class HashedEntry(NamedTuple):
+    """A journal entry, and the hash of its stored bytes."""
+
+    entry: JournalEntry
+    entry_hash: str
 
 
 class StatementLine(msgspec.Struct, frozen=True, array_like=True):

@@ -1,6 +1,7 @@
 """The rules for named keys and approvals, with two nodes' directories on one store."""
 
 import asyncio
+from contextlib import AsyncExitStack
 from unittest.mock import patch
 
 import pytest
@@ -8,12 +9,13 @@ import pytest
 from lattice_exchange.exchange.parties import key_commands
 from lattice_exchange.exchange.parties.api_keys import generate_secret, hash_secret
 from lattice_exchange.exchange.parties.approvals import APPROVAL_LIFETIME_SECONDS, OPERATOR_IDENTITY
-from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.directory import LOG_PREFIX, Directory
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_access import ApiKeyRequest
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.archives import describe_broken_references, restore_backup, write_backup
 from testing.stores import anyio_backend
 
 __all__ = ["anyio_backend"]
@@ -190,3 +192,54 @@ async def test_request_is_stored_once_and_expires(directory, other_directory, st
     ):
         directory.approvals.build_decision(approval.approval_id, "approved", alice)
     assert (await set_threshold(directory, 99)).approval_threshold_cents == 99
+
+
+async def test_replaced_primary_key_creates_no_key_under_its_successor(directory, other_directory):
+    stolen_secret = (await directory.admit_party(AdmissionRequest("b", "buyer"))).api_key
+    thief = await other_directory.authenticate_key(stolen_secret)
+    await directory.admit_party(AdmissionRequest("b", "buyer"))
+
+    call = key_commands.create_key(
+        other_directory, thief, ApiKeyRequest("thief", ["pay"]), "secret", None, stolen_secret
+    )
+
+    assert (await get_refusal(call)).startswith("unauthenticated")
+
+
+async def test_approval_of_a_threshold_applies_once(directory):
+    alice, _ = await create_key(directory, OPERATOR_IDENTITY, "alice", "approve")
+    await set_threshold(directory, 100)
+    for cents in (200, 300):
+        await get_refusal(set_threshold(directory, cents))
+    for approval in directory.approvals.list_approvals():
+        decided = directory.approvals.build_decision(approval.approval_id, "approved", alice)
+        entry = directory.build_approval_entry("approve_request", decided, "alice")
+        await directory.append_entry(lambda entry=entry: entry)
+
+    for cents in (300, 200, 100):
+        await set_threshold(directory, cents)
+
+    for cents in (200, 300):
+        assert (await get_refusal(set_threshold(directory, cents))).startswith("approval_required")
+
+
+async def test_backup_keeps_keys_and_verification_finds_a_lost_revocation(
+    directory, store, tmp_path
+):
+    _, kept_secret = await create_key(directory, BUYER, "kept", "read")
+    _, revoked_secret = await create_key(directory, BUYER, "revoked", "read")
+    await key_commands.revoke_key(directory, BUYER, "revoked")
+    await write_backup(store, tmp_path / "backup")
+    restored_store = await SqliteStore.open(tmp_path / "restored.sqlite3")
+
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(restored_store.close)
+        await restore_backup(restored_store, tmp_path / "backup")
+        restored = Directory(restored_store, "")
+        assert (await restored.authenticate_key(kept_secret)).key_name == "kept"
+        assert "revoked" in await get_refusal(restored.authenticate_key(revoked_secret))
+
+    assert await describe_broken_references(store) == []
+    await store.delete_document(await store.find_last_key(LOG_PREFIX))
+    (problem,) = await describe_broken_references(store)
+    assert "revoke_api_key" in problem

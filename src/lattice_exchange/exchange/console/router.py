@@ -66,7 +66,9 @@ async def open_page(request: AnyRequest, call: ApiCall) -> PageContext:
     token = request.cookies.get(SESSION_COOKIE_NAME, "")
     api_key = await sessions.get_api_key(call.services.store, token)
     identity = await call.services.directory.authenticate_key(api_key)
-    page = request.state.page = PageContext(request, ApiCall(call.services, identity), token)
+    page = request.state.page = PageContext(
+        request, ApiCall(call.services, identity, api_key=api_key), token
+    )
     request.scope["user"] = identity
     request.route_handler.opt["access"].require_identity(identity)
     if request.method == "POST":

@@ -36,7 +36,7 @@ async def create_api_key(
     request_hash = hash_request(request_id, call.identity, data)
     secret = call.derive_secret("lxk", request_id, request_hash)
     return await key_commands.create_key(
-        call.services.directory, call.identity, data, secret, request_hash
+        call.services.directory, call.identity, data, secret, request_hash, call.api_key
     )
 
 

@@ -74,7 +74,8 @@ def create_app(
     """Return the ASGI application of one node. `extra_handlers` are served beside the API."""
 
     def provide_call(request: Request[Any, Any, Any]) -> ApiCall:
-        call = ApiCall(services, cast(Identity | None, request.scope.get("user")))
+        identity = cast(Identity | None, request.scope.get("user"))
+        call = ApiCall(services, identity, api_key=request.scope["state"].get("api_key"))
         request.scope["state"][RESPONSE_HEADERS_KEY] = call.response_headers
         return call
 

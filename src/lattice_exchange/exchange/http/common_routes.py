@@ -15,7 +15,6 @@ from lattice_exchange.exchange.parties.accounts import (
     describe_account,
     describe_line,
 )
-from lattice_exchange.exchange.settlement.event_feed import EventFeed
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import (
@@ -105,8 +104,7 @@ async def list_statement(
 @implement_route(api_routes.LIST_EVENTS)
 async def list_events(call: ApiCall, cursor: Cursor = None, limit: PageSize = 100) -> EventPage:
     """List the caller's events that follow `cursor`, oldest first. `latest` skips the past."""
-    feed = EventFeed(call.services.store, call.services.ledger, call.services.archive)
-    return await feed.list_events(call.identity, cursor, limit)
+    return await call.services.event_feed.list_events(call.identity, cursor, limit)
 
 
 def _describe_listing(

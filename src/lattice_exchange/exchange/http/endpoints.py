@@ -41,8 +41,10 @@ class ApiCall:
         services: ApiServices,
         identity: Identity | None,
         response_headers: dict[str, str] | None = None,
+        api_key: str | None = None,
     ) -> None:
         self.services = services
+        self.api_key = api_key
         self.response_headers = {} if response_headers is None else response_headers
         self._identity = identity
 

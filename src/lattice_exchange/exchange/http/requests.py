@@ -117,7 +117,7 @@ async def authorize_request(
                 await record_refusal(refusal)
             raise
 
-    connection.state.authorize_caller = authorize_caller
+    connection.state.api_key, connection.state.authorize_caller = api_key, authorize_caller
     connection.scope["user"] = await authorize_caller()
 
 

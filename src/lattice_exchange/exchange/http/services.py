@@ -19,6 +19,7 @@ from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
 from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
+from lattice_exchange.exchange.settlement.event_feed import EventFeed
 from lattice_exchange.exchange.settlement.issued_documents import IssuedDocuments
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
@@ -62,4 +63,5 @@ class ApiServices:
     payments: PaymentService
     suspensions: SuspensionService
     delivery_reader: DeliveryReader
+    event_feed: EventFeed
     seller_statuses: SellerStatusReader

@@ -323,9 +323,12 @@ class Directory:
                 return entry
             if self.settings.approval_threshold_cents is None:
                 self.approvals.require_second_approver()
-            elif threshold_cents > self.settings.approval_threshold_cents:
-                return self.gate_entry(entry, "update_settings", update)
-            return entry
+                return entry
+            # An approval is used up even if it is no longer needed, or it could undo a lowering.
+            approval = self.approvals.plan_approval("update_settings", update, key_name or "")
+            is_raised = threshold_cents > self.settings.approval_threshold_cents
+            is_gated = is_raised or approval.status == "approved"
+            return self.gate_entry(entry, "update_settings", update) if is_gated else entry
 
         entry = await self.append_entry(build_entry, version, request_hash)
         return entry.settings or self.settings

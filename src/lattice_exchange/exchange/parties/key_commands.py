@@ -13,11 +13,18 @@ async def create_key(
     request: ApiKeyRequest,
     secret: str,
     request_hash: str | None = None,
+    creator_secret: str | None = None,
 ) -> CreatedApiKey:
-    """Create a key whose secret is `secret`, unless `request` has the hash of another."""
+    """Create a key whose secret is `secret`, unless `request` has the hash of another.
+
+    `creator_secret` is checked again in the log's order. Otherwise a stolen primary key that is
+    being replaced could still create a key under its successor.
+    """
     key_hash = request.key_hash or hash_secret(secret)
 
     def build_entry() -> LogEntry:
+        if creator_secret and directory.find_identity(hash_secret(creator_secret)) is None:
+            raise LatticeError(ErrorCode.UNAUTHENTICATED, "the API key has just been revoked")
         record = directory.keys.build_record(creator, request, key_hash)
         if directory.is_key_hash_used(key_hash):
             raise LatticeError(ErrorCode.INVALID_REQUEST, "key_hash belongs to another key")

@@ -7,17 +7,18 @@ only grow, so it is valid at every node and after any failover.
 import asyncio
 import heapq
 import re
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.audits import audit_log
 from lattice_exchange.exchange.audits.audit_log import AuditLogItem
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.journal_tail import JournalTail
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import (
     GENESIS_HASH,
     EntryKind,
+    HashedEntry,
     JournalEntry,
     LedgerHead,
     build_buyer_account_id,
@@ -52,99 +53,108 @@ class _Cursor(NamedTuple):
         return f"{self.journal_sequence}-{self.journal_hash[:_HASH_LENGTH]}-{self.audit_number}"
 
 
-@dataclass(frozen=True)
 class EventFeed:
     """Reads the events of any caller."""
 
-    store: Store
-    ledger: Ledger
-    archive: ArchiveMonitor
+    def __init__(self, store: Store, ledger: Ledger, archive: ArchiveMonitor) -> None:
+        self._store = store
+        self._ledger = ledger
+        self._archive = archive
+        self._tail = JournalTail(ledger)
 
     async def list_events(self, caller: Identity, cursor_text: str | None, limit: int) -> EventPage:
         """Return at most `limit` of the caller's events that follow the cursor."""
         # It is read first, so the later reads have everything that precedes it.
-        head = await self.ledger.get_head()
+        head = await self._ledger.get_head()
         log_name = audit_log.OPERATOR_LOG_NAME if caller.role == "operator" else caller.party_id
         last_audit_number = 0
         if caller.role != "buyer":
-            last_audit_number = (await audit_log.get_log_end(self.store, log_name)).number
+            last_audit_number = (await audit_log.get_log_end(self._store, log_name)).number
         end = _Cursor(head.journal_sequence, head.journal_hash, last_audit_number)
-        if cursor_text in (LATEST_CURSOR, str(end)):
-            return EventPage([], str(end), has_more=False)
-        cursor = await self._parse_cursor(cursor_text, end)
-        sequences = await self._list_sequences(caller, cursor.journal_sequence, head, limit + 1)
+        cursor = end if cursor_text == LATEST_CURSOR else _parse_cursor(cursor_text)
+        if cursor.journal_sequence > end.journal_sequence or cursor.audit_number > end.audit_number:
+            raise _build_history_error()
+        entries = await self._list_entries(caller, cursor, head, limit + 1)
         audits = []
         if cursor.audit_number < last_audit_number:
             audits = await audit_log.list_log_items(
-                self.store, log_name, cursor.audit_number, limit + 1
+                self._store, log_name, cursor.audit_number, limit + 1
             )
         # An audit follows the entry that it names. One beyond the head waits for the next page.
         audits = [item for item in audits if item.journal_sequence <= head.journal_sequence]
-        merged = list(
-            heapq.merge(
-                [(sequence, None) for sequence in sequences],
-                [(item.journal_sequence, item) for item in audits],
-                key=lambda pair: pair[0],
-            )
-        )
-        events, cursor = await self._describe_items(caller, merged[:limit], cursor)
-        if has_more := len(merged) > limit:
-            return EventPage(events, str(cursor), has_more)
-        return EventPage(events, str(end._replace(audit_number=cursor.audit_number)), has_more)
+        items: list[HashedEntry | AuditLogItem] = sorted([*entries, *audits], key=_get_sequence)
+        if entries:  # As with a receipt, the archive first gets a payment that is reported.
+            await self._archive.wait_for_entry(entries[-1].entry.sequence)
+        events, cursor = _describe_items(items[:limit], caller, cursor)
+        has_more = len(items) > limit
+        next_cursor = cursor if has_more else end._replace(audit_number=cursor.audit_number)
+        return EventPage(events, str(next_cursor), has_more)
 
-    async def _parse_cursor(self, text: str | None, end: _Cursor) -> _Cursor:
-        if text is None:
-            return _Cursor()
-        if (match := _CURSOR_PATTERN.fullmatch(text)) is None:
-            message = f"cursor must be the cursor of an event or a page, or {LATEST_CURSOR!r}"
-            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
-        cursor = _Cursor(int(match[1]), match[2], int(match[3]))
-        entry_hash = GENESIS_HASH if cursor.journal_sequence == 0 else ""
-        if 0 < cursor.journal_sequence <= end.journal_sequence:
-            ((_, entry_hash),) = await self.ledger.get_entries([cursor.journal_sequence])
-        if not entry_hash.startswith(cursor.journal_hash) or cursor.audit_number > end.audit_number:
-            raise LatticeError(
-                ErrorCode.VERSION_CONFLICT,
-                "cursor is not in this party's history, as after a restore; use an earlier one",
-            )
-        return cursor
-
-    async def _list_sequences(
-        self, caller: Identity, after_sequence: int, head: LedgerHead, limit: int
-    ) -> list[int]:
+    async def _list_entries(
+        self, caller: Identity, cursor: _Cursor, head: LedgerHead, limit: int
+    ) -> list[HashedEntry]:
+        """Return the caller's entries between `cursor` and `head`, or refuse an unknown cursor."""
+        after_sequence, prefixes = cursor.journal_sequence, _list_log_prefixes(caller)
         sequences = range(after_sequence + 1, head.journal_sequence + 1)
-        if caller.role == "operator" or not sequences:
-            return list(sequences[:limit])
-        account_id = _build_account_id(caller)
-        prefixes = [
-            keys.build_statement_prefix(account_id),
-            keys.build_event_index_prefix(account_id),
-        ]
-        if caller.role == "buyer" and head.catalogue_version > after_sequence:
-            prefixes.append(keys.LISTING_INDEX_PREFIX)
-        logs = await asyncio.gather(
-            *(self.ledger.list_log_sequences(prefix, after_sequence, limit) for prefix in prefixes)
-        )
-        return [sequence for sequence in heapq.merge(*logs) if sequence in sequences][:limit]
+        if (tail := await self._tail.read_entries(after_sequence, head)) is not None:
+            cursor_hash = tail[0].item.entry.previous_hash if tail else head.journal_hash
+            entries = [item for item, logs in tail if not (prefixes and logs.isdisjoint(prefixes))][
+                :limit
+            ]
+        else:
+            indexes = await asyncio.gather(
+                *(self._ledger.list_log_sequences(x, after_sequence, limit) for x in prefixes)
+            )
+            selected = (
+                [x for x in heapq.merge(*indexes) if x in sequences] if prefixes else sequences
+            )
+            first, *entries = await self._ledger.get_entries([sequences[0], *selected[:limit]])
+            cursor_hash = first.entry.previous_hash
+        if not cursor_hash.startswith(cursor.journal_hash):
+            raise _build_history_error()
+        return entries
 
-    async def _describe_items(
-        self, caller: Identity, items: list[tuple[int, AuditLogItem | None]], cursor: _Cursor
-    ) -> tuple[list[Event], _Cursor]:
-        sequences = [sequence for sequence, audit in items if audit is None]
-        entries = iter(await self.ledger.get_entries(sequences))
-        if sequences:  # As with a receipt, the archive first gets a payment that is reported.
-            await self.archive.wait_for_entry(sequences[-1])
-        events = []
-        for sequence, audit in items:
-            if audit is not None:
-                cursor = cursor._replace(audit_number=audit.number)
-                events.append(_describe_audit(audit, str(cursor)))
-                continue
-            entry, entry_hash = next(entries)
-            cursor = cursor._replace(journal_sequence=sequence, journal_hash=entry_hash)
-            if entry.kind in _EVENT_KINDS:
-                events.append(_describe_entry(entry, caller, str(cursor)))
-        return events, cursor
+
+def _parse_cursor(text: str | None) -> _Cursor:
+    if text is None:
+        return _Cursor()
+    if (match := _CURSOR_PATTERN.fullmatch(text)) is None:
+        message = f"cursor must be the cursor of an event or a page, or {LATEST_CURSOR!r}"
+        raise LatticeError(ErrorCode.INVALID_REQUEST, message)
+    return _Cursor(int(match[1]), match[2], int(match[3]))
+
+
+def _build_history_error() -> LatticeError:
+    message = "cursor is not in this party's history, as after a restore; use an earlier one"
+    return LatticeError(ErrorCode.VERSION_CONFLICT, message)
+
+
+def _list_log_prefixes(caller: Identity) -> list[str]:
+    """Return the logs that list a party's entries. The operator needs none, as it gets all."""
+    if caller.role == "operator":
+        return []
+    account_id = _build_account_id(caller)
+    prefixes = [keys.build_statement_prefix(account_id), keys.build_event_index_prefix(account_id)]
+    return [*prefixes, keys.LISTING_INDEX_PREFIX] if caller.role == "buyer" else prefixes
+
+
+def _get_sequence(item: HashedEntry | AuditLogItem) -> int:
+    return item.journal_sequence if isinstance(item, AuditLogItem) else item.entry.sequence
+
+
+def _describe_items(
+    items: list[HashedEntry | AuditLogItem], caller: Identity, cursor: _Cursor
+) -> tuple[list[Event], _Cursor]:
+    events = []
+    for item in items:
+        if isinstance(item, AuditLogItem):
+            cursor = cursor._replace(audit_number=item.number)
+            events.append(_describe_audit(item, str(cursor)))
+            continue
+        cursor = _Cursor(item.entry.sequence, item.entry_hash, cursor.audit_number)
+        if item.entry.kind in _EVENT_KINDS:
+            events.append(_describe_entry(item.entry, caller, str(cursor)))
+    return events, cursor
 
 
 def _describe_entry(entry: JournalEntry, caller: Identity, cursor: str) -> Event:
