@@ -64,3 +64,4 @@ conda-forge's Prometheus has no `promtool`, so the tests unpack Debian's (2.42).
 
 The budget for uploads and the share of connections were keyed by the caller's identity, which would have given each key its own. They use its owner.
 A refused payment is stored for a suspended buyer; a key without `pay` could have used that to block an idempotency key.
+Sixteen threads of one SDK client that read `.npz` files hit a `SystemError` in Python 3.11.7's `ast` once in four minutes. Headers are now parsed under a lock.

@@ -15,6 +15,7 @@ import pytest
 
 from lattice_exchange import ModelSpec
 from lattice_exchange.client import Quota, RateLimitError, UnavailableError
+from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.protocol import certificates
 from lattice_exchange.simulation.tampering import change_committed_record
 from lattice_exchange.store.replication.config import load_replica_config
@@ -68,11 +69,16 @@ def overload_node(cluster, operator):
     buyer_id, is_stopped, indices = admit_new_buyer(cluster), threading.Event(), itertools.count()
     operator.update_party(buyer_id, quota=Quota(10**6, PENDING_VALUATION_COUNT))
 
+    tables = [
+        read_table(cluster.market.get_buyer_path("b0000", x)) for x in ("train", "validation")
+    ]
+    datasets = [(table.features, table.labels) for table in tables]
+
     def send_requests():
         while not is_stopped.wait(0.2):
             model = ModelSpec(kind="mlp", l2_penalty=1 + next(indices) / 1_000)
             with suppress(RateLimitError, UnavailableError):
-                create_buyer_task(cluster, client, model=model)
+                client.create_task(*datasets, model=model)
 
     options = {"api_urls": cluster.state.api_urls[1], "retry_seconds": 0}
     thread_count = 2 * PENDING_VALUATION_COUNT

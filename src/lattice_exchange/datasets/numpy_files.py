@@ -4,6 +4,7 @@ import math
 import re
 import shutil
 import tempfile
+import threading
 import tokenize
 import zipfile
 import zlib
@@ -37,6 +38,8 @@ from lattice_exchange.datasets.table import (
 from lattice_exchange.protocol.api import MAX_INPUT_WIDTH
 from lattice_exchange.protocol.errors import LatticeError
 
+# NumPy parses a header with `ast`, which can raise SystemError in concurrent threads on 3.11.
+_HEADER_LOCK = threading.Lock()
 _MAX_HEADER_BYTES = 2**20
 _MAX_ITEM_BYTES = 16 * MAX_INPUT_WIDTH
 _NUMBER_PATTERN = re.compile(r"\W*\d[\d.,]*([eE][+-]?\d+)?\W*")
@@ -168,7 +171,8 @@ def _read_header(file: IO[bytes], name: str) -> tuple[tuple[int, ...], bool, np.
             if is_first_version
             else np.lib.format.read_array_header_2_0
         )
-        return read_header(file, max_header_size=_MAX_HEADER_BYTES)
+        with _HEADER_LOCK:
+            return read_header(file, max_header_size=_MAX_HEADER_BYTES)
     except (ValueError, TypeError, SyntaxError, RecursionError, tokenize.TokenError):
         raise build_file_error(f"array {name!r} has no valid NPY header") from None
 
