@@ -109,6 +109,16 @@ def add_multiple(factor: Scalar, values: Vector, sums: MutableVector) -> None:
 
 
 @compile_kernel
+def center_classes(weights: MutableMatrix) -> None:
+    """Subtract the mean of the rows of `weights` from each."""
+    total = np.zeros(weights.shape[1], np.float32)
+    for label in range(len(weights)):
+        add_multiple(1, weights[label], total)
+    for label in range(len(weights)):
+        add_multiple(-1 / len(weights), total, weights[label])
+
+
+@compile_kernel
 def add_combinations(weights: Matrix, sources: Matrix, sums: MutableMatrix) -> None:
     """Add `weights @ sources` to `sums`. The BLAS spends most of its time copying `sources`."""
     source_count, column_count = sources.shape

@@ -26,7 +26,7 @@ class ClassCounts:
 
 def count_classes(task: PreparedTask, mix: Mix) -> ClassCounts:
     """Count the rows of `mix` and of the buyer."""
-    sellers = task.merge_classes(np.array([p.class_row_counts for p in mix.profiles]).T).T
+    sellers = task.merge_classes(mix.class_row_counts.T).T
     buyer = task.train_class_counts
     pooled, weights = sellers.sum(axis=0) + buyer, np.ones(task.class_count, np.float32)
     if task.model.class_weight == "balanced":

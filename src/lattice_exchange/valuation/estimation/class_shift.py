@@ -6,6 +6,16 @@ part of that harm. The Wasserstein distance finds such a mix, and its transport 
 
 import numpy as np
 
+from lattice_exchange.models.compilation import (
+    Doubles,
+    Matrices,
+    Matrix,
+    Scalar,
+    Vector,
+    compile_kernel,
+    pack_floats,
+)
+from lattice_exchange.models.kernels import add_multiple, compute_sum
 from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.classifiers import LINEAR, Classifiers
@@ -38,19 +48,58 @@ def _measure_excess_distance(task: PreparedTask, mix: Mix) -> tuple[FloatArray, 
         as much as it moves all of them.
     """
     moments = task.validation_moments
-    counts = np.array([profile.class_row_counts for profile in mix.profiles])
-    masses = counts * np.array(mix.row_weights)[:, None]
-    target_counts = moments.counts * (moments.counts >= _MIN_VALIDATION_ROW_COUNT) * masses.any(0)
-    if np.count_nonzero(target_counts) < 2:
-        return np.zeros_like(moments.means), 0.0
-    # The buyer's training rows have the validation set's means.
-    source_shares = masses / np.maximum(masses.sum(axis=0) + mix.buyer_mass * moments.shares, 1)
-    differences = np.array([profile.moments.means for profile in mix.profiles]) - moments.means
-    class_shares = target_counts / target_counts.sum()
-    transport = compute_transport(np.einsum("sc,scd->cd", source_shares, differences), class_shares)
-    variances = np.sum(source_shares**2 / (counts + COUNT_MARGIN), axis=0)
-    variances += task.design_effect * source_shares.sum(axis=0) ** 2 / moments.counts.clip(min=1)
-    variances *= np.einsum("cii->c", moments.covariances)
-    explained = class_shares * (1 - class_shares) @ variances + transport.common_squared_distance
+    differences, class_shares, sampling_error = _pool_differences(
+        pack_floats(mix.class_row_counts),
+        np.array(mix.row_weights),
+        np.array([profile.moments.means for profile in mix.profiles], np.float32),
+        mix.buyer_mass,
+        pack_floats(moments.counts),
+        pack_floats(moments.means),
+        pack_floats(moments.covariances),
+        task.design_effect,
+    )
+    transport = compute_transport(differences, class_shares)
+    if not transport.class_squared_distance:
+        return transport.class_displacements, 0.0
+    explained = sampling_error + transport.common_squared_distance
     excess_share = 1 - explained / max(transport.class_squared_distance, 1e-12)
-    return transport.class_displacements, max(float(excess_share), 0.0)
+    return transport.class_displacements, max(excess_share, 0.0)
+
+
+@compile_kernel
+def _pool_differences(
+    seller_counts: Matrix,
+    row_weights: Doubles,
+    seller_means: Matrices,
+    buyer_mass: Scalar,
+    counts: Vector,
+    means: Matrix,
+    covariances: Matrices,
+    design_effect: Scalar,
+) -> tuple[FloatArray, FloatArray, float]:
+    """Return the arguments of `compute_transport`, and the class distance that sampling explains.
+
+    `counts`, `means` and `covariances` are the validation set's. The buyer's rows have its means.
+    """
+    differences, variances = np.zeros(means.shape, np.float32), np.zeros(len(counts))
+    shares, row_count, class_count = np.zeros(len(counts), np.float32), compute_sum(counts), 0
+    for label, count in enumerate(counts):
+        seller_mass = 0.0
+        for seller, row_weight in enumerate(row_weights):
+            seller_mass += row_weight * seller_counts[seller, label]
+        mass = max(seller_mass + buyer_mass * count / row_count, 1)
+        variance = design_effect * (seller_mass / mass) ** 2 / max(count, 1)
+        add_multiple(-seller_mass / mass, means[label], differences[label])
+        for seller, row_weight in enumerate(row_weights):
+            share = row_weight * seller_counts[seller, label] / mass
+            add_multiple(share, seller_means[seller, label], differences[label])
+            variance += share**2 / (seller_counts[seller, label] + COUNT_MARGIN)
+        for column in range(means.shape[1]):
+            variances[label] += variance * covariances[label, column, column]
+        if count >= _MIN_VALIDATION_ROW_COUNT and seller_mass:
+            shares[label], class_count = count, class_count + 1
+    scale, sampling_error = 1 / compute_sum(shares) if class_count > 1 else 0.0, 0.0
+    for label in range(len(shares)):
+        shares[label] *= scale
+        sampling_error += shares[label] * (1 - shares[label]) * variances[label]
+    return differences, shares, sampling_error

@@ -167,7 +167,7 @@ def measure_mix(
         lambda: (_measure_task(task, cache), _measure_clipped_variances(task)),
     )
     sellers = mix.loss_shares @ [
-        cache.get_or_compute(
+        cache.get_local_array(
             ("seller_measurements", profile.evidence_id),
             partial(_measure_seller, task, variances, profile),
         )
@@ -245,13 +245,14 @@ def _measure_clipped_variances(task: PreparedTask) -> FloatArray:
 
 def _measure_seller(
     task: PreparedTask, validation_variances: FloatArray, profile: SellerProfile
-) -> SellerMeasurements:
+) -> FloatArray:
+    """Return the fields of `SellerMeasurements` for `profile` alone."""
     ratio = profile.variance_bound / max(float(profile.moments.shares @ validation_variances), 1e-9)
     log_ratio = math.log(min(max(ratio, 1 / _MAX_VARIANCE_RATIO), _MAX_VARIANCE_RATIO))
     distance = compute_distance(
         profile.embedding, task.validation_embedding, task.validation_moments.shares
     )
-    return SellerMeasurements(
+    measurements = SellerMeasurements(
         loss_share=1.0,
         distance=distance / math.sqrt(task.validation_blocks.dimension),
         log_variance_ratio=log_ratio,
@@ -264,3 +265,4 @@ def _measure_seller(
         linear_untrained_share=profile.linear_untrained_share,
         mlp_untrained_share=profile.mlp_untrained_share,
     )
+    return np.array(measurements)

@@ -37,7 +37,7 @@ _MassBlocks: TypeAlias = Annotated[NDArray[np.uint16], build_array_type(np.uint1
 _MutableInputBlocks: TypeAlias = Annotated[
     NDArray[np.int8], build_array_type(np.int8, 3, is_mutable=True)
 ]
-_MutableBlocks: TypeAlias = Annotated[FloatArray, build_array_type(float32, 3, is_mutable=True)]
+MutableBlocks: TypeAlias = Annotated[FloatArray, build_array_type(float32, 3, is_mutable=True)]
 
 
 class PooledTable(NamedTuple):
@@ -104,7 +104,7 @@ def _add_masses(
     class_groups: Indices,
     mass: Scalar,
     row_shares: Vector,
-    target: _MutableBlocks,
+    target: MutableBlocks,
 ) -> None:
     """Scale a range of masses to the sum `mass`, merge their classes, and apply `row_shares`."""
     indices, total = range(start // BLOCK_ROW_COUNT, -(-stop // BLOCK_ROW_COUNT)), float32(0)

@@ -51,6 +51,11 @@ class Mix:
         return np.array([profile.moments.row_count for profile in self.profiles])
 
     @cached_property
+    def class_row_counts(self) -> FloatArray:
+        """Shape (seller_count, class_count), with the schema's classes. See `SellerProfile`."""
+        return np.array([profile.class_row_counts for profile in self.profiles], float)
+
+    @cached_property
     def seller_row_count(self) -> float:
         """The sum of `row_counts`."""
         return sum(profile.moments.row_count for profile in self.profiles)

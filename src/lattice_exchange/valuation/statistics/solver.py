@@ -9,7 +9,6 @@ import numpy as np
 from lattice_exchange.models.compilation import (
     Matrices,
     Matrix,
-    MutableMatrix,
     Vector,
     compile_helper,
     compile_inline,
@@ -19,6 +18,7 @@ from lattice_exchange.models.kernels import (
     add_combinations,
     add_inner_products,
     add_multiple,
+    center_classes,
     compute_inner_product,
 )
 from lattice_exchange.protocol.arrays import FloatArray
@@ -64,7 +64,7 @@ def minimize_objective(
     """
     feature_values, feature_vectors, damping = preconditioner
     weights = initial_weights.copy()
-    _center_classes(weights)
+    center_classes(weights)
     loss, gradient, hessian = compute_objective(weights, *arguments)
     history, pair_count = np.empty((_MAX_ITERATION_COUNT, 2, weights.size), np.float32), 0
     for _ in range(_MAX_ITERATION_COUNT):
@@ -94,15 +94,6 @@ def minimize_objective(
 
 minimize_python_objective = inspect.unwrap(minimize_objective)
 """The same function in the interpreter, for an objective that is not compiled."""
-
-
-@compile_kernel
-def _center_classes(weights: MutableMatrix) -> None:
-    total = np.zeros(weights.shape[1], np.float32)
-    for label in range(len(weights)):
-        add_multiple(1, weights[label], total)
-    for label in range(len(weights)):
-        add_multiple(-1 / len(weights), total, weights[label])
 
 
 @compile_helper
@@ -153,5 +144,5 @@ def _compute_step(
     for index in range(len(history)):
         overlap = compute_inner_product(history[index, 1], step.ravel()) / factors[index, 1]
         add_multiple(factors[index, 0] - overlap, history[index, 0], step.ravel())
-    _center_classes(step)
+    center_classes(step)
     return step
