@@ -7,7 +7,7 @@ outputs. LLVM vectorizes them to near the processor's peak, without the copies t
 from typing import Annotated, Any, NamedTuple, Self, TypeAlias
 
 import numpy as np
-from numpy import float32
+from numpy import float32, uint64
 from numpy.typing import NDArray
 
 from lattice_exchange.models.compilation import (
@@ -35,6 +35,8 @@ from lattice_exchange.models.tiles import (
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 BLOCK_ROW_COUNT = 256
+# These outputs stay in the first-level cache while a block's columns pass by once.
+_OUTPUT_GROUP_SIZE = 16
 _MIN_ROW_RANGE = 1e-20
 _FixedPointBlocks: TypeAlias = Annotated[NDArray[np.int16], build_array_type(np.int16, 3)]
 
@@ -139,20 +141,22 @@ def apply_layer(
 ) -> None:
     """Write the `outputs` of a padded `layer`, whose weights may be upper triangular."""
     flat_block, flat_outputs = block.reshape(-1), outputs.reshape(-1)
-    for i in range(0, layer.shape[1], TILE_SIZE):
-        sums, bias = flat_outputs[i * BLOCK_ROW_COUNT :], layer[-1]
-        for index in range(i, i + TILE_SIZE):
-            outputs[index].fill(bias[index])
-        for j in range(0, i + 1 if is_triangular else len(block), TILE_SIZE):
+    for start in range(0, layer.shape[1], _OUTPUT_GROUP_SIZE):
+        stop = min(start + _OUTPUT_GROUP_SIZE, layer.shape[1])
+        for i in range(start, stop):
+            outputs[i].fill(layer[-1, i])
+        for j in range(0, stop if is_triangular else len(block), TILE_SIZE):
             columns = flat_block[j * BLOCK_ROW_COUNT :]
-            a, b = _load_weights(layer, j, i), _load_weights(layer, j, i + 1)
-            c, d = _load_weights(layer, j, i + 2), _load_weights(layer, j, i + 3)
-            for row in range(BLOCK_ROW_COUNT):
-                x = load_tile(columns, row, BLOCK_ROW_COUNT)
-                sums[row] += multiply_tiles(a, x)
-                sums[row + BLOCK_ROW_COUNT] += multiply_tiles(b, x)
-                sums[row + 2 * BLOCK_ROW_COUNT] += multiply_tiles(c, x)
-                sums[row + 3 * BLOCK_ROW_COUNT] += multiply_tiles(d, x)
+            for i in range(max(start, j) if is_triangular else start, stop, TILE_SIZE):
+                sums = flat_outputs[i * BLOCK_ROW_COUNT :]
+                a, b = _load_weights(layer, j, i), _load_weights(layer, j, i + 1)
+                c, d = _load_weights(layer, j, i + 2), _load_weights(layer, j, i + 3)
+                for row in range(BLOCK_ROW_COUNT):
+                    x = load_tile(columns, row, BLOCK_ROW_COUNT)
+                    sums[uint64(row)] += multiply_tiles(a, x)
+                    sums[uint64(row + BLOCK_ROW_COUNT)] += multiply_tiles(b, x)
+                    sums[uint64(row + 2 * BLOCK_ROW_COUNT)] += multiply_tiles(c, x)
+                    sums[uint64(row + 3 * BLOCK_ROW_COUNT)] += multiply_tiles(d, x)
 
 
 @compile_helper

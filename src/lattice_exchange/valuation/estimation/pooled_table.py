@@ -86,14 +86,15 @@ def _divide_rows(mix: Mix) -> list[int]:
 def _copy_inputs(
     source: InputBlocks, start: Index, stop: Index, target: _MutableInputBlocks
 ) -> None:
+    """Copy a range of rows to `target`, where it must be zero. AVX2 cannot mask a byte's store."""
+    mask = np.empty(BLOCK_ROW_COUNT, np.int8)
     for index in range(start // BLOCK_ROW_COUNT, -(-stop // BLOCK_ROW_COUNT)):
-        first = np.uint8(max(start - index * BLOCK_ROW_COUNT, 0))
-        last = np.uint8(min(stop - index * BLOCK_ROW_COUNT, BLOCK_ROW_COUNT) - 1)
+        mask.fill(0)
+        mask[max(start - index * BLOCK_ROW_COUNT, 0) : stop - index * BLOCK_ROW_COUNT].fill(-1)
         source_block, target_block = source[index], target[index]
         for column in range(len(source_block)):
             for row in range(BLOCK_ROW_COUNT):
-                if (first <= np.uint8(row)) & (np.uint8(row) <= last):
-                    target_block[column, row] = source_block[column, row]
+                target_block[column, row] |= source_block[column, row] & mask[row]
 
 
 @compile_kernel
