@@ -5,6 +5,7 @@ The fork server imports this module, and so the jobs, once for all workers.
 
 import lattice_exchange.exchange.quotes.quote_jobs
 import lattice_exchange.exchange.quotes.simulation_jobs
+import lattice_exchange.exchange.settlement.model_selection
 import lattice_exchange.exchange.tasks.task_jobs
 import lattice_exchange.exchange.training.initialization  # noqa: F401
 from lattice_exchange.exchange.market.worker_state import attach_shared_cache
