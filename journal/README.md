@@ -101,3 +101,4 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Review of uploads, solvers, searches and image embedding](buyer-review.md)
 - [Keys that can be replaced](keys.md)
 - [Named keys, approvals, events and alerts](teams.md)
+- [Upgrades without a stop](rolling-upgrades.md)

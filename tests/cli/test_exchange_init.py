@@ -142,7 +142,9 @@ def test_node_watches_the_expiry_of_a_buyer_stores_certificate(tmp_path):
     config = load_config(tmp_path / "nodes" / "node-0" / "config.toml")
     metrics = NodeMetrics()
 
-    NodeRegistry(replace(config, buyer_stores={"east": store}), None, None, metrics, time.time)
+    NodeRegistry(
+        replace(config, buyer_stores={"east": store}), None, None, metrics, time.time, None, None
+    )
 
     expiry_time = metrics.registry.get_sample_value("lattice_certificate_expiry_timestamp_seconds")
     assert expiry_time == get_expiry_time(certificate_file)

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.protocol.certificates import CertificateAuthority
@@ -56,4 +57,7 @@ async def open_registry(tmp_path):
     )
     workers = SimpleNamespace(worker_count=1, count_queued_jobs=lambda: 0)
     store = await open_store(config.store)
-    return store, NodeRegistry(config, store, workers, NodeMetrics(), store.read_time)
+    signer, version = SimpleNamespace(key_id="key"), ClusterVersion(store)
+    return store, NodeRegistry(
+        config, store, workers, NodeMetrics(), store.read_time, signer, version
+    )

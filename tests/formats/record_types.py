@@ -6,6 +6,7 @@ from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.audits import audit_log, challenges, outcome, reports
+from lattice_exchange.exchange.cluster_version import MigrationProgress
 from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.gateway import consent, liveness, presence, rosters
@@ -17,7 +18,7 @@ from lattice_exchange.exchange.market import (
 )
 from lattice_exchange.exchange.parties import directory, transfer_log
 from lattice_exchange.exchange.quotes import valuation_jobs
-from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
+from lattice_exchange.exchange.settlement.purchases import Purchase
 from lattice_exchange.exchange.tasks import (
     chunk_store,
     storage_quota,
@@ -30,7 +31,7 @@ from lattice_exchange.exchange.training import reservations
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.policy_rules import SellerPolicy
-from lattice_exchange.migrations.store.runner import MigrationProgress
+from lattice_exchange.migrations.store.model_files import PurchasedModel
 from lattice_exchange.mixtures.payload import MixturePayload
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_operator import NodeStatus

@@ -25,6 +25,7 @@ RAW_DECODER_PATTERN = re.compile(
 CHECKED_READERS = {
     "decode_record": 1,
     "decode_document": 1,
+    "decode_open_json": 1,
     "verify_document": 1,
     "verify_root_document": 1,
     "verify_unrevoked": 1,
@@ -39,6 +40,8 @@ CHECKED_READERS = {
 RAW_DECODER_COUNTS = {
     # This file.
     "protocol.formats": 1,
+    # After `decode_record` has checked the same bytes.
+    "protocol.later_releases": 3,
     # The store, the backup and the seller's data directory: `test_unknown_versions.py`.
     "store.sqlite": 1,
     "exchange.market.evidence": 1,
@@ -63,7 +66,6 @@ RAW_DECODER_COUNTS = {
     "datasets.arrow_sources": 1,
     "datasets.class_lists": 1,
     # The HTTP API: this file.
-    "client.messages": 1,
     "client.quote_stream": 1,
     "exchange.http.quote_stream": 1,
     "exchange.http.requests": 2,
@@ -99,6 +101,7 @@ ENCLOSED_TYPES = {
     "Account": "the ledger's head",
     "BuyerActivity": "the ledger's head",
     "BuyerCredit": "the ledger's head",
+    "ErrorResponse": "the HTTP API's path",
     "Listing": "the ledger's head",
     "CatalogueRow": "the ledger's head",
     "Outcome": "the ledger's head",

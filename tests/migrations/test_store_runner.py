@@ -1,14 +1,19 @@
 """Each migration completes once and in order, through concurrent starts and crashes."""
 
 import asyncio
+from dataclasses import replace
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
+from lattice_exchange.exchange.cluster_version import LATEST_CLUSTER_VERSION, ClusterVersion
 from lattice_exchange.ledger.keys import HEAD_KEY
 from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.migrations.store import runner
 from lattice_exchange.migrations.store.migration import Migration
+from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.base import RowChanges
 from lattice_exchange.store.leases import LeaseManager
@@ -71,7 +76,7 @@ async def test_buyer_conversion_runs_on_every_store_and_again_after_a_restore(st
     migrations = [Migration("a", convert_buyer_store=convert_store)]
     for _ in range(2):
         await runner.migrate_stores(store, [buyer_store], migrations)
-    await runner.migrate_restored_buyer_store(buyer_store, migrations)
+    await runner.migrate_restored_buyer_store(store, buyer_store, migrations)
 
     assert converted_stores == [store, buyer_store, buyer_store]
 
@@ -91,3 +96,53 @@ async def test_incomplete_restore_is_not_migrated(store):
         await runner.migrate_stores(store, (), [build_migration("a", calls)])
 
     assert (calls, await store.get_document(runner.PROGRESS_KEY)) == ([], None)
+
+
+def test_latest_cluster_version_counts_the_migrations():
+    assert len(runner.MIGRATIONS) == LATEST_CLUSTER_VERSION
+
+
+def describe_node(node_id, cluster_version, latest_version):
+    return NodeStatus(
+        node_id, "", "", 1, 0, 0.0, cluster_version=cluster_version, latest_version=latest_version
+    )
+
+
+async def test_online_migration_runs_once_when_every_node_writes_its_format(store, monkeypatch):
+    calls = []
+    migrations = [build_migration("a", calls), replace(build_migration("b", calls), is_online=True)]
+    monkeypatch.setattr(runner, "MIGRATIONS", migrations)
+    old_version, *versions = (ClusterVersion(store) for _ in range(4))
+    for version in (old_version, *versions):
+        version.latest_version = 1 if version is old_version else 2
+
+    async def complete_upgrade(*nodes):
+        registry = SimpleNamespace(list_nodes=AsyncMock(return_value=(nodes, [])))
+        await asyncio.gather(*(version.refresh_progress() for version in (old_version, *versions)))
+        leases = LeaseManager(store, "node")
+        await asyncio.gather(
+            *(runner.complete_upgrade(store, (), leases, x, registry) for x in versions)
+        )
+        return "".join(calls)
+
+    for migration_count in (1, 2, 1):  # The previous release can start again.
+        await runner.migrate_stores(store, (), migrations[:migration_count])
+    with pytest.raises(LatticeError, match="old last ran another release"):
+        await versions[0].finalize_upgrade([describe_node("old", 1, 1)], [])
+    assert await complete_upgrade(describe_node("new", 1, 2)) == "a"
+    assert not old_version.is_unsupported.is_set()
+
+    await versions[0].finalize_upgrade([describe_node("new", 1, 2)], [])
+
+    assert await complete_upgrade(describe_node("new", 2, 2), describe_node("late", 1, 2)) == "a"
+    assert old_version.is_unsupported.is_set()
+    with pytest.raises(LatticeError, match="unsupported_version"):
+        await runner.migrate_stores(store, (), migrations[:1])
+    for _ in range(2):
+        assert await complete_upgrade(describe_node("new", 2, 2)) == "ab"
+
+
+async def test_new_store_starts_at_the_latest_version(store):
+    migrations = [replace(build_migration(name, []), is_online=name == "b") for name in "ab"]
+
+    assert (await runner.migrate_stores(store, (), migrations)).completed_count == 2

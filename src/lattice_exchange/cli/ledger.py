@@ -274,7 +274,7 @@ def _prefer_archive(saved: SavedStores, location: str) -> SavedStores:
 
 
 async def _repair_and_report_losses(store: Store, name: str, buyer_store: Store) -> None:
-    await migrate_restored_buyer_store(buyer_store)
+    await migrate_restored_buyer_store(store, buyer_store)
     for lost in await repair_buyer_store(store, name, buyer_store):
         print(
             f"warning: {describe_store(name)} lacks a permanent copy of {lost.key}, which payment "

@@ -276,6 +276,21 @@ def list_actions(
     print_result(actions, as_json=as_json, text_fields=columns)
 
 
+@app.command("finalize-upgrade")
+def finalize_upgrade(
+    context: typer.Context,
+    ignore_offline_nodes: Annotated[
+        bool, typer.Option("--ignore-offline-nodes", help="Even if one ran the previous release.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Start the formats of the release that all nodes run. It cannot be undone."""
+    client = connect_client(context, OperatorClient)
+    with show_progress("Converting the earlier records"):
+        status = client.finalize_upgrade(ignore_offline_nodes=ignore_offline_nodes)
+    print_result(status, as_json=as_json)
+
+
 @app.command("node-keys")
 def list_node_keys(context: typer.Context, as_json: JsonOption = False) -> None:
     """List the nodes' signing keys."""
@@ -317,7 +332,14 @@ def show_status(context: typer.Context, as_json: JsonOption = False) -> None:
     if as_json:
         print_result(status, as_json=True)
         return
-    node_columns = ("node_id", "api_url", "worker_count", "queued_job_count")
+    node_columns = (
+        "node_id",
+        "api_url",
+        "release",
+        "cluster_version",
+        "worker_count",
+        "queued_job_count",
+    )
     seller_columns = (
         "seller_id",
         "state",
@@ -330,6 +352,8 @@ def show_status(context: typer.Context, as_json: JsonOption = False) -> None:
     print_result(status.nodes, as_json=False, text_fields=node_columns)
     for node in status.offline_nodes:
         print(f"{node.node_id} has been offline since {format_time(node.heartbeat_at)}")
+    if status.nodes and all(x.cluster_version < x.latest_version for x in status.nodes):
+        print("every node is upgraded; run `lattice operator finalize-upgrade`")
     for node in status.nodes:
         if node.certificate_warning is not None:
             print(f"{node.node_id}: {node.certificate_warning}")

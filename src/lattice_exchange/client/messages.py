@@ -22,7 +22,7 @@ from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_reques
 from lattice_exchange.protocol.api_routes import ResponseT, Route
 from lattice_exchange.protocol.chunks import ChunkReader, derive_task_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.later_releases import decode_open_json
 
 Query = Mapping[str, str | float]
 
@@ -167,7 +167,7 @@ def decode_response(route: Route[ResponseT], content: bytes) -> ResponseT:
     if route.response_type is bytes:
         return cast(ResponseT, content)
     try:
-        return decode_record(content, route.response_type, msgspec.json.decode)
+        return decode_open_json(content, route.response_type)
     except msgspec.DecodeError as error:
         failure = Failure(ErrorCode.INTERNAL_ERROR, f"invalid response to {route.path}: {error}")
         raise build_final_error(route, failure, is_ambiguous=True) from None
@@ -177,7 +177,7 @@ def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) 
     """Describe an error response, whose `Retry-After` header is `retry_after`."""
     is_ambiguous, is_proxy_refusal = status >= 500 or status in _PROXY_TIMEOUT_STATUSES, False
     try:
-        error = msgspec.json.decode(content, type=ErrorResponse)
+        error = decode_open_json(content, ErrorResponse)
     except (msgspec.DecodeError, UnicodeDecodeError):  # A proxy answered instead of the exchange.
         code = _PROXY_CODES_BY_STATUS.get(status, ErrorCode.UNAVAILABLE)
         error = ErrorResponse(code, f"{api_url} answered HTTP {status}")

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from lattice_exchange.client import key_changes
 from lattice_exchange.client.base import BaseClient
 from lattice_exchange.client.errors import InputError, classify_errors
+from lattice_exchange.client.polling import DEFAULT_WAIT_SECONDS, poll_state
 from lattice_exchange.client.schema_files import upload_file
 from lattice_exchange.datasets.labels import (
     format_label,
@@ -37,6 +38,8 @@ from lattice_exchange.protocol.api_operator import (
     SchemaRequest,
     SettingsUpdate,
     TransferRequest,
+    UpgradeRequest,
+    UpgradeStatus,
 )
 from lattice_exchange.protocol.api_payments import Account, Payment, StatementEntry
 from lattice_exchange.protocol.api_routes import ResponseT, Route
@@ -222,6 +225,19 @@ class OperatorClient(BaseClient):
     def get_cluster_status(self) -> ClusterStatus:
         """Return the state of every node, replica and seller."""
         return self._transport.call_route(api_routes.GET_CLUSTER_STATUS)
+
+    def finalize_upgrade(
+        self, *, ignore_offline_nodes: bool = False, timeout_seconds: float = DEFAULT_WAIT_SECONDS
+    ) -> UpgradeStatus:
+        """Start the formats of the release that all nodes run, and wait for its migrations.
+
+        The previous release cannot start afterwards. The nodes migrate even if this call ends.
+        """
+        call_route = self._transport.call_route
+        call_route(api_routes.FINALIZE_UPGRADE, UpgradeRequest(ignore_offline_nodes))
+        return poll_state(
+            lambda: call_route(api_routes.GET_UPGRADE), ("complete",), timeout_seconds
+        )
 
     def list_node_keys(self) -> list[NodeKey]:
         """Return every key that a node has signed with or that is revoked."""

@@ -1,4 +1,4 @@
-"""Waiting for a job or a delivery to reach a final status."""
+"""Waiting for a job, a delivery or an upgrade to reach a final status."""
 
 import time
 from collections.abc import Callable
@@ -6,11 +6,12 @@ from typing import TypeVar
 
 from lattice_exchange.client.errors import UnavailableError
 from lattice_exchange.client.transport import limit_call_time
+from lattice_exchange.protocol.api_operator import UpgradeStatus
 from lattice_exchange.protocol.api_payments import Delivery
 from lattice_exchange.protocol.api_quotes import ValuationJob
 from lattice_exchange.protocol.errors import ErrorCode
 
-StateT = TypeVar("StateT", ValuationJob, Delivery)
+StateT = TypeVar("StateT", ValuationJob, Delivery, UpgradeStatus)
 
 # Longer than an escrow hold, so that a payment always reaches its final state first.
 DEFAULT_WAIT_SECONDS = 900.0

@@ -1,5 +1,6 @@
-"""Runs one exchange node until it receives SIGINT or SIGTERM, or its key is revoked."""
+"""Runs one exchange node until SIGINT or SIGTERM, or until its key or its release is obsolete."""
 
+import asyncio
 import gc
 import logging
 import resource
@@ -10,16 +11,18 @@ import structlog
 import uvloop
 from filelock import FileLock, Timeout
 
-from lattice_exchange.exchange.background import run_in_background
+from lattice_exchange.exchange.background import run_in_background, run_periodically
+from lattice_exchange.exchange.cluster_version import require_supported_version
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.console.router import build_console_router, handle_error
 from lattice_exchange.exchange.http.app import create_app
 from lattice_exchange.exchange.http.server import ApiServer
-from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.wiring import open_node, run_market_services
-from lattice_exchange.migrations.store.runner import wait_until_migrated
+from lattice_exchange.migrations.store.runner import complete_upgrade, wait_until_migrated
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.tls import TlsFiles
+
+_UPGRADE_INTERVAL_SECONDS = 1.0
 
 
 def run_node(config: ExchangeConfig) -> None:
@@ -55,13 +58,25 @@ async def _serve_node(config: ExchangeConfig) -> None:
         # A full collection would otherwise traverse every imported module, and stall all requests.
         gc.freeze()
         structlog.get_logger().info("node_started", api_url=config.api_url)
-        async with run_in_background(_stop_on_revocation(node.signer, server)):
+        version = node.cluster_version
+
+        async def convert_earlier_records() -> None:
+            await complete_upgrade(
+                node.store, node.buyer_stores.values(), node.leases, version, node.nodes
+            )
+
+        async with run_in_background(
+            run_periodically(convert_earlier_records, _UPGRADE_INTERVAL_SECONDS),
+            _stop_server(server, node.signer.is_revoked),
+            _stop_server(server, version.is_unsupported),
+        ):
             await server.serve()
         node.signer.require_valid_key()
+        require_supported_version(version.progress.cluster_version, version.latest_version)
 
 
-async def _stop_on_revocation(signer: NodeSigner, server: ApiServer) -> None:
-    await signer.is_revoked.wait()
+async def _stop_server(server: ApiServer, must_stop: asyncio.Event) -> None:
+    await must_stop.wait()
     server.should_exit = True
 
 

@@ -87,6 +87,7 @@ class MarketKeys:
         # An interrupted call has certified the same key, and may have replaced `ca.pem`.
         if self.authority.certificate.public_key() != new_key.public_key():
             _prepend_text(directory / _REPLACED_KEYS_NAME, _hash_file(directory / "ca.pem"))
+            write_private_file(directory / "previous-ca.pem", (directory / "ca.pem").read_bytes())
             successor = certify_authority(subject, new_key, old_key)
             _prepend_text(directory / SUCCESSION_FILE_NAME, successor.decode())
             seller_ca_file = directory / SELLER_AUTHORITY_NAME / "ca.pem"

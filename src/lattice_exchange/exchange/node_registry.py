@@ -1,15 +1,17 @@
 """The heartbeats of the exchange nodes."""
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 import structlog
 from prometheus_client import Gauge
 
+from lattice_exchange import __version__
+from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.certificates import get_expiry_time
@@ -39,7 +41,8 @@ class NodeRegistry:
     workers: WorkerPool
     metrics: NodeMetrics
     clock: MarketClock
-    get_key_id: Callable[[], str | None] = lambda: None
+    signer: NodeSigner
+    cluster_version: ClusterVersion
 
     def __post_init__(self) -> None:
         self._published_at = self._outage_started_at = math.inf
@@ -81,7 +84,10 @@ class NodeRegistry:
             queued_job_count=self.workers.count_queued_jobs(),
             heartbeat_at=self.clock(),
             certificate_warning=self._find_certificate_warning(),
-            key_id=self.get_key_id(),
+            key_id=self.signer.key_id,
+            release=__version__,
+            cluster_version=self.cluster_version.value,
+            latest_version=self.cluster_version.latest_version,
         )
         await self.store.put_object(
             _NODE_PREFIX + status.node_id,

@@ -13,6 +13,11 @@ from lattice_exchange.exchange.audits.challenges import Challenger
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.background import run_in_background, run_on_change, run_periodically
+from lattice_exchange.exchange.cluster_version import (
+    PROGRESS_KEY,
+    ClusterVersion,
+    MigrationProgress,
+)
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.enrollment.credentials import SellerCredentials
 from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
@@ -116,6 +121,7 @@ class ExchangeNode:
         self.store = store
         self.clock: MarketClock = store.read_time
         self.buyer_stores = buyer_stores
+        self.cluster_version = ClusterVersion(store)
         self.events = events.EventBus(store)
         self.ledger = Ledger(store, self.clock)
         self.leases = LeaseManager(store, config.node_id)
@@ -192,7 +198,7 @@ class ExchangeNode:
             store, self.leases, self.quote_service, simulations
         )
         self.nodes = node_registry.NodeRegistry(
-            config, store, self.workers, self.metrics, self.clock, lambda: self.signer.key_id
+            config, store, self.workers, self.metrics, self.clock, self.signer, self.cluster_version
         )
         self._build_training()
         self._build_audits()
@@ -437,6 +443,7 @@ class ExchangeNode:
             store=self.store,
             buyer_stores=self.buyer_stores,
             ledger=self.ledger,
+            cluster_version=self.cluster_version,
             archive=self.archive,
             receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.public_key),
             issued_documents=self.issued_documents,
@@ -507,7 +514,8 @@ class ExchangeNode:
 
 @asynccontextmanager
 async def open_node(
-    config: ExchangeConfig, migrate_stores: Callable[[Store, Collection[Store]], Awaitable[None]]
+    config: ExchangeConfig,
+    migrate_stores: Callable[[Store, Collection[Store]], Awaitable[MigrationProgress]],
 ) -> AsyncIterator[ExchangeNode]:
     """Migrate the stores, and run the workers and the periodic work while the context is open."""
     async with AsyncExitStack() as stack:
@@ -516,9 +524,10 @@ async def open_node(
             name: await stack.enter_async_context(_connect_store(store_config))
             for name, store_config in config.buyer_stores.items()
         }
-        await migrate_stores(store, buyer_stores.values())
+        progress = await migrate_stores(store, buyer_stores.values())
         node = ExchangeNode(config, store, buyer_stores)
         stack.push_async_callback(node.ledger.close)
+        node.cluster_version.progress = progress
         stack.push_async_callback(node.archive.close)
         cache_bytes = config.worker_count * config.result_cache_bytes_per_worker
         cache_memory = stack.enter_context(create_cache_memory(cache_bytes))
@@ -538,6 +547,11 @@ async def open_node(
             ),
             run_on_change(
                 node.signer.synchronize_ring, watch_prefixes(RING_PREFIX), _REFRESH_DELAY_SECONDS
+            ),
+            run_on_change(
+                node.cluster_version.refresh_progress,
+                watch_prefixes(PROGRESS_KEY),
+                _REFRESH_DELAY_SECONDS,
             ),
             run_on_change(
                 node.refresh_market_cache,

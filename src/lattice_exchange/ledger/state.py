@@ -24,6 +24,7 @@ from lattice_exchange.ledger.types import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record, require_format_version
+from lattice_exchange.protocol.later_releases import encode_update
 from lattice_exchange.store.base import RowChanges
 
 T = TypeVar("T")
@@ -201,7 +202,7 @@ class LedgerState:
                 changes.deletes.append(key)
             else:
                 target = changes.inserts if self._rows.get(key) is None else changes.updates
-                target[key] = msgspec.msgpack.encode(value)
+                target[key] = encode_update(value, self._rows.get(key))
         for prefix, items in self._logs.items():
             key = keys.build_sequence_key(prefix, items[0][0])
             changes.inserts[key] = msgspec.msgpack.encode(items)

@@ -207,7 +207,12 @@ class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
-    """An exchange node's latest heartbeat."""
+    """An exchange node's latest heartbeat.
+
+    Attributes:
+        cluster_version: That of the formats that it writes.
+        latest_version: The highest `cluster_version` that its `release` supports.
+    """
 
     node_id: str
     api_url: str
@@ -218,6 +223,22 @@ class NodeStatus(msgspec.Struct, frozen=True):
     format_version: int = 1
     certificate_warning: str | None = None
     key_id: str | None = None
+    release: str | None = None
+    cluster_version: int = 0
+    latest_version: int = 0
+
+
+class UpgradeRequest(RequestBody, frozen=True):
+    """Raise the cluster version. An ignored node can only start again on the new release."""
+
+    ignore_offline_nodes: bool = False
+
+
+class UpgradeStatus(msgspec.Struct, frozen=True):
+    """The cluster version. `status` is `converting` until the earlier records have its formats."""
+
+    cluster_version: int
+    status: Literal["converting", "complete"]
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):

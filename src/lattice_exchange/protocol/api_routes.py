@@ -313,3 +313,11 @@ PUBLISH_ACCEPTED_DOCUMENTS = Route(
     api_signing.RootStatement,
     True,
 )
+GET_UPGRADE = Route("GET", "/v1/operator/upgrade", OPERATOR_READ, api_operator.UpgradeStatus)
+FINALIZE_UPGRADE = Route(
+    "POST",
+    "/v1/operator/upgrade",
+    OPERATOR_ADMINISTER,
+    api_operator.UpgradeStatus,
+    api_operator.UpgradeRequest,
+)

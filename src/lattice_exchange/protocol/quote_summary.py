@@ -108,7 +108,7 @@ def describe_withholding(gain: DeliveredGain, *, is_group: bool) -> str:
     if gain.withheld_reason is None:
         return ""
     min_count = MIN_GROUP_ROW_COUNT if is_group else MIN_CLASS_ROW_COUNT
-    cause = _WITHHELD_CAUSES[gain.withheld_reason]
+    cause = _WITHHELD_CAUSES.get(gain.withheld_reason, gain.withheld_reason.replace("_", " "))
     return f"withheld: {cause.format(count=gain.row_count, min_count=min_count)}"
 
 

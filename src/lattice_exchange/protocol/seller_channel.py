@@ -67,17 +67,19 @@ class Requester(Protocol):
         """Return the reply, or raise as `Channel.send_request` does."""
 
 
-def encode_frame(kind: FrameKind, request_id: int, message: Message) -> bytes:
+def encode_frame(
+    kind: FrameKind, request_id: int, message: Message, version: int = PROTOCOL_VERSION
+) -> bytes:
     """Return the bytes of one frame."""
     body = msgspec.Raw(msgspec.msgpack.encode(message))
-    return msgspec.msgpack.encode(Frame(PROTOCOL_VERSION, kind, request_id, body))
+    return msgspec.msgpack.encode(Frame(version, kind, request_id, body))
 
 
-def decode_frame(data: str | bytes) -> Frame:
+def decode_frame(data: str | bytes, version: int = PROTOCOL_VERSION) -> Frame:
     """Decode an untrusted envelope, leaving its body encoded.
 
     Raises:
-        LatticeError: `data` is not a frame of `PROTOCOL_VERSION`.
+        LatticeError: `data` is not a frame of `version`.
     """
     if isinstance(data, str):
         raise LatticeError(ErrorCode.INVALID_REQUEST, "expected a binary frame, got text")
@@ -85,10 +87,10 @@ def decode_frame(data: str | bytes) -> Frame:
         frame = msgspec.msgpack.decode(data, type=Frame)
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
         raise LatticeError(ErrorCode.INVALID_REQUEST, f"invalid frame: {error}") from None
-    if frame.version != PROTOCOL_VERSION:
+    if frame.version != version:
         raise LatticeError(
             ErrorCode.UNSUPPORTED_VERSION,
-            f"expected protocol version {PROTOCOL_VERSION}, got {frame.version}",
+            f"expected protocol version {version}, got {frame.version}",
         )
     return frame
 
@@ -120,7 +122,9 @@ class Channel:
         decode: Callable[[msgspec.Raw], Message] = decode_message,
         max_concurrent_requests: int = MAX_CONCURRENT_REQUESTS,
         throttle_frame: Callable[[int], Awaitable[None]] | None = None,
+        protocol_version: int = PROTOCOL_VERSION,
     ) -> None:
+        self.protocol_version = protocol_version
         self._throttle_frame = throttle_frame
         self._socket = socket
         self._decode = decode
@@ -166,7 +170,7 @@ class Channel:
         if self._is_closed:
             raise ConnectionError("the connection is closed")
         try:
-            await self._socket.send(encode_frame(kind, request_id, message))
+            await self._socket.send(encode_frame(kind, request_id, message, self.protocol_version))
         except ConnectionClosed:
             raise ConnectionError("the connection is closed") from None
 
@@ -183,7 +187,7 @@ class Channel:
         """
         try:
             while True:
-                frame = decode_frame(await self._socket.recv())
+                frame = decode_frame(await self._socket.recv(), self.protocol_version)
                 await self._dispatch_frame(frame, handler, on_error)
         except ConnectionClosed:
             return

@@ -1,13 +1,17 @@
 """The HTTP headers that open a gateway connection, and the causes for which one is refused.
 
+A client names its oldest and newest protocol version, and the response names the newest common one.
 A refusal is an HTTP response with a plain-text body, so a node of any version can log it.
 """
 
 from enum import StrEnum
 
-from lattice_exchange.protocol.seller_messages import PROTOCOL_VERSION
+from websockets.http11 import Response
+
+from lattice_exchange.protocol.seller_messages import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 
 VERSION_HEADER = "Lattice-Protocol-Version"  # Version 1 does not send it.
+MIN_VERSION_HEADER = "Lattice-Min-Protocol-Version"  # Absent if it equals `VERSION_HEADER`.
 INSTANCE_HEADER = "Lattice-Instance"
 REFUSAL_HEADER = "Lattice-Refusal"
 # The websocket close code of a seller that has already opened a connection to another gateway.
@@ -56,13 +60,25 @@ REFUSAL_MESSAGES: dict[str, str] = {
 
 def build_handshake_headers(instance_id: str) -> dict[str, str]:
     """Return the request headers of the process that `instance_id` identifies."""
-    return {VERSION_HEADER: str(PROTOCOL_VERSION), INSTANCE_HEADER: instance_id}
+    headers = {VERSION_HEADER: str(PROTOCOL_VERSION), INSTANCE_HEADER: instance_id}
+    if MIN_PROTOCOL_VERSION < PROTOCOL_VERSION:
+        headers[MIN_VERSION_HEADER] = str(MIN_PROTOCOL_VERSION)
+    return headers
 
 
-def check_protocol_version(header_value: str) -> ConnectionRefusal | None:
-    """Return the refusal of a client with `header_value` in `VERSION_HEADER`, or None."""
-    if header_value == str(PROTOCOL_VERSION):
-        return None
-    if header_value in map(str, range(PROTOCOL_VERSION)):
+def negotiate_version(max_value: str, min_value: str) -> int | ConnectionRefusal:
+    """Return the version for a client with these header values, which are empty if absent."""
+    max_value = max_value or "1"
+    min_value = min_value or max_value
+    if not (max_value.isdecimal() and min_value.isdecimal()) or int(min_value) > PROTOCOL_VERSION:
+        return ConnectionRefusal.EXCHANGE_TOO_OLD
+    if int(max_value) < MIN_PROTOCOL_VERSION:
         return ConnectionRefusal.UPGRADE_REQUIRED
-    return ConnectionRefusal.EXCHANGE_TOO_OLD
+    return min(int(max_value), PROTOCOL_VERSION)
+
+
+def read_negotiated_version(response: Response | None) -> int:
+    """Return the version that the gateway has chosen. One that names none has only the client's."""
+    values = [] if response is None else response.headers.get_all(VERSION_HEADER)
+    versions = range(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION)
+    return next((version for version in versions if [str(version)] == values), PROTOCOL_VERSION)

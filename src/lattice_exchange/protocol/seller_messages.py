@@ -35,6 +35,8 @@ from lattice_exchange.protocol.training_messages import (
 )
 
 PROTOCOL_VERSION = 2
+# A release that raises `PROTOCOL_VERSION` goes on speaking the previous one.
+MIN_PROTOCOL_VERSION = 2
 
 # The largest message is an enrollment answer of up to 40 MiB.
 MAX_FRAME_BYTES = 41 * 2**20

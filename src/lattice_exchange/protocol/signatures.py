@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.later_releases import decode_open_json
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
@@ -159,7 +159,7 @@ def verify_certificate(certificate: KeyCertificate, public_key: bytes) -> None:
 
 def decode_document(signed: SignedDocument, document_type: type[DocumentT]) -> DocumentT:
     """Decode `signed` without verification. Use only for documents from a trusted source."""
-    return decode_record(signed.payload, document_type, msgspec.json.decode)
+    return decode_open_json(signed.payload, document_type)
 
 
 @functools.lru_cache(maxsize=1024)

@@ -10,6 +10,7 @@ import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.later_releases import encode_update
 
 # Covers the engines' layouts, the keys, and each document that has no `format_version` of its own.
 STORE_FORMAT_VERSION = 1
@@ -540,7 +541,7 @@ class Store(ABC):
             document = await self.get_document(key)
             updated = update(None if document is None else document.decode(value_type))
             revision = None if document is None else document.revision
-            encoded = msgspec.msgpack.encode(updated)
+            encoded = encode_update(updated, None if document is None else document.value)
             if await self.compare_and_swap(
                 key, revision, encoded, expires_at=expires_at, fence=fence
             ):

@@ -1,5 +1,6 @@
 """The HTTP API of a two-node cluster: access control, its OpenAPI description, and its limits."""
 
+import base64
 import itertools
 import re
 import ssl
@@ -19,7 +20,9 @@ from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import TASK_NODE_HEADER, Chunk, ChunkList, encode_dataset
 from lattice_exchange.protocol.api_operator import Quota, SchemaRequest, SettingsUpdate
 from lattice_exchange.protocol.api_quotes import PlacementRequest, TaskRequest
+from lattice_exchange.protocol.api_signing import RootStatement
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.signatures import load_signer
 from testing.clusters import create_buyer_task, create_test_cluster
 from testing.waiting import wait_until
 
@@ -137,7 +140,17 @@ def valid_bodies(cluster, api, task):
     schema = api.send_request(api_routes.GET_SCHEMA, "buyer").json()
     quote = {"task_id": task.task_id, "seller_ids": SELLER_IDS}
     transfer = {"party_id": OTHER_ID, "amount_cents": 1}
+    root_signer = load_signer(root_key_file := cluster.state_directory / "keys" / "signing.key")
+    with cluster.create_operator_client(api_urls=cluster.state.api_urls[1]) as operator:
+        operator.revoke_key(unused_key_id := "0" * 16, root_key_file, force=True)
+        key_ring, node_id = operator.get_key_ring(), operator.check_readiness().node_id
+    candidate = api.send_request(api_routes.GET_CANDIDATE_KEY, "operator", node_index=1).json()
+    certificate = root_signer.certify_key(node_id, base64.b64decode(candidate["public_key"]))
     return {
+        "ACTIVATE_NODE_KEY": msgspec.to_builtins({"certificate": certificate}),
+        "REVOKE_NODE_KEY": msgspec.to_builtins({"signed": key_ring.revocations[unused_key_id]}),
+        "PUBLISH_ACCEPTED_DOCUMENTS": RootStatement(key_ring.accepted_documents),
+        "FINALIZE_UPGRADE": {"ignore_offline_nodes": False},
         "CREATE_TASK": build_task_request(cluster, "described"),
         "PLACE_TASK": PlacementRequest(task.task_id, "rows", frozenset(api.api_urls)),
         "CREATE_QUOTE": quote,

@@ -10,7 +10,7 @@ from websockets.protocol import Event
 
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.protocol.certificates import hash_certificate_key
-from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES
+from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, PROTOCOL_VERSION
 from lattice_exchange.protocol.tls import PeerIdentity, get_peer_identity
 
 ANONYMOUS_FRAME_BYTES = 32 * 1024
@@ -49,6 +49,7 @@ class GatewayConnection(ServerConnection):
         self.accept_repeated_message: Callable[[bytes], bool] = lambda _: False
         self._previous_message: bytes | None = None
         self.limits = FrameLimits()
+        self.protocol_version = PROTOCOL_VERSION
 
     def get_identity(self) -> PeerIdentity | None:
         """Return the identity in the client's certificate, or None if it has none."""

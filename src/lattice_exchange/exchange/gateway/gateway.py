@@ -281,8 +281,15 @@ class Gateway:
         """Return the HTTP response that refuses the connection, or None to accept it."""
         connection = cast(GatewayConnection, server_connection)
         identity = connection.get_identity()
-        version = connection.get_header(handshake.VERSION_HEADER) or "1"
-        refusal = handshake.check_protocol_version(version)
+        version = handshake.negotiate_version(
+            connection.get_header(handshake.VERSION_HEADER),
+            connection.get_header(handshake.MIN_VERSION_HEADER),
+        )
+        refusal = None
+        if isinstance(version, ConnectionRefusal):
+            refusal = version
+        else:
+            connection.protocol_version = version
         if identity is not None:
             self._acceptor.mark_authenticated(connection)
         if identity is not None and identity.role == "seller":
@@ -296,8 +303,12 @@ class Gateway:
         response.headers[handshake.REFUSAL_HEADER] = refusal
         return response
 
-    def _set_response_headers(self, _: ServerConnection, __: Request, response: Response) -> None:
+    def _set_response_headers(
+        self, connection: ServerConnection, _: Request, response: Response
+    ) -> None:
         """A seller renews its certificate by the date, and moves to a new authority."""
+        version = cast(GatewayConnection, connection).protocol_version
+        response.headers[handshake.VERSION_HEADER] = str(version)
         for value in self._succession:
             response.headers[SUCCESSION_HEADER] = value
         del response.headers["Date"]
@@ -333,7 +344,10 @@ class Gateway:
 
     async def _serve_anonymous(self, connection: GatewayConnection) -> None:
         channel = Channel(
-            connection, max_concurrent_requests=1, throttle_frame=connection.throttle_frame
+            connection,
+            max_concurrent_requests=1,
+            throttle_frame=connection.throttle_frame,
+            protocol_version=connection.protocol_version,
         )
         with suppress(TimeoutError):
             async with asyncio.timeout(_JOIN_TIMEOUT_SECONDS):
@@ -341,7 +355,11 @@ class Gateway:
 
     async def _serve_seller(self, connection: GatewayConnection, seller_id: str) -> None:
         connection.limits = self._frame_limits.setdefault(seller_id, connection.limits)
-        channel = Channel(connection, throttle_frame=connection.throttle_frame)
+        channel = Channel(
+            connection,
+            throttle_frame=connection.throttle_frame,
+            protocol_version=connection.protocol_version,
+        )
         instance_id = connection.get_header(handshake.INSTANCE_HEADER)
         session = SellerSession(
             self.presence,
@@ -396,11 +414,12 @@ class Gateway:
         if (displaced := self._displaced_sessions.pop(seller_id, None)) is not None:
             self._connections[displaced].transport.abort()
 
-    async def _serve_peer(self, connection: ServerConnection) -> None:
+    async def _serve_peer(self, connection: GatewayConnection) -> None:
         channel = Channel(
             connection,
             decode=relay_messages.decode_relay_message,
             max_concurrent_requests=relay_messages.MAX_CONCURRENT_RELAYS,
+            protocol_version=connection.protocol_version,
         )
         await _serve_channel(channel, self._handle_peer_request)
 

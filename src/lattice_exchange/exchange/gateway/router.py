@@ -25,7 +25,10 @@ from lattice_exchange.exchange.gateway.store_relay import StoreChannel
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, FrameKind, ReplyT
-from lattice_exchange.protocol.seller_handshake import build_handshake_headers
+from lattice_exchange.protocol.seller_handshake import (
+    build_handshake_headers,
+    read_negotiated_version,
+)
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
 from lattice_exchange.store.base import Store
@@ -43,7 +46,8 @@ class _PeerChannel(Channel):
     """Sends pings only while it is in use, so that idle pairs of nodes cost nothing."""
 
     def __init__(self, connection: ClientConnection) -> None:
-        super().__init__(connection, decode=decode_relay_message)
+        version = read_negotiated_version(connection.response)
+        super().__init__(connection, decode=decode_relay_message, protocol_version=version)
         self._connection = connection
         self._is_in_use = asyncio.Event()
 

@@ -153,7 +153,9 @@ class SellerSession:
     def record_heartbeat(self, heartbeat: Heartbeat) -> None:
         """Publish the status in `heartbeat`, and mark the seller responsive."""
         self.silent_seconds, self.is_grace_renewable = 0.0, True
-        self._encoded_heartbeat = encode_frame("notification", 0, heartbeat)
+        self._encoded_heartbeat = encode_frame(
+            "notification", 0, heartbeat, self.channel.protocol_version
+        )
         previous = self.presence
         if previous is not None and not previous.is_adopted and previous.heartbeat == heartbeat:
             self.update_presence(is_responsive=True, may_be_failing_over=False)

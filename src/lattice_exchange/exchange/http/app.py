@@ -24,6 +24,7 @@ from lattice_exchange.exchange.http import (
     payment_routes,
     seller_routes,
     signing_routes,
+    upgrade_routes,
 )
 from lattice_exchange.exchange.http.deadlines import cancel_abandoned_valuations
 from lattice_exchange.exchange.http.endpoints import ApiCall, Endpoint
@@ -55,6 +56,7 @@ ENDPOINTS: list[Endpoint] = [
     *payment_routes.ENDPOINTS,
     *seller_routes.ENDPOINTS,
     *signing_routes.ENDPOINTS,
+    *upgrade_routes.ENDPOINTS,
 ]
 
 _CONCURRENT_UPLOAD_COUNT = 4

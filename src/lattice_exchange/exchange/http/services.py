@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
+from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -40,6 +41,7 @@ class ApiServices:
     clock: MarketClock
     store: Store
     buyer_stores: Mapping[str, Store]
+    cluster_version: ClusterVersion
     ledger: Ledger
     archive: ArchiveMonitor
     receipt_copies: ReceiptCopies

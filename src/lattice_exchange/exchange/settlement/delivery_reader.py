@@ -56,8 +56,7 @@ class DeliveryReader:
 
     async def export_model(self, payment: Payment) -> bytes:
         """Return the delivered model in the format of `models.export`."""
-        schema = await self.schemas.wait_for_schema()
-        return await self._purchases.get_model_file(_require_delivery(payment).payment_id, schema)
+        return await self._purchases.get_model_file(_require_delivery(payment).payment_id)
 
     async def get_provenance(self, payment: Payment) -> Provenance:
         """Describe the delivered model, or raise `not_found`."""

@@ -1,47 +1,23 @@
 """What the exchange stores about a purchase beside its payment in the ledger."""
 
-import asyncio
 import hashlib
 
 import msgspec
 from cachetools import LRUCache
 
-from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
 from lattice_exchange.exchange.training.runner import PilotJob
-from lattice_exchange.models import export
-from lattice_exchange.models.input_map import get_input_scale
-from lattice_exchange.models.network import Architecture, split_layers
 from lattice_exchange.protocol.api_payments import ModelSource
 from lattice_exchange.protocol.api_quotes import DeliveredGain, Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.blobs import get_blob, put_blob
-from lattice_exchange.valuation.pilots.coordinator import decode_parameters
 
 # An unconfirmed purchase outlives any hold that its quote can still get by this much.
 _UNCONFIRMED_RETENTION_SECONDS = 7 * 86_400
 MAX_BUILD_FAILURE_COUNT = 5
 _MAX_CACHED_PURCHASE_COUNT = 2_048
-
-
-class PurchasedModel(msgspec.Struct, frozen=True):
-    """A model as release 0.1.0 stored it: float32 parameters on the transformed features."""
-
-    architecture: Architecture
-    parameters: bytes
-    format_version: int = 1
-
-    def encode_model_file(self, schema: Schema) -> bytes:
-        """Convert to the format of `models.export`, in which models are now stored."""
-        layers = export.fold_transform(
-            split_layers(decode_parameters(self.parameters), self.architecture),
-            schema.transform.mean,
-            get_input_scale(schema.dimension) * schema.transform.projection,
-        )
-        model = export.ExportedModel(schema.class_names, tuple(layers), schema.feature_names)
-        return export.encode_model(model)
 
 
 class DeliveryResult(msgspec.Struct, frozen=True):
@@ -198,15 +174,13 @@ class PurchaseStore:
 
         return await self._store.update_object(_build_key(payment_id), Purchase, count_failure)
 
-    async def get_model_file(self, payment_id: str, schema: Schema) -> bytes:
+    async def get_model_file(self, payment_id: str) -> bytes:
         """Return the delivered model in the format of `models.export`, or raise `not_found`."""
         purchase, key = await self.get_purchase(payment_id), _build_model_key(payment_id)
         if purchase.model_sha256 is not None:
             blob_key = f"{key}/{purchase.model_sha256}"
             if model_file := await get_blob(self._store, blob_key, allow_stale=True):
                 return model_file
-        elif (model := await self._store.get_object(key, PurchasedModel)) is not None:
-            return await asyncio.to_thread(model.encode_model_file, schema)
         cause = (
             "could not be built and is refunded" if purchase.is_failed else "is not delivered yet"
         )

@@ -20,8 +20,12 @@ class Migration:
         convert_market_store: Runs on the store that holds the ledger.
         convert_buyer_store: Runs on every store that can hold buyers' documents, which includes the
             ledger's. It runs again when a buyer store is restored alone.
+        is_online: The release works without it, writing the earlier format and reading both. It
+            then waits for `lattice operator finalize-upgrade`, and runs while nodes serve.
+            Otherwise a starting node applies it first. Clear it with the earlier format's code.
     """
 
     name: str
     convert_market_store: Conversion | None = None
     convert_buyer_store: Conversion | None = None
+    is_online: bool = False

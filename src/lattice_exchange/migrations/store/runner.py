@@ -4,9 +4,16 @@ import asyncio
 from collections.abc import Collection, Sequence
 from functools import partial
 
-import msgspec
 import structlog
 
+from lattice_exchange.exchange.cluster_version import (
+    PROGRESS_KEY,
+    ClusterVersion,
+    MigrationProgress,
+    read_progress,
+    require_supported_version,
+)
+from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.migrations.store.migration import Migration
 from lattice_exchange.migrations.store.registry import MIGRATIONS
@@ -14,45 +21,59 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import DamagedStoreError, Fence, Store
 from lattice_exchange.store.leases import LeaseManager
 
-PROGRESS_KEY = "migration/progress"
-
 _LEASE_NAME = "migration"
 _LEASE_SECONDS = 3.0
 _POLL_INTERVAL_SECONDS = 0.1
 _RETRY_INTERVAL_SECONDS = 0.5
 
 
-class MigrationProgress(msgspec.Struct, frozen=True):
-    """The number of the latest completed migration."""
-
-    completed_count: int
-    format_version: int = 1
-
-
 async def migrate_stores(
     store: Store, buyer_stores: Collection[Store] = (), migrations: Sequence[Migration] = MIGRATIONS
-) -> None:
-    """Return once this process or another one has applied all `migrations`.
+) -> MigrationProgress:
+    """Return once this process or another one has applied the migrations that a node needs.
 
-    Without a pending migration it reads one document, which needs no primary and no buyer store.
+    A store without a version gets all `migrations`. Otherwise the latest online ones stay pending.
+    Without a needed migration it reads one document, which needs no primary and no buyer store.
 
     Raises:
         LatticeError: `unsupported_version` if a later release has migrated `store`, `unavailable`
             during its restore, or an error of a store. A repeated call resumes.
     """
     leases = LeaseManager(store, _LEASE_NAME)
-    apply_migrations = partial(_apply_migrations, store, buyer_stores, migrations)
-    while await _read_completed_count(store, migrations) < len(migrations):
-        await LedgerReader(store).require_usable_ledger()
-        if not await leases.run_exclusively(_LEASE_NAME, apply_migrations, _LEASE_SECONDS):
+    numbers = [number for number, item in enumerate(migrations, 1) if not item.is_online]
+    # Repeating the migrations changes nothing, and replaces a damaged document.
+    has_version = await read_progress(store) is not None
+    required_count = max(numbers, default=0) if has_version else len(migrations)
+    while True:
+        progress = await read_progress(store) or MigrationProgress(0)
+        require_supported_version(progress.cluster_version, len(migrations))
+        if progress.completed_count >= required_count:
+            return progress
+        if not await _try_migrations(store, buyer_stores, leases, migrations[:required_count]):
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
-async def wait_until_migrated(store: Store, buyer_stores: Collection[Store]) -> None:
+async def complete_upgrade(
+    store: Store,
+    buyer_stores: Collection[Store],
+    leases: LeaseManager,
+    version: ClusterVersion,
+    nodes: NodeRegistry,
+) -> None:
+    """Convert the earlier records of a finalized upgrade, once no running node writes more."""
+    if version.progress.completed_count >= version.value:
+        return
+    running_nodes, _ = await nodes.list_nodes()
+    if running_nodes and all(node.cluster_version >= version.value for node in running_nodes):
+        await _try_migrations(store, buyer_stores, leases, MIGRATIONS[: version.value])
+        await version.refresh_progress()
+
+
+async def wait_until_migrated(store: Store, buyer_stores: Collection[Store]) -> MigrationProgress:
     """Repeat `migrate_stores` through outages. A node calls it before it opens its ports."""
     while True:
         try:
-            return await migrate_stores(store, buyer_stores)
+            return await migrate_stores(store, buyer_stores, MIGRATIONS)
         except LatticeError as error:
             if error.code not in (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN):
                 raise
@@ -61,37 +82,46 @@ async def wait_until_migrated(store: Store, buyer_stores: Collection[Store]) -> 
 
 
 async def migrate_restored_buyer_store(
-    buyer_store: Store, migrations: Sequence[Migration] = MIGRATIONS
+    store: Store, buyer_store: Store, migrations: Sequence[Migration] = MIGRATIONS
 ) -> None:
     """Convert the documents that a backup of any release has added to `buyer_store`."""
-    for migration in migrations:
+    progress = await read_progress(store)
+    for migration in migrations[: progress.cluster_version if progress else None]:
         if migration.convert_buyer_store is not None:
             await migration.convert_buyer_store(buyer_store)
+
+
+async def _try_migrations(
+    store: Store,
+    buyer_stores: Collection[Store],
+    leases: LeaseManager,
+    migrations: Sequence[Migration],
+) -> bool:
+    """Apply the pending ones of `migrations`, or return False if another process has the lease."""
+    await LedgerReader(store).require_usable_ledger()
+    apply_migrations = partial(_apply_migrations, store, buyer_stores, migrations)
+    return await leases.run_exclusively(_LEASE_NAME, apply_migrations, _LEASE_SECONDS)
 
 
 async def _apply_migrations(
     store: Store, buyer_stores: Collection[Store], migrations: Sequence[Migration], fence: Fence
 ) -> None:
-    completed_count = await _read_completed_count(store, migrations)
+    completed_count = (await read_progress(store) or MigrationProgress(0)).completed_count
     for number, migration in enumerate(migrations[completed_count:], completed_count + 1):
         if migration.convert_market_store is not None:
             await migration.convert_market_store(store)
         if migration.convert_buyer_store is not None:
             for buyer_store in (store, *buyer_stores):
                 await migration.convert_buyer_store(buyer_store)
-        await store.put_object(PROGRESS_KEY, MigrationProgress(number), fence=fence)
+        await _record_completion(store, MigrationProgress(number, len(migrations)), fence)
 
 
-async def _read_completed_count(store: Store, migrations: Sequence[Migration]) -> int:
+async def _record_completion(store: Store, progress: MigrationProgress, fence: Fence) -> None:
+    def keep_version(stored: MigrationProgress | None) -> MigrationProgress:
+        version = max(progress.cluster_version, stored.cluster_version if stored else 0)
+        return MigrationProgress(progress.completed_count, version)
+
     try:
-        document = await store.get_monotonic(PROGRESS_KEY)
+        await store.update_object(PROGRESS_KEY, MigrationProgress, keep_version, fence=fence)
     except DamagedStoreError:
-        return 0  # Repeating the migrations changes nothing, and replaces the damaged document.
-    completed_count = document.decode(MigrationProgress).completed_count if document else 0
-    if completed_count > len(migrations):
-        raise LatticeError(
-            ErrorCode.UNSUPPORTED_VERSION,
-            f"the store has completed migration {completed_count}, but this release has only "
-            f"{len(migrations)}; use the release of lattice-exchange that migrated it",
-        )
-    return completed_count
+        await store.put_object(PROGRESS_KEY, progress, fence=fence)

@@ -18,7 +18,10 @@ from lattice_exchange.protocol.authority_succession import SUCCESSION_HEADER, fo
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, FrameKind
-from lattice_exchange.protocol.seller_handshake import build_handshake_headers
+from lattice_exchange.protocol.seller_handshake import (
+    build_handshake_headers,
+    read_negotiated_version,
+)
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Heartbeat, Join
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.node.keepalive import MonitoredConnection
@@ -39,7 +42,7 @@ class Outbox(Channel):
     def __init__(
         self, socket: ClientConnection, config: SellerConfig, state: SellerState, gateway_url: str
     ) -> None:
-        super().__init__(socket)
+        super().__init__(socket, protocol_version=read_negotiated_version(socket.response))
         self._keep_sent_messages = config.keep_sent_messages
         self._state = state
         self.gateway_url = gateway_url
