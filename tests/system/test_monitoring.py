@@ -69,16 +69,16 @@ def overload_node(cluster, operator):
     buyer_id, is_stopped, indices = admit_new_buyer(cluster), threading.Event(), itertools.count()
     operator.update_party(buyer_id, quota=Quota(10**6, PENDING_VALUATION_COUNT))
 
-    tables = [
-        read_table(cluster.market.get_buyer_path("b0000", x)) for x in ("train", "validation")
-    ]
-    datasets = [(table.features, table.labels) for table in tables]
+    tables = {
+        x: read_table(cluster.market.get_buyer_path("b0000", x)) for x in ("train", "validation")
+    }
+    datasets = {split: (table.features, table.labels) for split, table in tables.items()}
 
     def send_requests():
         while not is_stopped.wait(0.2):
             model = ModelSpec(kind="mlp", l2_penalty=1 + next(indices) / 1_000)
             with suppress(RateLimitError, UnavailableError):
-                client.create_task(*datasets, model=model)
+                client.create_task(**datasets, model=model)
 
     options = {"api_urls": cluster.state.api_urls[1], "retry_seconds": 0}
     thread_count = 2 * PENDING_VALUATION_COUNT
