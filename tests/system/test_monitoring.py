@@ -39,7 +39,10 @@ def cluster(tmp_path_factory):
         node_count=2,
         worker_count=1,
         wait_for_pilots=False,
-        exchange_settings={"market": {"audit_timeout_seconds": 500}},
+        exchange_settings={
+            "market": {"audit_timeout_seconds": 500},
+            "store_upload_bytes_per_second": 1,  # Chunks stay on the nodes' disks.
+        },
     )
     with (
         patch.object(certificates, "SERVER_LIFETIME", timedelta(CERTIFICATE_LIFETIME_DAYS)),
