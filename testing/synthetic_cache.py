@@ -4,9 +4,10 @@ Its nodes run the real index, profile cache and copy tests, on profiles that nee
 """
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import numpy as np
 
@@ -37,7 +38,7 @@ from lattice_exchange.valuation.tasks.task import PreparedTask, prepare_task
 from lattice_exchange.valuation.types import TaskData
 from testing.cheating.populations import Population
 
-PRIOR = LazyPrior("", None)
+PRIOR = LazyPrior("", AsyncMock())
 # In deviations of an entry's error, so that two sellers of one template are no copies.
 _DISPLACEMENT = 2.0
 
@@ -95,6 +96,7 @@ class SyntheticNode:
 
     Attributes:
         owner: The node that it asks about every seller, if any.
+        owned_ids: The sellers whose profiles it pins.
         crashing_ids: The sellers whose profile it cannot build.
     """
 
@@ -118,6 +120,7 @@ class SyntheticNode:
         self.snapshot: MarketSnapshot | None = None
         self.owner: SyntheticNode | None = None
         self.crashing_ids: set[str] = set()
+        self.owned_ids: set[str] = set()
 
     async def refresh_index(self, catalogue: Catalogue | None = None) -> MarketIndex:
         """Index `catalogue`, or the current one."""
@@ -153,6 +156,10 @@ class SyntheticNode:
             raise WorkerCrashError("2 workers exited")
         save_profile = market_jobs.save_profile if job is market_jobs.write_profile else save_object
         return save_profile(self._listings.profiles[query.commitment_id], file)
+
+    def select_owned_keys(self, keys: Iterable[str]) -> set[str]:
+        """Implement `Peers`."""
+        return self.owned_ids.intersection(keys)
 
     async def fetch_content(
         self, _key: str, query: bytes, _timeout_seconds: float, *, skip_self: bool = False

@@ -21,7 +21,6 @@ from lattice_exchange.protocol.seller_handshake import FAILOVER_CLOSE_CODE, buil
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
 from lattice_exchange.protocol.training_messages import Budget
 
-_BUDGET = Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
 # The timing of `seller/{node,outbox,keepalive}.py`. The delay is that after several failures.
 _TIMEOUTS = {"open_timeout": 5, "ping_interval": 2, "ping_timeout": 6, "close_timeout": 1}
 _RECONNECT_SECONDS = 3.0
@@ -36,6 +35,7 @@ class ScriptedSession:
     """One seller's connection. It reports the commitment that the exchange lists for it."""
 
     policy = messages.Policy(approved_purposes=())
+    budget = Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
 
     def __init__(self, urls: Sequence[str], tls_files: TlsFiles) -> None:
         self._urls = random.sample(urls, len(urls))
@@ -65,7 +65,7 @@ class ScriptedSession:
         self.commitment_id = commitment_id
         await self.channel.send_notification(
             messages.Heartbeat(
-                commitment_id, self.policy, _BUDGET, sequence_number=self._sequence_number
+                commitment_id, self.policy, self.budget, sequence_number=self._sequence_number
             )
         )
 

@@ -1,39 +1,129 @@
 """What rankings and searches of a large market lose against screening every seller.
 
-Gains are the exchange's own estimates, so this measures the selection and not the estimator.
+Gains are the exchange's own estimates, so this measures the selection and not the estimator. Every
+seller is screened once, and the results stay in `--cache`. Smaller markets are disjoint parts.
 """
 
 import argparse
 import json
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, lru_cache, partial
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.load import replay, workload
+from benchmarks.load import large_market, replay, workload
 from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT
-from lattice_exchange.simulation.evidence import build_simulated_market
-from lattice_exchange.simulation.market_directory import MarketDirectory
-from lattice_exchange.valuation.market.market import Market
-from lattice_exchange.valuation.pricing.candidates import PAGE_SIZE, Candidates
+from lattice_exchange.simulation.cluster.options import get_core_count
+from lattice_exchange.simulation.market_directory import MarketDirectory, format_seller_id
+from lattice_exchange.valuation.market.market import Market, MarketSummary
+from lattice_exchange.valuation.market.prior import fit_market_prior
+from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
+from lattice_exchange.valuation.pricing.candidates import Candidates
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
-from lattice_exchange.valuation.pricing.screening import get_solo_gain, screen_market
+from lattice_exchange.valuation.pricing.screening import SoloGain, get_solo_gain, screen_market
 from lattice_exchange.valuation.pricing.search import search_mixes
+from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
+from testing.caching import load_or_compute
 
+_BATCH_SIZE = 100
+_PRIOR_SAMPLE_SIZE = 128
 _MAX_SELLER_COUNT = 4
+_LEADER_COUNT = 8
 # A rule such as "largest first" tries this many sellers, and skips those that exceed the budget.
 _MAX_ATTEMPT_COUNT = 6
 
 
-def measure_ranking(valuator: Valuator, market: Market) -> dict[str, float]:
+class SellerFigures(NamedTuple):
+    """One seller's exact figures for one task."""
+
+    solo: SoloGain
+    proxy_gain: float
+    distance: float
+    row_count: int
+
+
+class BuiltProfiles(Mapping[str, SellerProfile]):
+    """The profiles of `seller_ids`, built when they are first read."""
+
+    def __init__(self, root: Path, seller_ids: Sequence[str]) -> None:
+        self._root, self._seller_ids = root, dict.fromkeys(seller_ids)
+
+    def __getitem__(self, seller_id: str) -> SellerProfile:
+        return build_profile(self._root, seller_id)
+
+    def __contains__(self, seller_id: object) -> bool:
+        return seller_id in self._seller_ids
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._seller_ids)
+
+    def __len__(self) -> int:
+        return len(self._seller_ids)
+
+
+@cache
+def fit_prior(root: Path) -> ClassMoments:
+    """Return the prior of the first sellers."""
+    sketches = [large_market.load_seller_evidence(root, x)[0] for x in range(_PRIOR_SAMPLE_SIZE)]
+    return fit_market_prior(large_market.load_context(root), sketches)
+
+
+@lru_cache(maxsize=400)
+def build_profile(root: Path, seller_id: str) -> SellerProfile:
+    """Return one seller's profile."""
+    index = int(seller_id.removeprefix("s"))
+    sketch, pilots = large_market.load_seller_evidence(root, index)
+    names = {"seller_id": seller_id, "commitment_id": seller_id, "listing_sequence": index}
+    context = large_market.load_context(root)
+    return build_seller_profile(context, fit_prior(root), sketch=sketch, pilots=pilots, **names)
+
+
+def load_valuator(arguments: argparse.Namespace, task_index: int) -> Valuator:
+    """Return the valuator of one of the buyers' tasks."""
+    buyer_id = arguments.buyers[task_index // len(workload.MODELS)]
+    model, root = workload.MODELS[task_index % len(workload.MODELS)], arguments.market
+    slot = workload.TaskSlot(MarketDirectory(root), buyer_id, model, np.random.default_rng(0))
+    prepare = partial(prepare_task, large_market.load_context(root), replay.build_task_data(slot))
+    return Valuator(load_or_compute(arguments.cache / f"task-{task_index}", prepare))
+
+
+def screen_batch(
+    arguments: argparse.Namespace, start: int
+) -> tuple[ProfileBlock, list[dict[str, SellerFigures]]]:
+    """Return the index of the sellers from `start`, and their figures for each task."""
+
+    def screen_sellers() -> tuple[ProfileBlock, list[dict[str, SellerFigures]]]:
+        seller_ids = map(format_seller_id, range(start, start + _BATCH_SIZE))
+        profiles, figures = [build_profile.__wrapped__(arguments.market, x) for x in seller_ids], []
+        for task_index in range(arguments.task_count):
+            session = load_valuator(arguments, task_index).session
+            get_proxy_gain = OfferBuilder(session, None, Tariff()).get_proxy_gain
+            measures = partial(get_solo_gain, session), get_proxy_gain, session.get_distance
+            figures.append(
+                {x.seller_id: (*(f(x) for f in measures), x.row_count) for x in profiles}
+            )
+        block = ProfileBlock.concatenate_blocks(list(map(ProfileBlock.from_profile, profiles)))
+        return block, figures
+
+    block, figures = load_or_compute(arguments.cache / f"sellers-{start}", screen_sellers)
+    return block, [{key: SellerFigures(*x) for key, x in item.items()} for item in figures]
+
+
+def measure_ranking(
+    valuator: Valuator, market: Market, figures: Mapping[str, SellerFigures]
+) -> dict[str, float]:
     """Compare a default ranking with every seller's screening estimate."""
-    session, seller_ids = valuator.session, sorted(market.profiles)
-    screening = screen_market(session, market, seller_ids)
+    seller_ids = sorted(market.profiles)
+    screening = screen_market(valuator.session, market, seller_ids)
     approximations = screening.approximate_gains()
-    exact = np.array([get_solo_gain(session, market.profiles[key]) for key in seller_ids])
+    exact = np.array([figures[key].solo for key in seller_ids])
     is_screened = np.array([key in screening.gains for key in seller_ids])
     losses = np.subtract(
         *(np.sort(x[:, 0])[-DEFAULT_EXACT_COUNT:] for x in (exact, exact[is_screened]))
@@ -51,11 +141,11 @@ def measure_ranking(valuator: Valuator, market: Market) -> dict[str, float]:
     }
 
 
-def select_mixes(valuator: Valuator, market: Market) -> dict[str, Valuation]:
+def select_mixes(
+    valuator: Valuator, market: Market, figures: Mapping[str, SellerFigures]
+) -> dict[str, Valuation]:
     """Return each method's mix. The two rules may spend as much as the search does."""
-    session, profiles = valuator.session, market.profiles
-    builder = OfferBuilder(session, market, Tariff())
-    seller_ids = sorted(profiles.keys() - builder.find_ineligible_sellers(profiles).keys())
+    builder, seller_ids = OfferBuilder(valuator.session, market, Tariff()), sorted(market.profiles)
     request = ValuationRequest(tuple(seller_ids), _MAX_SELLER_COUNT, is_whole_market=True)
     search = valuator.value_request(market, request, Tariff())
 
@@ -72,20 +162,17 @@ def select_mixes(valuator: Valuator, market: Market) -> dict[str, Valuation]:
                 selected_ids.append(seller_id)
         return value_mix(selected_ids)
 
-    nearest_ids = sorted(seller_ids, key=lambda key: session.get_distance(profiles[key]))
-    best_ids = sorted(seller_ids, key=lambda key: -get_solo_gain(session, profiles[key]).gain)
-    candidates = {
-        "search_of_nearest": Candidates(nearest_ids[:PAGE_SIZE], PAGE_SIZE),
-        "search_of_all": Candidates(seller_ids, len(seller_ids), best_ids),
-    }
+    def sort_sellers(get_key: Callable[[SellerFigures], float]) -> list[str]:
+        return sorted(seller_ids, key=lambda seller_id: get_key(figures[seller_id]))
+
+    # Without a budget, a search of all sellers reads only the first ones of these two orders.
+    proxy_ids = sort_sellers(lambda x: -x.proxy_gain)[:_LEADER_COUNT]
+    candidates = Candidates(proxy_ids, _LEADER_COUNT, sort_sellers(lambda x: -x.solo.gain))
     return {
         "search": search,
-        **{
-            key: value_mix(search_mixes(builder, x, request).shares)
-            for key, x in candidates.items()
-        },
-        "largest_first": apply_rule(sorted(seller_ids, key=lambda key: -profiles[key].row_count)),
-        "nearest_first": apply_rule(nearest_ids),
+        "search_of_all": value_mix(search_mixes(builder, candidates, request).shares),
+        "largest_first": apply_rule(sort_sellers(lambda x: -x.row_count)),
+        "nearest_first": apply_rule(sort_sellers(lambda x: x.distance)),
     }
 
 
@@ -99,21 +186,56 @@ def measure_regrets(mixes: dict[str, Valuation]) -> dict[str, float]:
     }
 
 
-def main() -> None:
-    """Print the mean of each figure over the buyers' tasks."""
+def measure_task(arguments: argparse.Namespace, task_index: int) -> list[dict[str, float]]:
+    """Return the figures of each market, for one task."""
+    valuator, results = load_valuator(arguments, task_index), []
+    for count in arguments.sellers:
+        for start in range(0, max(arguments.sellers) - count + 1, count)[: arguments.parts]:
+            blocks, figures = [], {}
+            for offset in range(0, count, _BATCH_SIZE):
+                block, task_figures = screen_batch(arguments, start + offset)
+                blocks.append(block)
+                figures |= task_figures[task_index]
+            profiles = BuiltProfiles(arguments.market, list(figures))
+            market = Market(profiles, MarketSummary({}, frozenset()), blocks)
+            regrets = measure_regrets(select_mixes(valuator, market, figures))
+            results.append(
+                {"sellers": count} | measure_ranking(valuator, market, figures) | regrets
+            )
+    return results
+
+
+def _fill_cache(function: Callable, arguments: argparse.Namespace, index: int) -> None:
+    function(arguments, index)
+
+
+def parse_arguments() -> argparse.Namespace:
+    """Read the command line."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--market", type=Path, required=True)
-    parser.add_argument("--buyers", nargs="+", help="each has two tasks; default: six")
+    add = parser.add_argument
+    add("--market", type=Path, required=True)
+    add("--cache", type=Path, required=True, help="a directory for these buyers and this estimator")
+    add("--buyers", nargs="+", default=[f"b{x:04d}" for x in range(6)], help="each has two tasks")
+    add("--sellers", type=int, nargs="+", default=[400, 4_000], help="multiples of 100")
+    add("--parts", type=int, default=3, help="the most markets of each size")
     arguments = parser.parse_args()
-    directory, results = MarketDirectory(arguments.market), []
-    context = replay.load_context(directory)
-    market = build_simulated_market(context, replay.load_evidence(directory, context))
-    buyer_ids = arguments.buyers or directory.list_buyer_ids()[:6]
-    for slot in workload.create_slots(directory, buyer_ids, np.random.default_rng(0)):
-        valuator = Valuator(prepare_task(context, replay.build_task_data(slot)))
-        mixes = select_mixes(valuator, market)
-        results.append(measure_ranking(valuator, market) | measure_regrets(mixes))
-    print(json.dumps({key: round(np.mean([x[key] for x in results]), 2) for key in results[0]}))
+    arguments.task_count = len(arguments.buyers) * len(workload.MODELS)
+    return arguments
+
+
+def main() -> None:
+    """For each size, print the mean of each figure over the tasks and markets."""
+    arguments = parse_arguments()
+    tasks, starts = range(arguments.task_count), range(0, max(arguments.sellers), _BATCH_SIZE)
+    with ProcessPoolExecutor(get_core_count()) as executor:
+        for function, indices in ((load_valuator, tasks), (screen_batch, starts)):
+            list(executor.map(partial(_fill_cache, function, arguments), indices))
+        results = [
+            x for items in executor.map(partial(measure_task, arguments), tasks) for x in items
+        ]
+    for count in arguments.sellers:
+        rows = [row for row in results if row["sellers"] == count]
+        print(json.dumps({key: round(np.mean([x[key] for x in rows]), 2) for key in rows[0]}))
 
 
 if __name__ == "__main__":

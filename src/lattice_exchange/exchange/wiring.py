@@ -475,7 +475,7 @@ class ExchangeNode:
         if await self.schemas.find_schema() is not None:
             snapshot = await self.market_cache.refresh_snapshot()
             self.metrics.cached_profiles.set(len(snapshot.profiles))
-            self.market_cache.start_prefetch()
+            self.market_cache.prefetcher.start_prefetch()
 
     async def refresh_restored_pilots(self) -> None:
         """Refresh the market cache if a heartbeat, which causes no event, has restored pilots."""

@@ -112,10 +112,14 @@ class SyntheticMarket:
         random = self._create_random(_Stream.SELLER_SIZE, index)
         return _draw_log_uniform(random, self.spec.min_seller_rows, self.spec.max_seller_rows)
 
+    def draw_seller_site(self, index: int) -> tuple[sites.Site, np.random.Generator]:
+        """Return one seller's distribution, and the generator of its rows."""
+        random = self._create_random(_Stream.SELLER, index)
+        return sites.draw_seller_site(self.family, random), random
+
     def write_seller(self, directory: MarketDirectory, index: int) -> SellerSummary:
         """Stream one seller's table to disk."""
-        random = self._create_random(_Stream.SELLER, index)
-        site = sites.draw_seller_site(self.family, random)
+        site, random = self.draw_seller_site(index)
         row_count = self.get_seller_row_count(index)
         blocks = site.sample_blocks(row_count, random)
         write_table(

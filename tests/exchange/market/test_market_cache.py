@@ -239,3 +239,18 @@ async def test_an_owner_without_a_profile_takes_it_from_the_next_node(market, mo
 
     assert load_object(await load_file(owner, "seller-0")).seller_id == "seller-0"
     assert counts == [{}, {}]
+
+
+@run_with_market(node_count=3)
+async def test_each_seller_has_one_owner_also_after_a_node_stops_offering_its_cache(market):
+    nodes, keys = await replace_shared_table(market), list(map(str, range(200)))
+    version = nodes[0].peer_cache.cache_version
+
+    for count in (3, 2):
+        await wait_until(
+            lambda n=count: all(len(x.presence.rank_nodes("", version)) == n for x in nodes[:n])
+        )
+        shares = [node.peer_cache.select_owned_keys(keys) for node in nodes[:count]]
+        assert all(shares)
+        assert sorted(key for share in shares for key in share) == sorted(keys)
+        nodes[-1].presence.cache_version = None

@@ -13,6 +13,7 @@ import pytest
 from cachetools import LRUCache
 
 from lattice_exchange.exchange.market import mapped_market, market_index
+from lattice_exchange.exchange.market.profile_prefetch import ProfilePrefetcher
 from lattice_exchange.exchange.market.worker_state import load_market
 from lattice_exchange.exchange.quotes import quote_jobs
 from lattice_exchange.store.sqlite import SqliteStore
@@ -263,6 +264,32 @@ async def test_a_search_does_not_depend_on_the_cached_profiles(cluster, monkeypa
     gc.collect()
     directory = os.path.dirname(node.profile_cache.get_path(""))
     assert 0 < sum(file.stat().st_size for file in os.scandir(directory)) <= 3 * profile_bytes
+
+
+@pytest.mark.parametrize(
+    ("capacity", "owned_count", "expected_count"), [(12, 4, 12), (6, 4, 4), (6, 6, 0)]
+)
+@run_with_cluster
+async def test_a_node_prefetches_and_keeps_its_share_or_the_whole_market(
+    cluster, capacity, owned_count, expected_count
+):
+    cluster.add_sellers(12)
+    profiles = (await cluster.start_node().refresh_snapshot()).profiles
+    profile_bytes = max(profile.size_bytes for profile in profiles.values())
+    node = cluster.start_node(capacity_bytes=capacity * profile_bytes)
+    snapshot, node.owned_ids = await node.refresh_snapshot(), set(list(profiles)[:owned_count])
+    expected_ids = {x.profile_id for x in list(profiles.values())[:expected_count]}
+
+    await ProfilePrefetcher(node.profile_cache, lambda: snapshot).start_prefetch()
+    assert node.profile_cache.retained.list_keys() == expected_ids
+    for seller_id in profiles:
+        await snapshot.load_profile_file(seller_id)
+
+    assert len(node.profile_cache.retained.list_keys()) == capacity
+    assert node.profile_cache.retained.list_keys() >= {
+        *expected_ids,
+        profiles[seller_id].profile_id,
+    }
 
 
 @run_with_cluster

@@ -4,7 +4,7 @@ The owner builds it once for all nodes. If it is late or lost, the caller builds
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -15,13 +15,17 @@ from lattice_exchange.protocol.errors import LatticeError
 _MAX_ATTEMPT_COUNT = 2
 
 
-@dataclass(frozen=True)
+@dataclass
 class PeerCache:
     """Uses only the nodes that have a complete index and run the code `cache_version`."""
 
     presence: PresenceView
     transfers: PeerTransfers
     cache_version: str
+
+    def __post_init__(self) -> None:
+        self._node_urls: list[str] = []
+        self._owner_urls: dict[str, list[str]] = {}  # Among `_node_urls`, by key.
 
     def register_handler(self, answer_query: Callable[[bytes], Awaitable[bytes | None]]) -> None:
         """Answer the other nodes' `fetch_content` with `answer_query`."""
@@ -30,6 +34,18 @@ class PeerCache:
     def announce_cache(self) -> None:
         """Make this node the owner of its share."""
         self.presence.cache_version = self.cache_version
+
+    def select_owned_keys(self, keys: Iterable[str]) -> set[str]:
+        """Return those of `keys` that this node owns."""
+        if (urls := self.presence.rank_nodes("", self.cache_version)) != self._node_urls:
+            self._node_urls, self._owner_urls = urls, {}
+        owned_keys = set()
+        for key in keys:
+            if key not in self._owner_urls:
+                self._owner_urls[key] = self.presence.rank_nodes(key, self.cache_version)[:1]
+            if self.presence.gateway_url in self._owner_urls[key]:
+                owned_keys.add(key)
+        return owned_keys
 
     async def fetch_content(
         self, key: str, query: bytes, timeout_seconds: float, *, skip_self: bool = False

@@ -12,9 +12,7 @@ from collections.abc import Sequence, Set
 
 import msgspec
 
-from lattice_exchange.exchange.background import map_concurrently
 from lattice_exchange.exchange.errors import WorkerCrashError
-from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.copy_tests import CopyTester
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -28,6 +26,7 @@ from lattice_exchange.exchange.market.peer_queries import (
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
 from lattice_exchange.exchange.market.profile_builder import LazyPrior, Prior
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
+from lattice_exchange.exchange.market.profile_prefetch import ProfilePrefetcher
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
@@ -41,7 +40,6 @@ from lattice_exchange.store.batching import CoalescedCall
 _PRIOR_SAMPLE_KEY = "market/prior-sample"
 _PRIOR_REFIT_GROWTH = 1.25
 _MAX_PRIOR_SAMPLE_SIZE = 128
-_MAX_CONCURRENT_PREFETCH_COUNT = 4
 
 
 class _PriorSample(msgspec.Struct, frozen=True):
@@ -98,17 +96,13 @@ class MarketCache:
         # An owner answers with its next index, which must not wait for other owners' copy tests.
         self._refresh_index = CoalescedCall(self._rebuild_index)
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
-        self._prefetches: KeyedTasks[None] = KeyedTasks("prefetch_profiles")
+        self.prefetcher = ProfilePrefetcher(profile_cache, lambda: self.snapshot)
         self.snapshot: MarketSnapshot | None = None
         self.has_lost_files = False
 
     async def refresh_snapshot(self) -> MarketSnapshot:
         """Return a snapshot with all listings and evidence committed before this call."""
         return await self._shared_rebuild()
-
-    def start_prefetch(self) -> None:
-        """Fit the prior in the background, and load all profiles if the cache can hold them."""
-        self._prefetches.start_task(None, self._prefetch_profiles)
 
     async def get_context_file(self) -> CacheFile:
         """Return the file of the market's context, building it on first use."""
@@ -176,7 +170,7 @@ class MarketCache:
 
     async def close(self) -> None:
         """Cancel the running builds."""
-        await self._prefetches.close()
+        await self.prefetcher.close()
         await self._shared_rebuild.close()
         await self._refresh_index.close()
         await self.copy_tester.close()
@@ -203,24 +197,6 @@ class MarketCache:
                 raise
             return None
 
-    async def _prefetch_profiles(self) -> None:
-        """A market that fits then costs no quote a fetch, whichever owners are lost."""
-
-        async def load_profile(seller_id: str) -> None:
-            if self.snapshot and (x := self.snapshot.profiles.get(seller_id)) and x.is_valid:
-                await self.snapshot.load_profile_file(seller_id, is_urgent=False)
-
-        prefetched, cache = None, self._profile_cache
-        while (snapshot := self.snapshot) and snapshot is not prefetched:
-            prefetched = snapshot
-            await snapshot.index.prior.get_prior()
-            if sum(x.size_bytes for x in snapshot.profiles.values()) <= cache.capacity_bytes:
-                cached_ids = cache.list_profile_ids()
-                ids = [
-                    key for key, x in snapshot.profiles.items() if x.profile_id not in cached_ids
-                ]
-                await map_concurrently(load_profile, ids, _MAX_CONCURRENT_PREFETCH_COUNT)
-
     async def _rebuild_snapshot(self) -> MarketSnapshot:
         previous, cache = self.snapshot, self._profile_cache
         self.has_lost_files = previous is not None and not previous.has_all_files()
@@ -236,9 +212,10 @@ class MarketCache:
             old_ids = (
                 {x.profile_id for x in previous.profiles.values()}
                 if previous
-                else cache.list_profile_ids()
+                else set(cache.retained.list_keys())
             )
-            cache.discard_profiles(old_ids - {x.profile_id for x in index.profiles.values()})
+            for profile_id in old_ids - {x.profile_id for x in index.profiles.values()}:
+                cache.retained.remove_file(profile_id)
         cache.peers.announce_cache()
         return snapshot
 

@@ -1,5 +1,6 @@
 """What a node asks of a seller's owner, the first node in that seller's rendezvous order."""
 
+from collections.abc import Iterable
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -17,6 +18,8 @@ class Peers(Protocol):
     """The other nodes' caches. See `PeerCache`."""
 
     def announce_cache(self) -> None: ...
+
+    def select_owned_keys(self, keys: Iterable[str]) -> set[str]: ...
 
     async def fetch_content(
         self, key: str, query: bytes, timeout_seconds: float, *, skip_self: bool = False

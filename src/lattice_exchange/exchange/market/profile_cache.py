@@ -7,18 +7,16 @@ owner, or if the owner does not provide an intact copy in time. The files outliv
 import asyncio
 import os
 import uuid
-from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from weakref import WeakValueDictionary
-
-from cachetools import LRUCache
 
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.index_entries import IndexEntry
 from lattice_exchange.exchange.market.peer_queries import Peers, ProfileRequest, ask_owner
 from lattice_exchange.exchange.market.profile_builder import LazyPrior, ProfileBuilder, ProfileQuery
+from lattice_exchange.exchange.market.retained_files import RetainedFiles
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.cache_files import (
     CacheFile,
@@ -29,14 +27,6 @@ from lattice_exchange.exchange.workers.cache_files import (
 
 # With more, the last ones would time out behind the first, and be built instead.
 _MAX_CONCURRENT_FETCH_COUNT = 32
-
-
-class _RetainedFiles(LRUCache[str, CacheFile]):
-    """An evicted file is deleted once no job references it."""
-
-    def __delitem__(self, profile_id: str) -> None:
-        self[profile_id].set_retained(False)
-        super().__delitem__(profile_id)
 
 
 class ProfileCache:
@@ -52,33 +42,29 @@ class ProfileCache:
     ) -> None:
         self.builder = builder
         self.peers = peers
-        self.capacity_bytes = capacity_bytes
         self._metrics = metrics
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory.resolve()
-        self._retained = _RetainedFiles(capacity_bytes, os.path.getsize)
+        self.retained = RetainedFiles(capacity_bytes)
         # A path has one `CacheFile` at a time, or an old one would delete a newer one's file.
         self._referenced: WeakValueDictionary[str, CacheFile] = WeakValueDictionary()
         self._fetch_slots = asyncio.Semaphore(_MAX_CONCURRENT_FETCH_COUNT)
         self._loads: KeyedTasks[CacheFile] = KeyedTasks("load_profile")
         self._builds: KeyedTasks[tuple[CacheFile, IndexEntry]] = KeyedTasks("build_profile")
-        metrics.profile_cache_bytes.set_function(lambda: self._retained.currsize)
+        metrics.profile_cache_bytes.set_function(lambda: self.retained.size_bytes)
         for name in os.listdir(self._directory):
             file = self._get_file(name)
             if name.startswith(compute_code_fingerprint()):
-                self._retain_file(name, file)
+                self.retained.add_file(name, file)
 
     def get_path(self, profile_id: str) -> str:
         """Return where the profile is while this node holds it."""
         return f"{self._directory}/{profile_id}"
 
-    def list_profile_ids(self) -> set[str]:
-        """Return the profiles within the capacity."""
-        return set(self._retained)
-
     def find_file(self, profile_id: str) -> CacheFile | None:
         """Return the profile if this node holds it. A worker verifies it when it maps it."""
-        file = self._retained.get(profile_id) or self._referenced.get(profile_id)
+        self.retained.mark_used(profile_id)
+        file = self._referenced.get(profile_id)
         return file if file and file.exists() else None
 
     async def load_file(
@@ -117,11 +103,6 @@ class ProfileCache:
             return await asyncio.to_thread(read_verified_content, file) if file else None
         return None
 
-    def discard_profiles(self, profile_ids: Iterable[str]) -> None:
-        """Evict profiles that no listing has any more."""
-        for profile_id in profile_ids:
-            self._retained.pop(profile_id, None)
-
     async def close(self) -> None:
         """Cancel the running fetches and builds."""
         await self._loads.close()
@@ -158,18 +139,13 @@ class ProfileCache:
         self._metrics.profile_loads.labels(source).inc()
         file = self._get_file(profile_id)
         os.replace(written, file)
-        self._retain_file(profile_id, file)
+        self.retained.add_file(profile_id, file)
         return file
 
     def _get_file(self, profile_id: str) -> CacheFile:
         if (file := self._referenced.get(profile_id)) is None:
             file = self._referenced[profile_id] = CacheFile(self._directory / profile_id)
         return file
-
-    def _retain_file(self, profile_id: str, file: CacheFile) -> None:
-        with suppress(ValueError, OSError):  # It exceeds the capacity, or was deleted.
-            self._retained[profile_id] = file
-            file.set_retained(True)
 
 
 def _write_if_intact(content: bytes, file: CacheFile) -> bool:

@@ -1,0 +1,89 @@
+"""Simulates the evidence of more sellers than a market directory has, without storing their tables.
+
+Each seller's sketch and pilots are kept in the directory's `evidence`: 650 KB at 768 features.
+"""
+
+import argparse
+import zlib
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from functools import cache, partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from benchmarks.load import market, replay
+from lattice_exchange.simulation.cluster.options import get_core_count
+from lattice_exchange.simulation.evidence import SellerEvidence, simulate_evidence
+from lattice_exchange.simulation.generation import SyntheticMarket
+from lattice_exchange.simulation.market_directory import MarketDirectory, format_seller_id
+from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.statistics.context import MarketContext
+from testing.caching import load_or_compute
+
+# In deviations of the sampling error.
+_DISPLACEMENT = 2.0
+
+
+@cache
+def load_context(root: Path) -> MarketContext:
+    """Return the context of the market directory `root`."""
+    return replay.load_context(MarketDirectory(root))
+
+
+def load_seller_evidence(root: Path, index: int) -> SellerEvidence:
+    """Return the evidence of the seller with `index`. Further sellers repeat the first sizes."""
+    seller_id = format_seller_id(index)
+
+    def simulate_seller() -> SellerEvidence:
+        manifest, context = MarketDirectory(root).read_manifest(), load_context(root)
+        row_counts = [seller.row_count for seller in manifest.sellers.values()]
+        source = SyntheticMarket(market.build_market_spec(manifest.width, seed=manifest.seed))
+        site, random = source.draw_seller_site(index)
+        blocks = site.sample_blocks(row_counts[index % len(row_counts)], random)
+        features, labels = map(np.concatenate, zip(*blocks, strict=True))
+        table = build_table(context.transform, features.astype(np.float16), labels)
+        noise = np.random.default_rng(zlib.crc32(seller_id.encode()))
+        return simulate_evidence(context, seller_id, table, noise)
+
+    return load_or_compute(root / "evidence" / seller_id, simulate_seller)
+
+
+def repeat_evidence(root: Path, index: int, distinct_count: int) -> SellerEvidence:
+    """Like `load_seller_evidence`, but later sellers repeat the first with displaced moments."""
+    sketch, pilots = load_seller_evidence(root, index % distinct_count)
+    if index < distinct_count:
+        return sketch, pilots
+    seller_id, random = format_seller_id(index), np.random.default_rng(index)
+    variance = np.einsum("cii->i", sketch.second_moments).mean() / sketch.counts.sum()
+    deviations = _DISPLACEMENT * np.sqrt(sketch.counts)[:, None]
+    noise = deviations[..., None] * variance * random.standard_normal(sketch.second_moments.shape)
+    sketch = replace(
+        sketch,
+        sums=sketch.sums + deviations * variance**0.5 * random.standard_normal(sketch.sums.shape),
+        second_moments=sketch.second_moments + (noise + noise.swapaxes(1, 2)) / 2**0.5,
+    )
+    return sketch, [
+        msgspec.structs.replace(x, pilot_id=f"{x.pilot_id}-{index}", seller_ids=(seller_id,))
+        for x in pilots
+    ]
+
+
+def _store_evidence(root: Path, index: int) -> None:
+    load_seller_evidence(root, index)
+
+
+def main() -> None:
+    """Simulate the sellers that have no evidence yet, on all cores."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--market", type=Path, required=True, help="from benchmarks.load.market")
+    parser.add_argument("--sellers", type=int, default=4_000)
+    arguments = parser.parse_args()
+    load_context(arguments.market)
+    with ProcessPoolExecutor(get_core_count()) as executor:
+        list(executor.map(partial(_store_evidence, arguments.market), range(arguments.sellers)))
+
+
+if __name__ == "__main__":
+    main()
