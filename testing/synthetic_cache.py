@@ -96,7 +96,7 @@ class SyntheticNode:
 
     Attributes:
         owner: The node that it asks about every seller, if any.
-        owned_ids: The sellers whose profiles it pins.
+        ranks: Its rank for the sellers whose first or second node it is.
         crashing_ids: The sellers whose profile it cannot build.
     """
 
@@ -120,7 +120,7 @@ class SyntheticNode:
         self.snapshot: MarketSnapshot | None = None
         self.owner: SyntheticNode | None = None
         self.crashing_ids: set[str] = set()
-        self.owned_ids: set[str] = set()
+        self.ranks: dict[str, int] = {}
 
     async def refresh_index(self, catalogue: Catalogue | None = None) -> MarketIndex:
         """Index `catalogue`, or the current one."""
@@ -157,9 +157,9 @@ class SyntheticNode:
         save_profile = market_jobs.save_profile if job is market_jobs.write_profile else save_object
         return save_profile(self._listings.profiles[query.commitment_id], file)
 
-    def select_owned_keys(self, keys: Iterable[str]) -> set[str]:
+    def get_ranks(self, keys: Iterable[str]) -> list[int]:
         """Implement `Peers`."""
-        return self.owned_ids.intersection(keys)
+        return [self.ranks.get(key, 2) for key in keys]
 
     async def fetch_content(
         self, _key: str, query: bytes, _timeout_seconds: float, *, skip_self: bool = False

@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.estimation import class_holders
 from lattice_exchange.valuation.pricing import candidates, offers
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
@@ -48,6 +49,7 @@ def test_search_of_a_large_market_without_gain_prices_the_runners_up_only(
     monkeypatch.setattr(candidates, "PAGE_SIZE", 3)
     monkeypatch.setattr(candidates, "_LEADER_COUNT", 1)
     monkeypatch.setattr(candidates, "_RUNNER_UP_COUNT", runner_up_count)
+    monkeypatch.setattr(class_holders, "_MIN_ROW_RATIO", 1e9)  # Holders would be leaders too.
     monkeypatch.setattr(offers, "_MIN_PRICED_GAIN", 100)
 
     quote = market.request_quote(Valuator(task), max_seller_count=1)

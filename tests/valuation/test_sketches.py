@@ -13,7 +13,11 @@ from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.valuation.market.prior import fit_market_prior
-from lattice_exchange.valuation.statistics.distance import compute_distance, embed_moments
+from lattice_exchange.valuation.statistics.distance import (
+    compute_distance,
+    embed_moments,
+    shorten_embedding,
+)
 from lattice_exchange.valuation.statistics.moments import measure_moments
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from lattice_exchange.valuation.statistics.surrogate import ObservedRows, train_surrogate
@@ -168,3 +172,13 @@ def test_a_sketch_without_rows_is_refused():
 
     with pytest.raises(LatticeError, match="numerical_failure: the sketch is empty"):
         decode_sketch(dataclasses.replace(sketch, counts=np.zeros(3)))
+
+
+def test_short_embeddings_keep_distances_within_a_few_percent():
+    rows = (draw_rows(3_000, seed, dimension=128) for seed in range(6))
+    first, *others = (embed_moments(measure_moments(*item, 3)) for item in rows)
+
+    for other in others:
+        short = compute_distance(shorten_embedding(first), shorten_embedding(other), SHARES)
+        assert short == pytest.approx(compute_distance(first, other, SHARES), rel=0.06)
+    assert shorten_embedding(first).points.nbytes < first.points.nbytes / 20

@@ -250,7 +250,7 @@ async def test_each_seller_has_one_owner_also_after_a_node_stops_offering_its_ca
         await wait_until(
             lambda n=count: all(len(x.presence.rank_nodes("", version)) == n for x in nodes[:n])
         )
-        shares = [node.peer_cache.select_owned_keys(keys) for node in nodes[:count]]
-        assert all(shares)
-        assert sorted(key for share in shares for key in share) == sorted(keys)
+        ranks = [node.peer_cache.get_ranks(keys) for node in nodes[:count]]
+        assert all(0 in node_ranks for node_ranks in ranks)
+        assert {tuple(sorted(x)) for x in zip(*ranks, strict=True)} == {tuple(range(count))}
         nodes[-1].presence.cache_version = None

@@ -129,8 +129,7 @@ async def test_random_changes_give_the_summary_and_features_of_a_full_build(clus
         np.testing.assert_allclose(features.values, expected_features.values, atol=1e-3)
         assert features.sample_keys.tolist() == expected_features.sample_keys.tolist()
         distances = [session.get_distance(expected.profiles[key]) for key in seller_ids]
-        # The index has 16-bit points.
-        np.testing.assert_allclose(features.values[:, DISTANCE], distances, rtol=2**-11)
+        np.testing.assert_allclose(features.values[:, DISTANCE], distances, rtol=1e-6)
         copy_counts.append(len(market.summary.original_ids))
     assert await get_original_ids(cluster.start_node()) == snapshot.summary.original_ids != {}
     assert max(copy_counts) > 2
@@ -267,7 +266,7 @@ async def test_a_search_does_not_depend_on_the_cached_profiles(cluster, monkeypa
 
 
 @pytest.mark.parametrize(
-    ("capacity", "owned_count", "expected_count"), [(12, 4, 12), (6, 4, 4), (6, 6, 0)]
+    ("capacity", "owned_count", "expected_count"), [(12, 4, 12), (10, 2, 4), (6, 4, 4), (6, 6, 0)]
 )
 @run_with_cluster
 async def test_a_node_prefetches_and_keeps_its_share_or_the_whole_market(
@@ -277,7 +276,8 @@ async def test_a_node_prefetches_and_keeps_its_share_or_the_whole_market(
     profiles = (await cluster.start_node().refresh_snapshot()).profiles
     profile_bytes = max(profile.size_bytes for profile in profiles.values())
     node = cluster.start_node(capacity_bytes=capacity * profile_bytes)
-    snapshot, node.owned_ids = await node.refresh_snapshot(), set(list(profiles)[:owned_count])
+    snapshot = await node.refresh_snapshot()
+    node.ranks = {key: index // owned_count for index, key in enumerate(profiles)}
     expected_ids = {x.profile_id for x in list(profiles.values())[:expected_count]}
 
     await ProfilePrefetcher(node.profile_cache, lambda: snapshot).start_prefetch()

@@ -25,7 +25,7 @@ class PeerCache:
 
     def __post_init__(self) -> None:
         self._node_urls: list[str] = []
-        self._owner_urls: dict[str, list[str]] = {}  # Among `_node_urls`, by key.
+        self._ranks: dict[str, int] = {}  # Among `_node_urls`, by key.
 
     def register_handler(self, answer_query: Callable[[bytes], Awaitable[bytes | None]]) -> None:
         """Answer the other nodes' `fetch_content` with `answer_query`."""
@@ -35,17 +35,17 @@ class PeerCache:
         """Make this node the owner of its share."""
         self.presence.cache_version = self.cache_version
 
-    def select_owned_keys(self, keys: Iterable[str]) -> set[str]:
-        """Return those of `keys` that this node owns."""
+    def get_ranks(self, keys: Iterable[str]) -> list[int]:
+        """Return, for each key, how many nodes are asked before this one. An owner's rank is 0."""
         if (urls := self.presence.rank_nodes("", self.cache_version)) != self._node_urls:
-            self._node_urls, self._owner_urls = urls, {}
-        owned_keys = set()
+            self._node_urls, self._ranks = urls, {}
+        own_url, ranks = self.presence.gateway_url, []
         for key in keys:
-            if key not in self._owner_urls:
-                self._owner_urls[key] = self.presence.rank_nodes(key, self.cache_version)[:1]
-            if self.presence.gateway_url in self._owner_urls[key]:
-                owned_keys.add(key)
-        return owned_keys
+            if key not in self._ranks:
+                ranked_urls = [*self.presence.rank_nodes(key, self.cache_version), own_url]
+                self._ranks[key] = ranked_urls.index(own_url)
+            ranks.append(self._ranks[key])
+        return ranks
 
     async def fetch_content(
         self, key: str, query: bytes, timeout_seconds: float, *, skip_self: bool = False

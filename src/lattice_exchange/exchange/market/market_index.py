@@ -6,6 +6,7 @@ owner, and a starting node reads the store. Either builds an entry that it does 
 
 import asyncio
 import math
+import random
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -35,7 +36,7 @@ MAX_URGENT_CHANGE_COUNT = 4
 
 _CRASH_RETRY_DELAY_SECONDS = 60.0
 _MAX_CONCURRENT_BLOCK_COUNT = 4
-_MAX_CONCURRENT_ENTRY_COUNT = 16
+_MAX_CONCURRENT_ENTRY_COUNT = 8
 # An owner keeps its latest entries for the other nodes.
 _MAX_RECENT_ENTRY_COUNT, _RECENT_SECONDS = 512, 30.0
 
@@ -156,7 +157,8 @@ class IndexBuilder:
                 blocks.append(block)
 
         # Changed sellers go last, into the partial block, because they tend to change again.
-        parts = split_into_blocks([*sorted(moved_ids), *sorted(changed)])
+        parts = list(split_into_blocks([*sorted(moved_ids), *sorted(changed)]))
+        random.shuffle(parts)  # Nodes that start together then find each other's entries stored.
         await map_concurrently(write_block, parts, _MAX_CONCURRENT_BLOCK_COUNT)
         return MarketIndex(catalogue, prior, profiles, blocks)
 

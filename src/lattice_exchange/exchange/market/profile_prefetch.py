@@ -13,14 +13,15 @@ from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.valuation.market.profile_blocks import split_into_blocks
 
 _MAX_CONCURRENT_LOAD_COUNT = 4
-# The rest of the cache is for the profiles that this node's own quotes use most.
-_MAX_PINNED_SHARE = 0.9
+# By the highest rank that is pinned. Rank 1 answers once an owner is lost. The rest of the cache is
+# for the profiles that this node's own quotes use most.
+_MAX_PINNED_SHARES = {1: 0.6, 0: 0.9}
 
 _logger = structlog.get_logger()
 
 
 class ProfilePrefetcher:
-    """Pins the profiles of the sellers that this node owns, or all if the cache can hold them."""
+    """Pins all profiles if they fit, or else those that other nodes ask this one for."""
 
     def __init__(
         self, cache: ProfileCache, get_snapshot: Callable[[], MarketSnapshot | None]
@@ -51,21 +52,28 @@ class ProfilePrefetcher:
 
     async def _select_profiles(self, snapshot: MarketSnapshot) -> list[IndexedProfile]:
         profiles = [profile for profile in snapshot.profiles.values() if profile.is_valid]
-        capacity_bytes, owned = self._cache.retained.capacity_bytes, []
-        if sum(profile.size_bytes for profile in profiles) <= capacity_bytes:
+        capacity_bytes, ranks = self._cache.retained.capacity_bytes, []
+        if _sum_sizes(profiles) <= capacity_bytes:
             return profiles
         for part in split_into_blocks(profiles):
-            owned_ids = self._cache.peers.select_owned_keys([x.inputs.seller_id for x in part])
-            owned += [profile for profile in part if profile.inputs.seller_id in owned_ids]
+            ranks += self._cache.peers.get_ranks(profile.inputs.seller_id for profile in part)
             await asyncio.sleep(0)
-        required_bytes = round(sum(profile.size_bytes for profile in owned) / _MAX_PINNED_SHARE)
-        if required_bytes > capacity_bytes and not self._has_warned:
+        for max_rank, max_share in _MAX_PINNED_SHARES.items():
+            pinned = [x for x, rank in zip(profiles, ranks, strict=True) if rank <= max_rank]
+            if (required_bytes := round(_sum_sizes(pinned) / max_share)) <= capacity_bytes:
+                self._has_warned = False
+                return pinned
+        if not self._has_warned:
             _logger.warning("profile_cache_too_small", required_bytes=required_bytes)
-        self._has_warned = required_bytes > capacity_bytes
-        return owned if required_bytes <= capacity_bytes else []
+            self._has_warned = True
+        return []
 
     async def _load_profile(self, seller_id: str) -> None:
         """Load the seller's latest profile, because a long prefetch outlasts its snapshot."""
         snapshot = self._get_snapshot()
         if snapshot and (profile := snapshot.profiles.get(seller_id)) and profile.is_valid:
             await snapshot.load_profile_file(seller_id, is_urgent=False)
+
+
+def _sum_sizes(profiles: list[IndexedProfile]) -> int:
+    return sum(profile.size_bytes for profile in profiles)

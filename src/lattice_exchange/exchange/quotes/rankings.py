@@ -129,7 +129,7 @@ class RankingBuilder:
         """Describe the other sellers. No approximation may rank above an exact entry."""
         exact_ids = {entry.seller_id for entry in exact_entries}
         max_gain = min(entry.predicted_gain for entry in exact_entries)
-        seller_ids, values, _ = screening.features
+        seller_ids, values, *_ = screening.features
         distances = dict(zip(seller_ids, values[:, DISTANCE].tolist(), strict=True))
         gains = sorted(screening.approximate_gains().items(), key=lambda item: -item[1].gain)
         return [

@@ -21,6 +21,7 @@ from lattice_exchange.models.compilation import (
 from lattice_exchange.models.kernels import normalize_logits
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.estimation.class_holders import compute_row_ratios
 from lattice_exchange.valuation.estimation.scores import rank_in_histograms
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
@@ -50,11 +51,13 @@ class SellerFeatures(NamedTuple):
     Attributes:
         values: Shape (seller_count, feature_count).
         sample_keys: Pseudorandom, and independent of the other sellers.
+        row_ratios: See `compute_row_ratios`.
     """
 
     seller_ids: Sequence[str]
     values: FloatArray
     sample_keys: IntArray
+    row_ratios: FloatArray
 
     @classmethod
     def select_sellers(cls, parts: Sequence[Self], seller_ids: Sequence[str]) -> Self:
@@ -66,6 +69,7 @@ class SellerFeatures(NamedTuple):
             seller_ids,
             np.concatenate([part.values for part in parts])[indices],
             np.concatenate([part.sample_keys for part in parts])[indices],
+            np.concatenate([part.row_ratios for part in parts])[indices],
         )
 
 
@@ -111,7 +115,8 @@ class FeatureBuilder:
             raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "a seller's proxy is not finite")
         seed = xxh32_intdigest(task.scorer.labels.tobytes())
         keys = [xxh32_intdigest(seller_id.encode(), seed) for seller_id in block.seller_ids]
-        return SellerFeatures(block.seller_ids, values, np.array(keys))
+        row_ratios = compute_row_ratios(task, index.class_row_counts)
+        return SellerFeatures(block.seller_ids, values, np.array(keys), row_ratios)
 
     @cached_property
     def _embedding(self) -> Embedding:

@@ -35,7 +35,7 @@ class SellerIndex(NamedTuple):
     class_row_counts: FloatArray
     operator_gains: FloatArray
     sketch_error_rates: FloatArray
-    points: NDArray[np.float16]
+    points: FloatArray
 
     @classmethod
     def from_profile(cls, profile: SellerProfile) -> Self:
@@ -58,13 +58,14 @@ class SellerIndex(NamedTuple):
             class_row_counts=np.array([profile.row_count * profile.moments.shares]),
             operator_gains=np.array([profile.get_sold_operator_gain()]),
             sketch_error_rates=np.array([profile.sketch_error_rate]),
-            points=shorten_embedding(profile.embedding).points[None].astype(np.float16),
+            points=shorten_embedding(profile.embedding).points[None],
         )
 
     def estimate_distances(self, other: Embedding, class_shares: FloatArray) -> FloatArray:
         """Return each seller's distance to `other`, a result of `shorten_embedding`."""
         points = self.points.astype(np.float32)
-        return compute_distances(Embedding(points, np.vecdot(points, points)), other, class_shares)
+        squared_norms = np.asarray(np.sum(points**2, axis=2, dtype=np.float64))
+        return compute_distances(Embedding(points, squared_norms), other, class_shares)
 
     def compute_logits(self, sellers: slice, rows: FloatArray) -> FloatArray:
         """Return shape (seller_count, class_count, row_count), from one matrix product.

@@ -56,6 +56,7 @@ def _select_first_page(
     ranked_ids = [seller_ids[index] for index in order.tolist()]
     screened_ids = screening.select_leaders(max(_LEADER_COUNT, max_seller_count))
     page = dict.fromkeys(screened_ids + ranked_ids[: max(_LEADER_COUNT, 4 * max_seller_count // 3)])
+    page |= dict.fromkeys(screening.select_holders(page))
     leader_count = len(page)
     ranks = np.argsort(order) + np.argsort(screening.order_sellers())
     others = (seller_ids[index] for index in np.argsort(ranks, kind="stable").tolist())

@@ -4,14 +4,16 @@ Each round screens the sellers with the highest approximate gain. That is a ridg
 gains so far on the sellers' features. journal/shortlist.md compares the alternatives.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.valuation.estimation.class_holders import select_class_holders
 from lattice_exchange.valuation.estimation.seller_features import (
+    FUSED_SCORE,
     LOG_ROW_COUNT,
     FeatureBuilder,
     SellerFeatures,
@@ -69,7 +71,7 @@ class Screening:
         """Yield the sellers to screen next. A larger `leader_count` only adds a last round."""
         leader_ids = self._select_unscreened(-self._proxy, DEFAULT_EXACT_COUNT)
         sample_ids = self._select_unscreened(self.features.sample_keys, _SAMPLE_COUNT)
-        yield list(dict.fromkeys(leader_ids + sample_ids))
+        yield list(dict.fromkeys(leader_ids + sample_ids + self.select_holders(leader_ids)))
         for round_count in range(1, _MAX_ROUND_COUNT + 1):
             previous_gain = self._compute_leader_gain()
             yield self._select_unscreened(-self._fit_gains()[0][:, 0], _ROUND_SIZE)
@@ -82,6 +84,13 @@ class Screening:
     def select_leaders(self, count: int) -> list[str]:
         """Return the `count` screened sellers with the highest gains, best first."""
         return sorted(self.gains, key=lambda key: (-self.gains[key].gain, key))[:count]
+
+    def select_holders(self, shortlist_ids: Iterable[str]) -> list[str]:
+        """Apply `select_class_holders` to all sellers, in the order of their fused scores."""
+        seller_ids, ratios = self.features.seller_ids, self.features.row_ratios
+        order = np.argsort(-self.features.values[:, FUSED_SCORE], kind="stable")
+        shortlist_ratios = ratios[[self._indices[seller_id] for seller_id in shortlist_ids]]
+        return [seller_ids[order[x]] for x in select_class_holders(ratios[order], shortlist_ratios)]
 
     def order_sellers(self) -> IntArray:
         """Return the indices of `features.seller_ids` by the regression's gain, best first."""

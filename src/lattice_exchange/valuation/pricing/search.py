@@ -13,6 +13,10 @@ import numpy as np
 
 from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.estimation.class_holders import (
+    compute_row_ratios,
+    select_class_holders,
+)
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.candidates import Candidates
 from lattice_exchange.valuation.pricing.credit import compute_price
@@ -119,6 +123,7 @@ def _search_within_budget(
     credited = [profiles[key] for key in credit_gains][:shortlist_count]
     shortlisted = *ranked[:shortlist_count], *screened, *credited
     shortlist = list({profile.seller_id: profile for profile in shortlisted}.values())
+    shortlist += _select_holders(builder, ranked, shortlist)
     max_seller_count = request.max_seller_count or MAX_MIX_SIZE
     selection = _FinalistSelection(builder, budget_cents, max_seller_count)
     proposals = session.cache.get_or_compute(
@@ -151,6 +156,17 @@ def _search_within_budget(
         estimate_selection_bias(row_values, session.task.scorer.row_weights),
         selection.reasons,
     )
+
+
+def _select_holders(
+    builder: OfferBuilder, ranked: Sequence[SellerProfile], shortlist: Sequence[SellerProfile]
+) -> list[SellerProfile]:
+    """Apply `select_class_holders` to profiles."""
+    if len(ranked) <= _SHORTLIST_COUNT:
+        return []
+    counts = (np.array([x.row_count * x.moments.shares for x in y]) for y in (ranked, shortlist))
+    ratios = (compute_row_ratios(builder.session.task, item) for item in counts)
+    return [ranked[index] for index in select_class_holders(*ratios)]
 
 
 def _estimate_credit_gains(builder: OfferBuilder, seller_ids: Sequence[str]) -> dict[str, float]:

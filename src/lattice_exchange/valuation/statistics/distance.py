@@ -71,7 +71,8 @@ def embed_moments(moments: ClassMoments) -> Embedding:
 def shorten_embedding(embedding: Embedding) -> Embedding:
     """Return points whose distances are within a few percent of those of `embedding`.
 
-    The means stay. The roots' entries are summed in groups with random signs (a count sketch).
+    The means stay. The roots' entries are summed in groups with random signs (a count sketch),
+    and the result has 16 bits. A short `embedding` is returned as it is.
     """
     class_count, size = embedding.points.shape
     means, roots = np.hsplit(embedding.points, [(math.isqrt(8 * size + 9) - 3) // 2])
@@ -80,7 +81,8 @@ def shorten_embedding(embedding: Embedding) -> Embedding:
     signs = np.random.default_rng(0).choice(np.array([-1, 1], np.float32), roots.shape[1])
     roots = np.pad(roots * signs, ((0, 0), (0, -roots.shape[1] % _SHORT_ROOT_SIZE)))
     points = np.hstack([means, roots.reshape(class_count, -1, _SHORT_ROOT_SIZE).sum(axis=1)])
-    return Embedding(points, np.sum(points**2, axis=1, dtype=np.float64))
+    points = points.astype(np.float16)
+    return Embedding(points, np.sum(points.astype(np.float64) ** 2, axis=1))
 
 
 def compute_distance(first: Embedding, second: Embedding, class_shares: FloatArray) -> float:
@@ -94,7 +96,7 @@ def compute_distance(first: Embedding, second: Embedding, class_shares: FloatArr
 
 def compute_distances(stacked: Embedding, other: Embedding, class_shares: FloatArray) -> FloatArray:
     """Apply `compute_distance` to embeddings that are `stacked` along leading axes."""
-    products = np.vecdot(stacked.points, other.points)
+    products = np.vecdot(stacked.points, other.points, dtype=np.float32)
     squared_distances = np.vecdot(
         stacked.squared_norms + other.squared_norms - 2 * products, class_shares
     )
