@@ -23,7 +23,7 @@ from lattice_exchange.valuation.statistics.context import MarketContext
 from testing.caching import load_or_compute
 
 # In deviations of the sampling error.
-_DISPLACEMENT = 2.0
+_DISPLACEMENT = 3.0
 
 
 @cache
@@ -57,12 +57,17 @@ def repeat_evidence(root: Path, index: int, distinct_count: int) -> SellerEviden
         return sketch, pilots
     seller_id, random = format_seller_id(index), np.random.default_rng(index)
     variance = np.einsum("cii->i", sketch.second_moments).mean() / sketch.counts.sum()
-    deviations = _DISPLACEMENT * np.sqrt(sketch.counts)[:, None]
-    noise = deviations[..., None] * variance * random.standard_normal(sketch.second_moments.shape)
+
+    def displace(totals: np.ndarray, row_variance: float, noise_variance: float) -> np.ndarray:
+        """Two independent tables differ by twice the noise, and by at least the sampling error."""
+        variances = 2 * noise_variance + _DISPLACEMENT**2 * row_variance * sketch.counts
+        offsets = (random.standard_normal(totals.shape).T * np.sqrt(variances)).T
+        return totals + (offsets if totals.ndim == 2 else (offsets + offsets.mT) / 2**0.5)
+
     sketch = replace(
         sketch,
-        sums=sketch.sums + deviations * variance**0.5 * random.standard_normal(sketch.sums.shape),
-        second_moments=sketch.second_moments + (noise + noise.swapaxes(1, 2)) / 2**0.5,
+        sums=displace(sketch.sums, variance, sketch.sum_noise_variance),
+        second_moments=displace(sketch.second_moments, variance**2, sketch.moment_noise_variance),
     )
     return sketch, [
         msgspec.structs.replace(x, pilot_id=f"{x.pilot_id}-{index}", seller_ids=(seller_id,))

@@ -35,7 +35,8 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.privacy.sketch_budget import SKETCH_RHO_VALUES
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.message_types import Message
+from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
 from lattice_exchange.protocol.training_messages import Budget
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.market_directory import MarketDirectory, format_seller_id
@@ -52,6 +53,10 @@ class PilotedSession(ScriptedSession):
 
     policy = Policy(approved_purposes=("pilot",))
     budget = Budget(4, 0.0, 0.0, 0.0, 0.0, 0.0, 10.0, 10.0, 1e-6)
+
+    async def answer_request(self, request: Message) -> Message:
+        """Refuse to keep copies of the pilots."""
+        return Refusal(RefusalCode.INVALID_REQUEST)
 
 
 async def list_sellers(
