@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass
+from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
@@ -24,6 +25,7 @@ from lattice_exchange.exchange.placement.preparations import PreparationQueue
 from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
 from lattice_exchange.exchange.workers import worker_pool
 from lattice_exchange.exchange.workers.fair_slots import FairSlots
+from lattice_exchange.exchange.workers.scheduler import RequestWait
 from lattice_exchange.protocol.api_operator import Quota
 from lattice_exchange.protocol.api_quotes import Ranking
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -166,7 +168,7 @@ class SimulatedNode:
 
     async def request_valuation(self, method_name, buyer_id, request):
         """Admit, authenticate and route a client's request."""
-        with self.admission.admit_valuation(buyer_id):
+        with self.admission.admit_valuation(buyer_id, is_ranking=method_name == "rank_sellers"):
             await self.require_majority()
             return await getattr(self.router, method_name)(buyer_id, request)
 
@@ -183,8 +185,9 @@ class SimulatedNode:
     async def rank_sellers(self, buyer_id, request):
         await self.load_task(buyer_id, request.task_id)
         seconds = self.cluster.costs.ranking_seconds / RANKING_JOB_COUNT
+        run_job = partial(self.pool.run_for_buyer, is_bulk=True, wait=RequestWait())
         for _ in range(RANKING_JOB_COUNT):
-            await self.pool.run_for_buyer(buyer_id, request.task_id, abs, seconds, is_bulk=True)
+            await run_job(buyer_id, request.task_id, abs, seconds)
         return Ranking(request.task_id, 0.0, [], [])
 
     async def create_price_curve(self, _buyer_id, _request):

@@ -66,6 +66,21 @@ async def test_only_the_excess_of_an_active_buyer_is_refused_while_the_store_is_
     assert (await node.start_request("flood")).status_code == 200
 
 
+def test_long_queue_refuses_quotes_but_not_the_only_ranking_of_a_buyer():
+    workers = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
+    workers._scheduler.estimate_delay_seconds = lambda *_: 6.0
+    admission = ValuationAdmission(SimpleNamespace(get_quota=lambda _: Quota()), workers)
+
+    with admission.admit_valuation("buyer"):
+        for _ in range(2):
+            with admission.admit_valuation("buyer", is_ranking=True), ExitStack() as stack:
+                for is_ranking in (False, True):
+                    with pytest.raises(RateLimitError):
+                        stack.enter_context(
+                            admission.admit_valuation("buyer", is_ranking=is_ranking)
+                        )
+
+
 def test_full_node_admits_only_the_buyers_below_an_equal_share():
     workers = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
     admission = ValuationAdmission(SimpleNamespace(get_quota=lambda _: Quota()), workers)

@@ -11,6 +11,7 @@ from lattice_exchange.exchange.workers.scheduler import (
     DEMAND_WINDOW_SECONDS,
     RESERVATION_SECONDS,
     Job,
+    RequestWait,
     Scheduler,
 )
 
@@ -40,6 +41,18 @@ def test_new_flow_overtakes_a_backlog_after_at_most_the_burst_allowance():
 
     assert "light" not in run_jobs(scheduler, allowed_count - 2)
     assert "light" in run_jobs(scheduler, 4)
+
+
+def test_request_with_consecutive_jobs_waits_only_once():
+    scheduler, wait = Scheduler(worker_count=1), RequestWait()
+    scheduler.enqueue_job(Job("first", "buyer", queued_at=0.0, wait=wait))
+    for flow_id in ("buyer", "other"):
+        scheduler.enqueue_job(Job("later", flow_id, queued_at=1.0))
+    scheduler.finish_job(scheduler.assign_job([0], now=2.0)[0], 0.05)
+
+    scheduler.enqueue_job(Job("second", "buyer", queued_at=2.05, wait=wait))
+
+    assert scheduler.assign_job([0], now=2.05)[0].payload == "second"
 
 
 def test_burst_within_the_allowance_is_served_in_order_of_arrival():

@@ -12,6 +12,7 @@ from lattice_exchange.exchange.http.requests import get_api_key, is_valuation_re
 from lattice_exchange.exchange.http.responses import send_error_response
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.protocol.api import QUEUE_DELAY_HEADER
+from lattice_exchange.protocol.api_routes import RANK_SELLERS
 
 _QUEUE_DELAY_HEADER = QUEUE_DELAY_HEADER.lower().encode()
 
@@ -32,7 +33,7 @@ def shed_excess_valuations(app: ASGIApp, admission: ValuationAdmission) -> ASGIA
             await send(message)
 
         try:
-            with admission.admit_valuation(buyer_id):
+            with admission.admit_valuation(buyer_id, is_ranking=scope["path"] == RANK_SELLERS.path):
                 await app(scope, receive, send_message)
         except RateLimitError as error:
             scope["path_template"] = scope["path"]

@@ -18,6 +18,7 @@ class ValuationAdmission:
         self._directory = directory
         self._workers = workers
         self._pending_counts: Counter[str] = Counter()
+        self._ranking_buyer_ids: set[str] = set()
 
     def find_buyer_id(self, api_key: str) -> str | None:
         """Return the active buyer that had `api_key` when this node last read the directory."""
@@ -30,17 +31,27 @@ class ValuationAdmission:
         return round(self._workers.estimate_queue_seconds(buyer_id), 2)
 
     @contextmanager
-    def admit_valuation(self, buyer_id: str) -> Iterator[None]:
-        """Raise `RateLimitError`, or count a pending valuation while the context is open."""
+    def admit_valuation(self, buyer_id: str, *, is_ranking: bool = False) -> Iterator[None]:
+        """Raise `RateLimitError`, or count a pending valuation while the context is open.
+
+        A ranking follows a task's preparation, so no delay refuses a buyer's only one.
+        """
         counts = self._pending_counts
         max_count = self._directory.get_quota(buyer_id).pending_valuation_count
         if counts.total() >= MAX_PENDING_COUNT:
             max_count = min(max_count, MAX_PENDING_COUNT // len(counts))
-        self._workers.check_admission(buyer_id, counts[buyer_id], max_count)
+        is_exempt = is_ranking and buyer_id not in self._ranking_buyer_ids
+        self._workers.check_admission(
+            buyer_id, counts[buyer_id], max_count, checks_delay=not is_exempt
+        )
         counts[buyer_id] += 1
+        if is_exempt:
+            self._ranking_buyer_ids.add(buyer_id)
         try:
             yield
         finally:
+            if is_exempt:
+                self._ranking_buyer_ids.remove(buyer_id)
             counts[buyer_id] -= 1
             if not counts[buyer_id]:
                 del counts[buyer_id]

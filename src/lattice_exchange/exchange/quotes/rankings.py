@@ -12,6 +12,7 @@ from lattice_exchange.exchange.market.mapped_market import MissingProfiles
 from lattice_exchange.exchange.quotes import quote_jobs
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection
 from lattice_exchange.exchange.tasks.task_service import CachedTask
+from lattice_exchange.exchange.workers.scheduler import RequestWait
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import RankedSeller, add_gain
 from lattice_exchange.valuation.estimation.seller_features import DISTANCE, SellerFeatures
@@ -36,6 +37,7 @@ class RankingBuilder:
         self._workers, self._cached, self._selection = workers, cached, selection
         self._slot_count = math.ceil(_WORKER_SHARE * workers.worker_count)
         self._slots = asyncio.Semaphore(self._slot_count)
+        self._wait = RequestWait()
 
     async def build_entries(
         self,
@@ -97,6 +99,7 @@ class RankingBuilder:
                 *arguments,
                 validation_row_count=task.validation_row_count,
                 is_bulk=len(items) > MAX_EXHAUSTIVE_COUNT,
+                wait=self._wait,
             )
             seller_ids = [item for item in job_items if isinstance(item, str)]
             async with self._slots:

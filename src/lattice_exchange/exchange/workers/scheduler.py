@@ -12,6 +12,7 @@ and the valuations of a task whose last ones were slow. The scheduler does no I/
 time.
 """
 
+import bisect
 import math
 from collections import Counter, deque
 from collections.abc import Sequence
@@ -45,6 +46,13 @@ _SMOOTHING_FACTOR = 0.02
 _FLOW_SMOOTHING_FACTOR = 0.1
 
 
+@dataclass
+class RequestWait:
+    """How long a request with consecutive jobs has queued. Each one keeps that position."""
+
+    seconds: float = 0.0
+
+
 @dataclass(eq=False)
 class Job(Generic[PayloadT]):
     """A unit of work. All jobs of a flow have one `kind`.
@@ -52,6 +60,8 @@ class Job(Generic[PayloadT]):
     Attributes:
         affinity_key: Among the idle workers, one that recently ran this key is preferred.
         cost_key: Valuations with the same key are expected to take a similar time.
+        wait: Shared by the jobs of one request, so that it waits only once under a backlog.
+        arrived_at: `queued_at` less the earlier `wait`, which orders the jobs.
     """
 
     payload: PayloadT
@@ -62,6 +72,11 @@ class Job(Generic[PayloadT]):
     cost_key: str | None = None
     charged_seconds: float = 0.0
     cost_class: CostClass = "short"
+    wait: RequestWait = field(default_factory=RequestWait)
+    arrived_at: float = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.arrived_at = self.queued_at - self.wait.seconds
 
 
 @dataclass(eq=False)
@@ -141,12 +156,12 @@ class Scheduler(Generic[PayloadT]):
         return seconds / self._worker_count
 
     def enqueue_job(self, job: Job[PayloadT]) -> None:
-        """Append `job` to its flow. A flow earns no credit while it is idle."""
+        """Add `job` to its flow. A flow earns no credit while it is idle."""
         flow = self._flows.setdefault(
             job.flow_id, _Flow(job.kind, self._virtual_seconds, self._mean_job_seconds)
         )
         flow.service_seconds = max(flow.service_seconds, self._virtual_seconds)
-        flow.jobs.append(job)
+        bisect.insort(flow.jobs, job, key=lambda other: other.arrived_at)
         self._backlogged_flows[job.flow_id] = flow
         if job.kind == "valuation":
             self._last_valuation_at = max(self._last_valuation_at, job.queued_at)
@@ -194,6 +209,7 @@ class Scheduler(Generic[PayloadT]):
         self._virtual_seconds = max(self._virtual_seconds, min_service_seconds)
         flow = min(flows, key=lambda flow: self._compute_rank(flow, now))
         job = self._start_job(next_jobs[flow])
+        job.wait.seconds = max(job.wait.seconds, now - job.arrived_at)
         self._recent_seconds = self._compute_recent_seconds(now) + job.charged_seconds
         self.last_started_at = now
         return job, self._select_worker(job.affinity_key, idle_worker_indices)
@@ -236,7 +252,7 @@ class Scheduler(Generic[PayloadT]):
         lead_seconds = flow.service_seconds - self._virtual_seconds
         if not self._is_throttled(flow, now):
             lead_seconds -= BURST_ALLOWANCE_SECONDS * self._worker_count
-        due_at = flow.jobs[0].queued_at + ARRIVAL_OFFSET_SECONDS.get(flow.kind, 0.0)
+        due_at = flow.jobs[0].arrived_at + ARRIVAL_OFFSET_SECONDS.get(flow.kind, 0.0)
         return flow.kind != "urgent", max(lead_seconds, 0.0), due_at
 
     def _is_throttled(self, flow: _Flow[PayloadT], now: float) -> bool:

@@ -26,7 +26,7 @@ from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.fair_slots import FairSlots
 from lattice_exchange.exchange.workers.fork_server import ForkServer
-from lattice_exchange.exchange.workers.scheduler import Job, JobKind, Scheduler
+from lattice_exchange.exchange.workers.scheduler import Job, JobKind, RequestWait, Scheduler
 from lattice_exchange.exchange.workers.temporary_workers import TemporaryWorkers
 from lattice_exchange.exchange.workers.worker_process import (
     WorkerExitedError,
@@ -171,7 +171,14 @@ class WorkerPool:
         """Return the number of jobs that wait for a worker."""
         return self._scheduler.count_queued_jobs()
 
-    def check_admission(self, buyer_id: str, pending_count: int, max_pending_count: int) -> None:
+    def check_admission(
+        self,
+        buyer_id: str,
+        pending_count: int,
+        max_pending_count: int,
+        *,
+        checks_delay: bool = True,
+    ) -> None:
         """Check that a buyer with `pending_count` pending requests may send another.
 
         Raises:
@@ -181,7 +188,9 @@ class WorkerPool:
         if not pending_count:
             return
         delay_seconds = self._scheduler.estimate_delay_seconds(buyer_id, time.monotonic())
-        if pending_count >= max_pending_count or delay_seconds > self._max_queue_seconds:
+        if pending_count >= max_pending_count or (
+            checks_delay and delay_seconds > self._max_queue_seconds
+        ):
             self._scheduler.record_request(buyer_id, time.monotonic())
             raise RateLimitError(
                 f"{pending_count} requests of buyer {buyer_id} are pending (limit "
@@ -232,10 +241,12 @@ class WorkerPool:
         *arguments: *ArgumentsT,
         validation_row_count: int = 0,
         is_bulk: bool = False,
+        wait: RequestWait | None = None,
     ) -> ResultT:
         """Run a valuation of the task `affinity_key`.
 
         A valuation that `is_bulk` is one of a request's many. It yields to the buyer's others.
+        The jobs of one request share a `wait`.
         """
         result: ResultT
         if validation_row_count >= LARGE_VALIDATION_ROW_COUNT and self._low_priority_workers:
@@ -249,7 +260,7 @@ class WorkerPool:
         else:
             kind: JobKind = "bulk" if is_bulk else "valuation"
             flow_id = buyer_id if kind == "valuation" else f"{kind}/{buyer_id}"
-            result = await self._submit_job(function, arguments, flow_id, kind, affinity_key)
+            result = await self._submit_job(function, arguments, flow_id, kind, affinity_key, wait)
         return result
 
     async def run_upload_job(
@@ -347,9 +358,10 @@ class WorkerPool:
         flow_id: str,
         kind: JobKind,
         affinity_key: str | None = None,
+        wait: RequestWait | None = None,
     ) -> Any:
         call = _Call(function, arguments, asyncio.get_running_loop().create_future())
-        job = Job(call, flow_id, time.monotonic(), kind, affinity_key)
+        job = Job(call, flow_id, time.monotonic(), kind, affinity_key, wait=wait or RequestWait())
         if affinity_key is not None:
             job.cost_key = f"{function.__name__}/{affinity_key}"
         self._scheduler.enqueue_job(job)
