@@ -206,6 +206,16 @@ def test_refusals_of_one_node_neither_move_its_tasks_nor_hold_back_the_others(ru
     assert [len(node.attempt_times) for node in market.nodes[1:]] == expected_counts[1:]
 
 
+def test_refused_upload_tries_one_other_node(runner):
+    market = SimulatedMarket(runner, node_count=6, retry_seconds=0)
+    market.update_nodes(failure=RATE_LIMITED)
+
+    with pytest.raises(RateLimitError):
+        market.run(market.measure_call(0, api_routes.UPLOAD_TASK_CHUNK))
+
+    assert sorted(len(node.attempt_times) for node in market.nodes) == [0, 0, 0, 0, 1, 1]
+
+
 def test_calls_go_to_the_node_that_a_response_names_while_it_is_healthy(market):
     market.update_nodes(task_node_url="2")
     market.run_load(2)

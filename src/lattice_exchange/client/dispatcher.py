@@ -5,7 +5,7 @@ changes carry a precondition, and a duplicate quote commits nobody to anything. 
 safe to repeat at another node, even while an earlier attempt is outstanding.
 
 Overload must not multiply the attempts. So a hedge against a healthy node needs a token of the
-retry budget, and after HTTP 429 a call waits for the same node: the exchange balances the load.
+retry budget, and after HTTP 429 a valuation waits for the same node.
 """
 
 import asyncio
@@ -269,7 +269,9 @@ class _Call:
         failure, node = self._last_failure, self._select_unused_node()
         is_refused = failure.code is ErrorCode.RATE_LIMITED
         is_overloaded = self._dispatcher.monitor.overload.is_confirmed()
-        if is_refused or failure.is_seller_unconfirmed:  # Another node would forward the call.
+        # Another node would forward a valuation to this one, but it may have room for an upload.
+        may_move = self._request.route.is_upload and len(self._round_failures) == 1
+        if (is_refused and not may_move) or failure.is_seller_unconfirmed:
             node = None
         while node is None:
             delay_seconds = failure.retry_after_seconds + next(self._backoff_delays)

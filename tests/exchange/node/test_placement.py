@@ -319,8 +319,8 @@ async def test_full_node_refuses_a_flood_but_admits_its_reservations_and_another
 
     with pytest.raises(RateLimitError, match="6 tasks are being prepared"):
         queue.reserve_task("flood", "excess")
-    async with queue.admit_task("other"), queue.admit_task("flood"):
-        assert queue.estimate_backlog_seconds() == 7
+    async with queue.admit_task("other"), queue.admit_task("other"), queue.admit_task("flood"):
+        assert queue.estimate_backlog_seconds() == 8
 
     times.append(RESERVATION_SECONDS)
     assert queue.estimate_backlog_seconds() == 0

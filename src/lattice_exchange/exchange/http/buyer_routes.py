@@ -38,11 +38,12 @@ async def place_task(call: ApiCall, data: PlacementRequest) -> Placement:
     The step is optional. Under overload it gives `rate_limited` before any rows are sent.
     """
     services, key = call.services, (call.identity.party_id, data.task_id)
-    if await services.tasks.find_task(*key) is None:
-        api_url = await services.owners.place_upload(key, data.training_key, data.api_urls)
-    else:
-        await services.valuations.find_owner(key)
-        api_url = services.owners.get_api_url(key)
+    async with admit_buyer_request(call, is_upload=True):
+        if await services.tasks.find_task(*key) is None:
+            api_url = await services.owners.place_upload(key, data.training_key, data.api_urls)
+        else:
+            await services.valuations.find_owner(key)
+            api_url = services.owners.get_api_url(key)
     if api_url is None or api_url not in data.api_urls:
         return Placement(None)
     call.response_headers[TASK_NODE_HEADER] = api_url

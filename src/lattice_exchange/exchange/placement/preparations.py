@@ -17,9 +17,9 @@ from lattice_exchange.exchange.workers.fair_slots import FairSlots
 
 # An upload that takes longer passes admission again.
 RESERVATION_SECONDS = 10.0
-# The limit on the estimated delay, as a multiple of `max_queue_seconds`. A buyer with no pending
-# task has the second, so that other buyers' floods do not exclude it.
-_DELAY_FACTOR, _FIRST_TASK_DELAY_FACTOR = 2, 4
+# The limit on the estimated delay, as a multiple of `max_queue_seconds`. A buyer with less than an
+# equal share of the pending tasks has the second, so that another's flood does not exclude it.
+_DELAY_FACTOR, _BELOW_SHARE_DELAY_FACTOR = 2, 4
 _MIN_ADMITTED_COUNT = 2
 _MAX_RESERVATION_COUNT = 1_024
 _INITIAL_COST_SECONDS = 1.0
@@ -87,8 +87,9 @@ class PreparationQueue:
         return next((key for key in self._reservations if key[0] == buyer_id), None)
 
     def _check_admission(self, buyer_id: str) -> None:
-        has_pending_task = buyer_id in self._pending_counts or self.has_reservation(buyer_id)
-        factor = _DELAY_FACTOR if has_pending_task else _FIRST_TASK_DELAY_FACTOR
+        counts = self._pending_counts + Counter(key[0] for key in self._reservations)
+        has_share = counts[buyer_id] * len(counts) >= counts.total()
+        factor = _DELAY_FACTOR if has_share else _BELOW_SHARE_DELAY_FACTOR
         delay_seconds, max_seconds = (
             self.estimate_backlog_seconds(),
             factor * self._max_queue_seconds,
