@@ -99,3 +99,48 @@ With code for AVX2 on the same busy Xeon, one run took 1.3 s for the logistic ta
 
 The load's family at 50,000 by 6,144 followed scikit-learn's path for over 180 s. With that rule it takes 206 passes and 55 s.
 Only that path has a time limit, so dozens of classes at this size can still exceed a job's 600 s.
+
+## A second attempt at 2 core-seconds
+
+With code for AVX2 on the Xeon, `benchmarks.load.new_tasks` gave a mean of 5.6 s for three buyers. The three MLP seeds were 6.7 of an MLP task's 9.5 s.
+The rest is diffuse: 146 logistic passes take 0.66 s, and no other step over 0.3. **The aim was missed again.**
+
+**Kept.** The panel product finishes one row's sum before it starts the next. Results are identical bit for bit.
+
+| | AVX2: before; after | AVX-512 |
+| --- | --- | --- |
+| The product alone, billions of multiply-adds a second. The BLAS gives 35 with AVX2 | 30; 39 | 67; 71 |
+| A seed at 8,266 by 768, s. Two rounds of three, alternately | 2.09; 1.85 and 2.32; 2.04 | 1.22; 1.16 and 1.05; 1.06 |
+
+No AMD processor was measured. Both forms have as many loads, and Zen 3 has one load port fewer, so it may gain less.
+
+**Cheaper seeds** are the only large saving. These are the final stage's errors for accuracy with unchanged constants, on unsealed markets of 384 to 1,024 features.
+Pairs are 17 real / 13 synthetic markets in the first three rows, and 17 / 28 in the others.
+
+| Baseline | Cost | Gain's MAE | Baseline's error against scikit-learn |
+| --- | ---: | --- | --- |
+| Three seeds (kept) | 1 | 1.52 / 2.35 | 0.21 / 0.35 |
+| Two | 0.67 | 1.52 / 2.45 | 0.21 / 0.36 |
+| One | 0.33 | 1.57 / 2.93 | 0.34 / 0.46 |
+| Three seeds (kept) | 1 | 1.52 / 2.27 | 0.21 / 0.36 |
+| One, and two of 750 steps | 0.67 | 1.52 / 2.22 | 0.23 / 0.50 |
+| Three of 750 steps | 0.5 | 1.52 / 2.19 | 0.28 / 0.63 |
+
+Wrong guess: that more seeds only reduce noise. The estimator reads their ensemble, which is usually 1 to 2 points better than one network, so one seed lowered the predicted gain and the
+price cap by a point on the synthetic markets. Shorter training keeps the gain's error, but the baseline that a quote shows is then that of another procedure, so it was not adopted.
+
+| Also failed | Why |
+| --- | --- |
+| Three cool-downs from one trajectory, for the cost of one seed | Their ensemble was up to 3.2 points worse on 16 tasks |
+| A third of the steps at twice the learning rate | Accuracy moved by up to 1.6 points |
+| 16-bit integer products, which AVX2 could do at twice the rate | LLVM 22 emits `vpmulld` instead of `vpmaddwd` for all seven tiles that were tried: 12 to 18 billion a second against 27 |
+| Warm starts from a buyer's previous task | Not tried. A task's quotes would depend on its history, and so on the node |
+
+**Found on the way.** A process that has just compiled the MLP's kernel rounds differently from one that loads it from Numba's cache, so their networks differ as two seeds do.
+A node imports the kernels before it starts its workers, which therefore always load them, unless the cache is unusable.
+
+**Strong penalties with equal class masses.** scikit-learn meets its tolerance after one or two iterations, before it has fitted the biases, so the baseline now follows its path there.
+With float32 losses, 6 of 320 fits still disagreed on 5 to 8% of their predictions. With the loss integrated from the gradients, the largest disagreement was 0.6%.
+
+**Many classes.** A pass over 50,000 by 6,144 with 48 classes took 1.2 s, and one table's search and baseline 97 passes. At the limits, a pass would take about 7 s on AVX2,
+so a large task's jobs now get two hours. The BLAS would be 1.5 to 1.9 times as fast from 50 classes at that width, and no faster at 768, so it was not added.

@@ -2,7 +2,7 @@
 
 python -m benchmarks.interfaces.first_answer DIRECTORY [--features N] [--rows N ...]
 
-DIRECTORY keeps the market and a cluster of three replicas with an archive, for later runs with the
+DIRECTORY keeps the market and a cluster of two nodes and three replicas, for later runs with the
 same --features and no more rows. Each first answer prints one JSON line. Meanwhile, /health is
 requested to show stalls of the event loop, and deposits, which wait for the store and the archive.
 """
@@ -169,7 +169,7 @@ def main() -> None:
     if not (market := directory / "market").exists():
         write_market(market, arguments.features, max(arguments.rows), arguments.sellers)
     with ExitStack() as stack:
-        options = ClusterOptions(node_count=1, worker_count=8)
+        options = ClusterOptions(node_count=2, worker_count=6)
         cluster = stack.enter_context(LocalCluster(market, directory / "state", options))
         client = stack.enter_context(cluster.create_client(BUYER_ID))
         interfaces = {"sdk": partial(use_sdk, client), "cli": partial(use_command_line, cluster)}

@@ -197,7 +197,11 @@ def test_task_on_the_nodes_disks_survives_the_loss_of_each_and_its_sale_survives
             destroy_nodes(node)
             wait_until(lambda: all(count_files()), f"{node.id} has its copy again")
         payment = client.settle_quote(client.request_quote(task, ["s0000"]))
+        unsold_sources = build_sources(cluster, next(seeds), row_count=5_000)
+        unsold_task = client.create_task(**unsold_sources)
         destroy_nodes(*nodes)
 
+        assert client.create_task(**unsold_sources) == unsold_task
+        assert client.request_quote(unsold_task, ["s0000"]).status == "complete"
         assert client.wait_for_delivery(payment).status == "delivered"
         assert client.request_quote(task, ["s0000"]).status == "complete"

@@ -27,16 +27,17 @@ def add_panel_product(
     """Add the product of the strided `matrix` and `panel` to the panel `sums`."""
     for i in range(0, len(sums) // PANEL_WIDTH, TILE_SIZE):
         for j in range(0, len(panel) // PANEL_WIDTH, TILE_SIZE):
-            start = i * row_stride + j * column_stride
             for column in range(PANEL_WIDTH):
-                index = i * PANEL_WIDTH + column
-                totals = load_tile(sums, index, PANEL_WIDTH)
-                for k in range(TILE_SIZE):
-                    factors = load_tile(matrix, start + k * column_stride, row_stride)
-                    value = panel[uint64((j + k) * PANEL_WIDTH + column)]
-                    totals = add_scaled_tile(totals, value, factors)
-                for k in range(TILE_SIZE):
-                    sums[uint64(index + k * PANEL_WIDTH)] = totals[k]
+                values = load_tile(panel, j * PANEL_WIDTH + column, PANEL_WIDTH)
+                # With AVX2, four interleaved sums are a fifth slower (journal/task-cost.md).
+                for offset in range(TILE_SIZE):
+                    start = (i + offset) * row_stride + j * column_stride
+                    factors = load_tile(matrix, start, column_stride)
+                    index = uint64((i + offset) * PANEL_WIDTH + column)
+                    total = sums[index]
+                    for k in range(TILE_SIZE):
+                        total += factors[k] * values[k]
+                    sums[index] = total
 
 
 @compile_helper
