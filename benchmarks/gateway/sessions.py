@@ -36,6 +36,7 @@ class ScriptedSession:
 
     policy = messages.Policy(approved_purposes=())
     budget = Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
+    schema_hash: str | None = None
 
     def __init__(self, urls: Sequence[str], tls_files: TlsFiles) -> None:
         self._urls = random.sample(urls, len(urls))
@@ -98,7 +99,7 @@ class ScriptedSession:
             self.channel = Channel(connection)
             async with run_in_background(self.channel.serve_requests(handle_message, print)):
                 self._session_number += 1
-                hello = messages.Hello(session_number=self._session_number)
+                hello = messages.Hello(self.schema_hash, self._session_number)
                 welcome = await self.channel.send_request(
                     hello, messages.Welcome, timeout_seconds=30
                 )

@@ -10,8 +10,9 @@ import json
 import resource
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -37,6 +38,7 @@ from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
+from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.protocol.training_messages import Budget
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.market_directory import MarketDirectory, format_seller_id
@@ -53,6 +55,11 @@ class PilotedSession(ScriptedSession):
 
     policy = Policy(approved_purposes=("pilot",))
     budget = Budget(4, 0.0, 0.0, 0.0, 0.0, 0.0, 10.0, 10.0, 1e-6)
+
+    def __init__(self, schema_hash: str, urls: Sequence[str], tls_files: TlsFiles) -> None:
+        """Name the schema, whose transfer would leave 1 MB of buffers for each connection."""
+        super().__init__(urls, tls_files)
+        self.schema_hash = schema_hash
 
     async def answer_request(self, request: Message) -> Message:
         """Refuse to keep copies of the pilots."""
@@ -242,7 +249,9 @@ def main() -> None:
             asyncio.run(
                 list_sellers(cluster, arguments.market, arguments.sellers, arguments.distinct)
             )
-        with start_sessions(cluster.state.gateway_urls, keys, PilotedSession):
+        with cluster.create_operator_client() as operator:
+            schema_hash = operator.get_schema().schema_hash
+        with start_sessions(cluster.state.gateway_urls, keys, partial(PilotedSession, schema_hash)):
             with measurement.record_step("indexing"):
                 measurement.wait_until_offered()
             for index, model in enumerate(workload.MODELS):

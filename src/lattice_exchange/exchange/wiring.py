@@ -155,7 +155,7 @@ class ExchangeNode:
             ),
             PilotOffers(self.evidence, self.presence),
         )
-        self.peer_cache.register_handler(self.market_cache.answer_peer_query)
+        self.peer_cache.register_handler(self.market_cache.peer_answers.answer_query)
         self.selector = SellerSelector(
             self.ledger, self.directory, self.presence_feed, self.market_cache
         )

@@ -178,6 +178,11 @@ async def test_a_reissue_runs_no_job_and_keeps_every_file(market):
     assert (selection.snapshot.files, counts) == (before.files, {})
 
 
+def disable_timeouts(monkeypatch):
+    monkeypatch.setattr(peer_queries, "_URGENT_TIMEOUT_SECONDS", 1e6)
+    monkeypatch.setattr(peer_queries, "_MAX_URGENT_POLL_COUNT", 10**6)
+
+
 async def replace_shared_table(market):
     """Extend a table once all nodes share profiles. Return the nodes, its owner first."""
     seller, _ = [await market.add_listed_seller() for _ in range(2)]
@@ -196,7 +201,8 @@ async def replace_shared_table(market):
 
 @run_with_market(node_count=3)
 async def test_only_the_owner_builds_a_profile_and_tests_it_for_copies(market, monkeypatch):
-    monkeypatch.setattr(peer_queries, "_URGENT_TIMEOUT_SECONDS", 1e6)
+    disable_timeouts(monkeypatch)
+    monkeypatch.setattr(peer_queries, "_POLL_SECONDS", 0.002)  # The owner is busy for many polls.
     nodes = await replace_shared_table(market)
     counts = list(map(count_jobs, nodes))
 
@@ -207,15 +213,18 @@ async def test_only_the_owner_builds_a_profile_and_tests_it_for_copies(market, m
     assert len({load_object(file).evidence_id for file in files}) == 1
 
 
-@pytest.mark.parametrize("fault", ["dead", "silent", "damaged", "upgraded"])
+@pytest.mark.parametrize("fault", ["dead", "silent", "stalled", "damaged", "upgraded"])
 @run_with_market(node_count=2)
-async def test_a_node_builds_a_profile_that_its_owner_does_not_provide(market, fault):
+async def test_a_node_builds_a_profile_that_its_owner_does_not_provide(market, monkeypatch, fault):
     owner, node = await replace_shared_table(market)
     counts = count_jobs(node)
     if fault == "dead":
         await market.crash_node(market.nodes.index(owner))
     elif fault == "silent":
         owner.peer_cache.register_handler(lambda _: asyncio.Event().wait())
+    elif fault == "stalled":
+        monkeypatch.setattr(peer_queries, "_POLL_SECONDS", 0.01)
+        owner.market_cache.peer_answers._answer_request = lambda _: asyncio.Event().wait()
     elif fault == "damaged":
         owner.peer_cache.register_handler(
             AsyncMock(return_value=msgspec.msgpack.encode([[0], b"truncated"]))
@@ -231,7 +240,7 @@ async def test_a_node_builds_a_profile_that_its_owner_does_not_provide(market, f
 
 @run_with_market(node_count=2)
 async def test_an_owner_without_a_profile_takes_it_from_the_next_node(market, monkeypatch):
-    monkeypatch.setattr(peer_queries, "_URGENT_TIMEOUT_SECONDS", 1e6)
+    disable_timeouts(monkeypatch)
     owner, node = await replace_shared_table(market)
     await load_file(node, "seller-0")
     os.unlink(await load_file(owner, "seller-0"))

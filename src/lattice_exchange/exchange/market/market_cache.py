@@ -20,8 +20,9 @@ from lattice_exchange.exchange.market.market_index import IndexBuilder, IndexedP
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, build_snapshot
 from lattice_exchange.exchange.market.peer_queries import (
     EntryRequest,
+    PeerAnswers,
+    PeerRequest,
     ProfileRequest,
-    decode_request,
 )
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
 from lattice_exchange.exchange.market.profile_builder import LazyPrior, Prior
@@ -96,6 +97,7 @@ class MarketCache:
         # An owner answers with its next index, which must not wait for other owners' copy tests.
         self._refresh_index = CoalescedCall(self._rebuild_index)
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
+        self.peer_answers = PeerAnswers(self._answer_request)
         self.prefetcher = ProfilePrefetcher(profile_cache, lambda: self.snapshot)
         self.snapshot: MarketSnapshot | None = None
         self.has_lost_files = False
@@ -152,30 +154,27 @@ class MarketCache:
         files = await asyncio.gather(*(self._load_purchased(x, snapshot) for x in sellers))
         return {x.seller_id: file for x, file in zip(sellers, files, strict=True) if file}
 
-    async def answer_peer_query(self, query: bytes) -> bytes | None:
-        """Return the answer to another node's `PeerRequest`, or None."""
-        if (prior := self._prior) is None:
-            return None
-        try:
-            match request := decode_request(query):
-                case ProfileRequest():
-                    return await self._profile_cache.answer_request(request, prior)
-                case EntryRequest():
-                    if request.query.inputs.prior_sample_id != prior.sample_id:
-                        prior = await self._update_prior(await self._ledger.get_catalogue())
-                    return await self.index_builder.answer_request(request, prior)
-            return await self.copy_tester.answer_request(request, self._index, self._refresh_index)
-        except LatticeError:
-            return None
-
     async def close(self) -> None:
         """Cancel the running builds."""
+        await self.peer_answers.close()
         await self.prefetcher.close()
         await self._shared_rebuild.close()
         await self._refresh_index.close()
         await self.copy_tester.close()
         await self.index_builder.close()
         await self._profile_cache.close()
+
+    async def _answer_request(self, request: PeerRequest) -> bytes | None:
+        if (prior := self._prior) is None:
+            return None
+        match request:
+            case ProfileRequest():
+                return await self._profile_cache.answer_request(request, prior)
+            case EntryRequest():
+                if request.query.inputs.prior_sample_id != prior.sample_id:
+                    prior = await self._update_prior(await self._ledger.get_catalogue())
+                return await self.index_builder.answer_request(request, prior)
+        return await self.copy_tester.answer_request(request, self._index, self._refresh_index)
 
     async def _load_purchased(
         self, seller: SoldEvidence, snapshot: MarketSnapshot

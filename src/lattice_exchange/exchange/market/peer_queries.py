@@ -1,17 +1,25 @@
 """What a node asks of a seller's owner, the first node in that seller's rendezvous order."""
 
-from collections.abc import Iterable
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from functools import partial
 from typing import Protocol, TypeVar
 
 import msgspec
 
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market.profile_builder import ProfileQuery
+from lattice_exchange.protocol.errors import LatticeError
 
 ValueT = TypeVar("ValueT")
 
 # A quote may be waiting for an urgent answer.
 _URGENT_TIMEOUT_SECONDS = 1.0
 _TIMEOUT_SECONDS = 10.0
+# An owner that is still working replies `_PENDING` after this time, and is asked again.
+_POLL_SECONDS, _PENDING = 0.5, b""
+_MAX_URGENT_POLL_COUNT, _MAX_POLL_COUNT = 6, 120
 
 
 class Peers(Protocol):
@@ -55,12 +63,46 @@ async def ask_owner(peers: Peers, request: PeerRequest) -> bytes | None:
 
     An owner asks the next node for a cached profile, because that was the owner before it.
     """
-    return await peers.fetch_content(
+    fetch_content = partial(
+        peers.fetch_content,
         request.query.inputs.seller_id,
         msgspec.msgpack.encode(request),
         _URGENT_TIMEOUT_SECONDS if request.is_urgent else _TIMEOUT_SECONDS,
         skip_self=isinstance(request, ProfileRequest) and request.is_cached_only,
     )
+    for _ in range(_MAX_URGENT_POLL_COUNT if request.is_urgent else _MAX_POLL_COUNT):
+        if (content := await fetch_content()) != _PENDING:
+            return content
+    return None
+
+
+class PeerAnswers:
+    """Runs `answer_request` once for concurrent equal queries, and reports if it is still running.
+
+    A caller thus tells a busy owner from a lost one. If all callers repeated a busy owner's work,
+    the cluster's load would grow just when it is high.
+    """
+
+    def __init__(self, answer_request: Callable[[PeerRequest], Awaitable[bytes | None]]) -> None:
+        self._answer_request = answer_request
+        self._tasks: KeyedTasks[bytes | None] = KeyedTasks("answer_peer")
+
+    async def answer_query(self, query: bytes) -> bytes | None:
+        """Return the reply to another node's `ask_owner`."""
+        task = self._tasks.start_task(query, self._compute_answer, query)
+        await asyncio.wait([task], timeout=_POLL_SECONDS)
+        if not task.done():
+            return _PENDING
+        return None if task.cancelled() else task.result()
+
+    async def close(self) -> None:
+        """Cancel the running answers."""
+        await self._tasks.close()
+
+    async def _compute_answer(self, query: bytes) -> bytes | None:
+        with suppress(LatticeError):
+            return await self._answer_request(decode_request(query))
+        return None
 
 
 def decode_request(content: bytes) -> PeerRequest:
