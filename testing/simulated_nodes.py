@@ -139,7 +139,7 @@ class SimulatedNode:
             self._report_load,
             metrics.registry,
         )
-        self.owners = TaskOwners(self.peers, self.preparations)
+        self.owners = TaskOwners(self.peers, self.preparations, self.admission)
         self.router = ValuationRouter(self, self.peers, self.owners, self.admission)
 
     async def receive_message(self):
@@ -168,7 +168,9 @@ class SimulatedNode:
 
     async def request_valuation(self, method_name, buyer_id, request):
         """Admit, authenticate and route a client's request."""
-        with self.admission.admit_valuation(buyer_id, is_ranking=method_name == "rank_sellers"):
+        with self.admission.admit_valuation(
+            buyer_id, request.task_id, is_ranking=method_name == "rank_sellers"
+        ):
             await self.require_majority()
             return await getattr(self.router, method_name)(buyer_id, request)
 

@@ -247,6 +247,23 @@ def test_excess_quotes_wait_in_order_and_send_almost_no_further_request(runner):
     assert market.count_attempts() < 1.05 * len(latencies)
 
 
+def test_first_quote_of_a_new_task_overtakes_the_backlog(runner):
+    async def measure_quotes():
+        await market.measure_call(0, api_routes.CREATE_TASK)
+        backlog = asyncio.gather(*map(market.measure_call, range(1, 300)))
+        await asyncio.sleep(8)
+        latencies = [await market.measure_call(0) for _ in range(2)]
+        await backlog
+        return latencies
+
+    market = SimulatedMarket(runner, node_count=1)
+    market.update_nodes(work_seconds=0.2, max_pending_count=3)
+
+    first_seconds, second_seconds = market.run(measure_quotes())
+
+    assert first_seconds < 1 < 5 < second_seconds
+
+
 @pytest.mark.parametrize("retry_seconds", [0, 30])
 def test_ten_times_capacity_is_refused_at_once_and_keeps_the_nodes_busy(runner, retry_seconds):
     async def measure_outcome(index):

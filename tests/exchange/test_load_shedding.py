@@ -1,7 +1,7 @@
 """Excess valuations are refused before the application, and so the store, sees them."""
 
 import asyncio
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from types import SimpleNamespace
 
 import httpx
@@ -66,19 +66,34 @@ async def test_only_the_excess_of_an_active_buyer_is_refused_while_the_store_is_
     assert (await node.start_request("flood")).status_code == 200
 
 
-def test_long_queue_refuses_quotes_but_not_the_only_ranking_of_a_buyer():
+def create_backlogged_admission():
     workers = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
     workers._scheduler.estimate_delay_seconds = lambda *_: 6.0
-    admission = ValuationAdmission(SimpleNamespace(get_quota=lambda _: Quota()), workers)
+    return ValuationAdmission(SimpleNamespace(get_quota=lambda _: Quota()), workers)
+
+
+def is_admitted(admission, *arguments, **options):
+    with suppress(RateLimitError), admission.admit_valuation("buyer", *arguments, **options):
+        return True
+    return False
+
+
+def test_long_queue_refuses_every_ranking_but_the_only_one_of_a_buyer():
+    admission = create_backlogged_admission()
 
     with admission.admit_valuation("buyer"):
-        for _ in range(2):
-            with admission.admit_valuation("buyer", is_ranking=True), ExitStack() as stack:
-                for is_ranking in (False, True):
-                    with pytest.raises(RateLimitError):
-                        stack.enter_context(
-                            admission.admit_valuation("buyer", is_ranking=is_ranking)
-                        )
+        with admission.admit_valuation("buyer", is_ranking=True):
+            assert not is_admitted(admission, is_ranking=True)
+        assert is_admitted(admission, is_ranking=True)
+
+
+def test_long_queue_refuses_every_quote_but_the_first_of_a_new_task():
+    admission = create_backlogged_admission()
+    admission.record_new_task("buyer", "new")
+
+    with admission.admit_valuation("buyer"):
+        assert is_admitted(admission, "new", is_ranking=True)
+        assert [is_admitted(admission, x) for x in ("old", "new", "new")] == [False, True, False]
 
 
 def test_full_node_admits_only_the_buyers_below_an_equal_share():

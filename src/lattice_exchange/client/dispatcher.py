@@ -11,7 +11,7 @@ retry budget, and after HTTP 429 a valuation waits for the same node.
 import asyncio
 import math
 import uuid
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
@@ -32,7 +32,12 @@ from lattice_exchange.client.retry_policy import (
     RetryBudget,
 )
 from lattice_exchange.client.routing import Node, NodeHealth, select_node
-from lattice_exchange.protocol.api_routes import CREATE_PRICE_CURVE, CREATE_QUOTE, RANK_SELLERS
+from lattice_exchange.protocol.api_routes import (
+    CREATE_PRICE_CURVE,
+    CREATE_QUOTE,
+    CREATE_TASK,
+    RANK_SELLERS,
+)
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -56,6 +61,7 @@ _LOCAL_REFUSAL = Failure(
 # Under overload, probes time out at working nodes too. A call leaves one only after this silence.
 _OVERLOAD_HEDGE_DELAY_SECONDS = 15.0
 _MAX_REMEMBERED_TASK_COUNT = 1_024
+_MAX_NEW_TASK_COUNT = 64
 _LINK_COMPARISON_INTERVAL_SECONDS = 1.0
 # After this many long transfers have failed, an upload's time counts towards its deadlines.
 MAX_EXTENDED_TRANSFER_COUNT = 3
@@ -79,6 +85,8 @@ class Dispatcher:
         self.monitor = HealthMonitor(self.nodes, self._probe_node, connections.discard_connections)
         connections.is_overload_suspected = self.monitor.overload.is_suspected
         self.budget = RetryBudget()
+        # The latest tasks that this client has created and not quoted.
+        self.unquoted_task_ids: deque[str | None] = deque(maxlen=_MAX_NEW_TASK_COUNT)
         self._nodes_by_url = {node.api_url: node for node in self.nodes}
         self._task_nodes: OrderedDict[str, Node] = OrderedDict()
         self._latencies: dict[tuple[str, str], LatencyEstimator] = {}
@@ -168,8 +176,8 @@ class _Call:
         first_node = dispatcher.select_node(dispatcher.nodes, request)
         self._limiter = (first_node or dispatcher.nodes[0]).quote_limiter
         self._latency = latency
-        self._called_at = get_loop_time()
-        self._deadline = self._retry_deadline = self._called_at + max_seconds
+        self._queued_at = get_loop_time()
+        self._deadline = self._retry_deadline = self._queued_at + max_seconds
         # Waiting in a backlog does not use up the time for retries after a failure.
         self._backlog_deadline = math.inf
         self._quote_slot: asyncio.Future[None] | None = None
@@ -188,9 +196,7 @@ class _Call:
         link_watcher = asyncio.create_task(self._hedge_slow_link()) if is_upload else None
         try:
             if self._request.route is CREATE_QUOTE:
-                if not self._limiter.can_start(_MAX_WAIT_FACTOR * self._dispatcher.retry_seconds):
-                    raise build_final_error(CREATE_QUOTE, _LOCAL_REFUSAL, is_ambiguous=False)
-                await self._acquire_quote_slot()
+                await self._admit_quote()
             # No attempt's timeout exceeds the deadline.
             while self._attempts or get_loop_time() < self._deadline:
                 if not self._attempts:
@@ -248,10 +254,19 @@ class _Call:
                     self._start_attempt(peer)
                     return
 
+    async def _admit_quote(self) -> None:
+        """Wait for a slot. A new task's first quote precedes the backlog of the earlier tasks."""
+        if self._request.task_id in self._dispatcher.unquoted_task_ids:
+            self._dispatcher.unquoted_task_ids.remove(self._request.task_id)
+            self._queued_at = -math.inf
+        elif not self._limiter.can_start(_MAX_WAIT_FACTOR * self._dispatcher.retry_seconds):
+            raise build_final_error(CREATE_QUOTE, _LOCAL_REFUSAL, is_ambiguous=False)
+        await self._acquire_quote_slot()
+
     async def _acquire_quote_slot(self) -> None:
         """Exchange any held slot for a new one. Wait for it while other quotes are being served."""
         limiter, held_slot = self._limiter, self._quote_slot
-        slot = self._quote_slot = limiter.request_slot(self._called_at)
+        slot = self._quote_slot = limiter.request_slot(self._queued_at)
         if held_slot is not None:
             limiter.release_slot(held_slot)
         while not slot.done():
@@ -379,6 +394,8 @@ class _Call:
         self._latency.record_latency(latency_seconds)
         if self._request.route is CREATE_QUOTE:
             self._limiter.record_success()
+        elif self._request.route is CREATE_TASK:
+            self._dispatcher.unquoted_task_ids.append(self._request.task_id)
         overtaken = [x for x in self._attempts.values() if x.started_at < attempt.started_at]
         self._dispatcher.budget.record_success(is_hedge=bool(overtaken))
         for other in overtaken:

@@ -252,8 +252,8 @@ class ExchangeNode:
             report_load,
             self.metrics.registry,
         )
-        self.owners = TaskOwners(self.peers, preparations)
         self.admission = ValuationAdmission(self.directory, self.workers)
+        self.owners = TaskOwners(self.peers, preparations, self.admission)
 
     def _build_training(self) -> None:
         self.pacer = slots.Pacer(

@@ -115,10 +115,10 @@ class _QuoteStream:
     async def _create_quote(
         self, request: StreamRequest, headers: dict[str, str]
     ) -> SignedDocument:
-        with self._admission.admit_valuation(self._buyer_id):
+        data = decode_json_body(bytes(request.body), QuoteRequest)
+        with self._admission.admit_valuation(self._buyer_id, data.task_id):
             directory = self._services.directory
             identity = await authorize_key(self._api_key, directory, CREATE_QUOTE.access)
-            data = decode_json_body(bytes(request.body), QuoteRequest)
             call = ApiCall(self._services, identity, headers)
             signed: SignedDocument = await create_quote.handler(call, data)
             return signed

@@ -17,6 +17,7 @@ import msgspec
 from cachetools import LRUCache
 
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.placement.peers import PeerMethod, Peers
 from lattice_exchange.exchange.placement.preparations import PreparationQueue
 from lattice_exchange.exchange.workers.worker_pool import NodeLoad
@@ -62,7 +63,10 @@ _RESERVE_TASK = PeerMethod("reserve_task", tuple[str, str], type(None))
 class TaskOwners:
     """This node's part of the directory, and its cache of the other parts."""
 
-    def __init__(self, peers: Peers, preparations: PreparationQueue) -> None:
+    def __init__(
+        self, peers: Peers, preparations: PreparationQueue, admission: ValuationAdmission
+    ) -> None:
+        self._admission = admission
         self.peers = peers
         self.preparations = preparations
         self._directory: LRUCache[TaskKey, str] = LRUCache(_MAX_ENTRY_COUNT)
@@ -89,6 +93,7 @@ class TaskOwners:
 
     def claim_task(self, key: TaskKey) -> None:
         """Become the owner of a task that this node has just prepared."""
+        self._admission.record_new_task(*key)
         self.cache_owner(key, self.peers.own_url)
         request = key, self.peers.own_url
         self._claims.start_task(key, self._call_directory, key, _SET_OWNER, request)

@@ -101,7 +101,7 @@ class ValuationRouter:
         async def serve_call(call: _Call[RequestT]) -> _Reply[ResultT]:
             # Like authentication, this makes the settings and the sellers' records current.
             await self._quotes.directory.require_majority()
-            with self._admission.admit_valuation(call.buyer_id, is_ranking=result_type is Ranking):
+            with self._admission.admit_valuation(*call.key, is_ranking=result_type is Ranking):
                 result = await route_call(call)
             queue_seconds = self._admission.estimate_queue_seconds(call.buyer_id)
             return _Reply(result, self._owners.get_cached_owner(call.key), queue_seconds)
