@@ -1,5 +1,6 @@
 """A second `lattice exchange init` renews a node's certificates, and changes nothing else."""
 
+import shutil
 import time
 from datetime import timedelta
 from pathlib import Path
@@ -13,6 +14,7 @@ from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.exchange.parties.api_keys import hash_secret
+from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
 from lattice_exchange.protocol.certificates import create_signing_request, get_expiry_time
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.config import load_store_config
@@ -238,3 +240,30 @@ def test_node_gets_the_current_roots_but_not_their_keys(initialize_node, tmp_pat
     assert "signing.key" in changed_names
     assert ("ca.pem" in changed_names) == (command == "replace-authority")
     assert ("derivation.key" in changed_names) == (command == "replace-root-key")
+
+
+def test_node_that_has_the_root_keys_loses_them_and_keeps_its_derived_secrets(
+    initialize_node, tmp_path
+):
+    """Up to release 0.3.0, a node had copies of both root keys, and no other."""
+    keys, node_keys = tmp_path / "keys", tmp_path / "nodes" / "node-0" / "keys"
+    config_file = node_keys.with_name("config.toml")
+    for directory in (keys, node_keys):
+        (directory / "derivation.key").unlink()
+        shutil.rmtree(directory / "seller-authority")
+    for name in ("ca.key", "signing.key"):
+        shutil.copy(keys / name, node_keys)
+    fields = msgspec.toml.decode(config_file.read_bytes()) | {"ca_key_file": "keys/ca.key"}
+    del fields["root_public_key"], fields["derivation_key_file"]
+    config_file.write_bytes(msgspec.toml.encode(fields))
+    old_config = load_config(config_file)
+    secret = load_derivation_secret(old_config).derive_secret("enrollment-seed")
+    public_key = KeyFiles.locate_files(old_config).load_signer().public_key
+
+    result = initialize_node("node-0", "--store", tmp_path / "store" / "client" / "store.toml")
+
+    assert result.returncode == 0
+    files = KeyFiles.locate_files(config := load_config(config_file))
+    assert files.root_public_key == public_key != files.load_signer().public_key
+    assert load_derivation_secret(config).derive_secret("enrollment-seed") == secret
+    assert not (node_keys / "ca.key").exists()

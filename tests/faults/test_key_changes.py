@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange import LatticeError
-from lattice_exchange.client import verify_provenance, verify_receipt
+from lattice_exchange.client import transport, verify_provenance, verify_receipt
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
@@ -136,7 +136,10 @@ def test_rotations_and_revocations_under_load_break_no_promise_and_fail_no_call(
         verify_receipt(receipt, history.public_key, key_ring)
 
 
-def test_stolen_key_signs_nothing_after_its_revocation(cluster, history, buyer, tmp_path):
+def test_stolen_key_signs_nothing_after_its_revocation(
+    cluster, history, buyer, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(transport, "PAGE_SIZE", 3)  # The list of documents then has several pages.
     client, task, api_key = buyer
     config_file = cluster.state.get_process("exchange-0").config_file
     stolen_signer = load_node_signer(cluster, "exchange-0")
@@ -162,6 +165,8 @@ def test_stolen_key_signs_nothing_after_its_revocation(cluster, history, buyer, 
     assert client.get_payment(payment).receipt == payment.receipt
     assert verify_receipt(payment.receipt, history.public_key, key_ring).status == "settled"
     assert verify_provenance(provenance, history.public_key, key_ring=key_ring).sellers
+    for receipt in filter(None, (item.receipt for item in history.payments)):
+        verify_receipt(receipt, history.public_key, key_ring)
     forged_quote = replace(decode_document(open_quote.signed, Quote), issued_at=0.0)
     with pytest.raises(LatticeError, match="revoked key"):
         client.settle_quote(stolen_signer.sign_document(forged_quote))

@@ -528,6 +528,7 @@ async def open_node(
         node = ExchangeNode(config, store, buyer_stores)
         stack.push_async_callback(node.ledger.close)
         node.cluster_version.progress = progress
+        node.signer.require_valid_key()
         stack.push_async_callback(node.archive.close)
         cache_bytes = config.worker_count * config.result_cache_bytes_per_worker
         cache_memory = stack.enter_context(create_cache_memory(cache_bytes))

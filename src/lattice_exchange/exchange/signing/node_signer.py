@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.exchange.signing.ring_store import RingStore
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.key_ring import KeyRing, require_unrevoked
+from lattice_exchange.protocol.key_ring import KeyRing
 from lattice_exchange.protocol.signatures import (
     DocumentSigner,
     DocumentT,
@@ -71,14 +71,6 @@ class NodeSigner:
             await self.refresh_ring()
         signed = self.key_ring.attach_certificate(signed)
         return verify_document(signed, document_type, self.public_key)
-
-    async def verify_document(
-        self, signed: SignedDocument, document_type: type[DocumentT]
-    ) -> DocumentT:
-        """Verify the untrusted `signed`, and refuse a key that was revoked before this call."""
-        await self.refresh_ring()
-        require_unrevoked(signed, document_type, self.key_ring)
-        return await self.verify_signature(signed, document_type)
 
     async def refresh_ring(self) -> None:
         """Make `key_ring` reflect every change that was acknowledged before this call."""

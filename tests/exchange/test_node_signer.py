@@ -1,0 +1,68 @@
+"""A node keeps its key and the revocations through restarts, and through a restore of the store."""
+
+import pytest
+
+from lattice_exchange.exchange.market_keys import MarketKeys
+from lattice_exchange.exchange.signing.key_files import KeyFiles
+from lattice_exchange.exchange.signing.node_signer import NodeSigner
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.key_ring import KeyRevocation, KeyRing
+from lattice_exchange.store.sqlite import SqliteStore
+from testing.stores import anyio_backend
+
+__all__ = ["anyio_backend"]
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def store(tmp_path):
+    opened_store = await SqliteStore.open(tmp_path / "store.sqlite3")
+    yield opened_store
+    await opened_store.close()
+
+
+@pytest.fixture
+def keys(tmp_path):
+    return MarketKeys.load_or_create(tmp_path / "keys")
+
+
+async def start_node(store, keys, node_id):
+    key_file = keys.directory.with_name(node_id) / "signing.key"
+    if not key_file.exists():
+        keys.issue_signing_key(key_file, node_id)
+    signer = NodeSigner(store, KeyFiles(key_file, keys.root_signer.public_key))
+    await signer.synchronize_ring()
+    return signer
+
+
+async def test_restored_store_gets_a_later_revocation_from_a_nodes_disk(store, keys):
+    honest, stolen = await start_node(store, keys, "a"), await start_node(store, keys, "b")
+    (saved,) = await store.scan_documents("")
+    revocation = keys.root_signer.sign_document(KeyRevocation(stolen.key_id))
+    await honest.extend_ring(KeyRing({}, {stolen.key_id: revocation}))
+
+    await store.delete_document(saved.key)
+    await honest.synchronize_ring()
+    assert await store.scan_documents("") == []  # A restore needs an empty store.
+    await store.put_document(saved.key, saved.value)
+    await start_node(store, keys, "a")
+
+    restarted = await start_node(store, keys, "b")
+    assert restarted.is_revoked.is_set()
+    with pytest.raises(LatticeError, match="is revoked"):
+        restarted.sign_document(KeyRevocation("any document"))
+
+
+async def test_rotation_needs_the_root_and_the_candidate_and_outlasts_a_restart(store, keys):
+    signer = await start_node(store, keys, "a")
+    other_root = MarketKeys.load_or_create(keys.directory.with_name("other")).root_signer
+    certificate = keys.root_signer.certify_key("a", signer.get_candidate_key())
+
+    with pytest.raises(LatticeError, match="not signed by key"):
+        await signer.activate_key(other_root.certify_key("a", certificate.public_key), [])
+    with pytest.raises(LatticeError, match="candidate key"):
+        await signer.activate_key(keys.root_signer.certify_key("a", other_root.public_key), [])
+    for _ in range(2):  # A client repeats a call whose response it has lost.
+        await signer.activate_key(certificate, [])
+
+    assert signer.key_id == (await start_node(store, keys, "a")).key_id == certificate.key_id
