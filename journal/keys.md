@@ -30,6 +30,14 @@ The options were compared on paper, and only the chosen ones were built.
 The old root instead certifies the new one under the same subject. RFC 5280 does not count such a certificate towards the path length, and
 OpenSSL accepts the chain in strict mode, also after two replacements. Name constraints confine the seller authority and former roots to the role `seller`.
 
+## Checks
+
+- `tests/faults/test_key_changes.py` rotates and revokes both nodes' keys under the fault workload. It uses SQLite. In one run with three replicas, none of 3,424 calls
+  timed out or got `unavailable`, `internal_error` or `invalid_signature`, and the checker found no violation in 39 payments.
+- One scripted run began with a cluster, a payment and three clinics of 0.3.0. A purchase from all three settled after each step: new nodes, one node under a new authority, both,
+  and a new root key with a new authority for the store. A clinic of 0.3.0 also joined. The one upgraded clinic moved to the new root, and the 0.3.0 receipt verified under the new key ring.
+- That run showed that `keys/ca.pem` verifies no node between the replacement and the first restart. The command now keeps `previous-ca.pem`.
+
 ## Costs and limits
 
 - The first read of a receipt costs a stale read, a read of the ring and one write. A payment costs one more read of the ring.
@@ -37,4 +45,5 @@ OpenSSL accepts the chain in strict mode, also after two replacements. Name cons
 - A verifier without a current ring accepts a revoked key. No offline scheme avoids that.
 - An upgraded market's derivation key is its old signing key, as the derived secrets must not change. So its root is only offline after `replace-root-key`.
   That needs all nodes to restart together, because nodes with different derivation keys would answer a repeated admission with different secrets.
-- The store's authority has no succession yet.
+- The store's authority has no succession, so replacing it restarts all replicas together.
+- None of these costs was timed, and no list of more than a hundred payments was built. Each `key-ring` request decodes the whole list on the node's event loop.

@@ -21,6 +21,9 @@ node's heartbeat has the new version, or a node would write the earlier format b
 A first version created a `LeaseManager` for each attempt. A manager measures a lease's expiry from its own first sight of it, so none ever
 took over from a crashed node. The existing crash test hung and showed it.
 
+The rolling test uses SQLite. In one run with three replicas, the checker found no violation in 8,886 calls and 74 payments. With the version gate removed from the
+imitated release the test fails, because the old node refuses the new purchases.
+
 ## Limits
 
 - Release 0.4.0 has no online migration, so only the tests use one. `testing.faults.next_release_node` imitates a release that has.
