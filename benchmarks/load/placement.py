@@ -66,11 +66,8 @@ SCENARIOS = {
     "steady": _STEADY,
     "proxy": replace(_STEADY, has_proxy=True),
     "overload": _OVERLOAD,
-    "short_overload": replace(
-        _OVERLOAD, periods=(Period(2.0, 60), *_OVERLOAD.periods[1:]), node_count=9
-    ),
     "fixed_tasks": Scenario((Period(0.7, 30),), quotes_per_task=0),
-    "fixed_tasks_overload": replace(_OVERLOAD, node_count=9, quotes_per_task=0),
+    "fixed_tasks_overload": replace(_OVERLOAD, node_count=3, quotes_per_task=0),
     "paused_node": Scenario((Period(0.8, 60, 1, "paused"), Period(0.8, 30))),
     "lost_site": Scenario((Period(0.6, 60, 6, "paused"), Period(0.6, 30))),
 }

@@ -310,6 +310,21 @@ def test_outage_does_not_lower_the_estimated_throughput(runner):
     assert runner.run(decide_after_outage()) == (False, True)
 
 
+def test_slow_node_is_not_taken_for_a_series_of_outages(runner):
+    async def decide_at_slow_node():
+        limiter = QuoteLimiter()
+        limiter.request_slot(0.0)
+        limiter.record_refusal(retry_after_seconds=3_600)
+        for _ in range(10):
+            await asyncio.sleep(3)
+            limiter.record_success()
+        for _ in range(30):
+            limiter.request_slot(0.0)
+        return limiter.can_start(60.0), limiter.can_start(120.0)
+
+    assert runner.run(decide_at_slow_node()) == (False, True)
+
+
 def test_wait_in_a_backlog_leaves_a_quote_its_retries(runner):
     async def measure_across_faults():
         call = asyncio.create_task(market.measure_call())

@@ -1,8 +1,8 @@
-"""Limits a client's concurrent quotes while the exchange is overloaded.
+"""Limits a client's concurrent quotes at a node that is overloaded.
 
-After HTTP 429 that failover does not resolve, the limit is the number of quotes that the nodes have
-accepted, and each one that ends lets another start. The excess waits in the client, oldest first,
-or is refused there. So a refusal costs no request, and new calls cannot starve the refused ones.
+After HTTP 429, the limit is the number of quotes that the node has accepted, and each one that ends
+lets another start. The excess waits in the client, oldest first, or is refused there. So a refusal
+costs no request, and new calls cannot starve the refused ones.
 """
 
 import asyncio
@@ -23,6 +23,8 @@ _SAMPLE_WINDOW_SECONDS = 15.0
 _MIN_SAMPLE_SHARE = 0.2
 # A longer interval between two successes is an outage, which does not predict the throughput.
 _MAX_INTERVAL_SECONDS = 1.0
+# A busy node may serve a client less often, so that limit is at least this many mean intervals.
+_MAX_INTERVAL_FACTOR = 4
 
 
 class QuoteLimiter:
@@ -70,7 +72,9 @@ class QuoteLimiter:
         now = get_loop_time()
         if self._limit < math.inf:
             intervals = self._success_intervals
-            intervals.append(min(now - self.succeeded_at, _MAX_INTERVAL_SECONDS))
+            mean_seconds = self._sample_seconds / max(1, len(intervals))
+            max_seconds = max(_MAX_INTERVAL_SECONDS, _MAX_INTERVAL_FACTOR * mean_seconds)
+            intervals.append(min(now - self.succeeded_at, max_seconds))
             self._sample_seconds += intervals[-1]
             while self._sample_seconds - intervals[0] > _SAMPLE_WINDOW_SECONDS:
                 self._sample_seconds -= intervals.popleft()
