@@ -112,6 +112,7 @@ The rest is diffuse: 146 logistic passes take 0.66 s, and no other step over 0.3
 | The product alone, billions of multiply-adds a second. The BLAS gives 35 with AVX2 | 30; 39 | 67; 71 |
 | A seed at 8,266 by 768, s. Two rounds of three, alternately | 2.09; 1.85 and 2.32; 2.04 | 1.22; 1.16 and 1.05; 1.06 |
 
+Whole tasks, side by side on the busy machine, gained less: a mean of 5.38 s became 5.33, and 5.73 became 5.46.
 No AMD processor was measured. Both forms have as many loads, and Zen 3 has one load port fewer, so it may gain less.
 
 **Cheaper seeds** are the only large saving. These are the final stage's errors for accuracy with unchanged constants, on unsealed markets of 384 to 1,024 features.
