@@ -99,6 +99,7 @@ def _get_role(host: Host) -> str:
 def _read_counters(host: Host, state: ClusterState) -> Counter[str]:
     role, times, counters = _get_role(host), psutil.cpu_times(), Counter()
     counters[f"{role}_hosts"] = times.user + times.nice + times.system + times.softirq
+    counters[f"{role}_hosts_stolen"] = times.steal
     interfaces = psutil.net_io_counters(pernic=True).values()
     counters[f"{role}_hosts_sent_mb"] = max(item.bytes_sent for item in interfaces) / 1e6
     for process in processes.list_live_processes(state.list_processes("replica")):
