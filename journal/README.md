@@ -74,6 +74,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Honoring or refusing every input](input-checks.md)
 - [The reserve](reserve.md)
 - [Scaling out to 4,000 sellers](scale-out.md)
+- [Pacing background work, and losing many nodes at once](background-pacing.md)
 - [The wide workload on many machines](wide-scale.md)
 - [Listings as lists of segments](segments.md)
 - [The seller gateway, presence and pilots across nodes](seller-gateway.md)

@@ -9,6 +9,7 @@ import asyncio
 import json
 import os
 import resource
+import signal
 import tempfile
 import time
 from collections import Counter
@@ -36,7 +37,8 @@ from lattice_exchange.store.base import Store
 from lattice_exchange.store.config import load_store_config
 from lattice_exchange.store.mongodb import MongoStore
 
-_POLL_SECONDS = 2.0
+_POLL_SECONDS = 1.0
+_FREEZE_LEAD_SECONDS = 2.5
 _PROBE_INTERVAL_SECONDS = 0.2
 _LISTING_CONCURRENCY = 100
 
@@ -73,7 +75,7 @@ async def list_sellers(cluster: LocalCluster, store: Store, seller_count: int) -
         await writer.directory.admit_party(AdmissionRequest(seller_id, "seller"))
         await writer.list_commitment(seller_id)
 
-    seller_ids = [f"s{index:05d}" for index in range(seller_count)]
+    seller_ids = list(map(_format_seller_id, range(seller_count)))
     await map_concurrently(list_seller, seller_ids, _LISTING_CONCURRENCY)
     await writer.ledger.close()
     authority = MarketKeys.load_or_create(cluster.state_directory / "keys").authority
@@ -115,6 +117,8 @@ async def measure_step(cluster: LocalCluster, store: Store, name: str) -> AsyncI
     async with run_in_background(probe_store()):
         yield figures
     figures |= {key: round(total - start_totals[key], 1) for key, total in read_totals().items()}
+    if figures["exchange_cpu_seconds"] < 0:  # The step has stopped nodes.
+        del figures["exchange_cpu_seconds"]
     figures["write_p50_p99_seconds"] = np.percentile(latencies, [50, 99]).round(3).tolist()
     print(json.dumps(figures), flush=True)
 
@@ -157,7 +161,7 @@ async def run_steps(cluster: LocalCluster, seller_count: int, timeout_seconds: f
         async with measure_step(cluster, store, "pilots") as figures:
             figures |= await wait_for_sellers(cluster, are_piloted, timeout_seconds)
     await wait_for_sellers(cluster, lambda sellers: not any(x.online for x in sellers), 60)
-    with start_sessions(urls, tls_files, PilotedSession):
+    with start_sessions(urls, tls_files, PilotedSession) as clients:
         async with measure_step(cluster, store, "sellers_restart") as figures:
             figures |= await wait_for_sellers(cluster, are_quotable, timeout_seconds)
         await wait_for_sellers(cluster, are_piloted, 60)
@@ -169,7 +173,22 @@ async def run_steps(cluster: LocalCluster, seller_count: int, timeout_seconds: f
             cluster.start_process(node_id)
         async with measure_step(cluster, store, "nodes_return") as figures:
             figures |= await wait_for_sellers(cluster, are_balanced, min(timeout_seconds, 90))
+        # The nodes stop before they have noticed the silence, which is the slowest case.
+        frozen_ids = {_format_seller_id(index) for index in range(0, seller_count, len(clients))}
+        async with measure_step(cluster, store, "sellers_freeze_and_half_of_nodes_stop") as figures:
+            os.kill(clients[0].pid, signal.SIGSTOP)
+            await asyncio.sleep(_FREEZE_LEAD_SECONDS)
+            await asyncio.to_thread(processes.kill_processes, nodes[len(nodes) // 2 :])
+            figures |= await wait_for_sellers(
+                cluster,
+                lambda sellers: all(x.quotable != (x.seller_id in frozen_ids) for x in sellers),
+                timeout_seconds,
+            )
     await store.close()
+
+
+def _format_seller_id(index: int) -> str:
+    return f"s{index:05d}"
 
 
 def main() -> None:

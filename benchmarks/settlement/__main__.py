@@ -4,6 +4,7 @@ import argparse
 import random
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -26,11 +27,15 @@ def format_latencies(seconds: list[float]) -> str:
     return ", ".join(f"{np.percentile(seconds, rank):.2f}" for rank in (50, 99))
 
 
-def measure_cpu_seconds(cluster: LocalCluster) -> float:
-    """Return the CPU time of every process of the cluster, children included."""
-    roots = [psutil.Process(record.pid) for record in cluster.state.processes]
-    processes = roots + [child for root in roots for child in root.children(recursive=True)]
-    return sum(sum(process.cpu_times()[:4]) for process in processes)
+def measure_cpu_seconds(cluster: LocalCluster) -> Counter[str]:
+    """Return the CPU time of each role's processes, children included. Workers count apart."""
+    totals: Counter[str] = Counter()
+    for record in cluster.state.list_processes():
+        root = psutil.Process(record.pid)
+        totals[record.role] += sum(root.cpu_times()[:4])
+        child_role = "workers" if record.role == "exchange" else record.role
+        totals[child_role] += sum(sum(x.cpu_times()[:4]) for x in root.children(recursive=True))
+    return totals
 
 
 class PaymentLoad:
@@ -63,7 +68,10 @@ class PaymentLoad:
             "latency s: p50, p99": format_latencies(latencies),
             "audits per line": f"{(self._count_audits() - audit_count) / line_count:.2f}",
             "delivered/s": f"{payment_count / delivered_seconds:.1f}",
-            "core-s per purchase": f"{cpu_seconds / payment_count:.2f}",
+            "core-s per purchase": f"{cpu_seconds.total() / payment_count:.2f}",
+            "by role": ", ".join(
+                f"{x} {n / payment_count:.2f}" for x, n in cpu_seconds.most_common()
+            ),
         }
 
     def _choose_skewed(self, items, count):
@@ -107,6 +115,7 @@ def _settle_order(order):
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seller-count", type=int, default=16)
+    parser.add_argument("--max-seller-rows", type=int, default=MarketSpec().max_seller_rows)
     parser.add_argument("--client-counts", type=int, nargs="+", default=[1, 16, 64])
     parser.add_argument("--node-count", type=int, default=2)
     parser.add_argument("--worker-count", type=int, default=2, help="in each node")
@@ -115,7 +124,11 @@ def main() -> None:
     parser.add_argument("--loss-rate", type=float, default=0)
     parser.add_argument("--seed", type=int, default=202)
     arguments = parser.parse_args()
-    spec = MarketSpec(seed=arguments.seed, seller_count=arguments.seller_count)
+    spec = MarketSpec(
+        seed=arguments.seed,
+        seller_count=arguments.seller_count,
+        max_seller_rows=arguments.max_seller_rows,
+    )
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         generate_market(directory / "market", spec)
