@@ -14,11 +14,12 @@ from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
+from lattice_exchange.client import health
 from lattice_exchange.exchange.background import get_loop_time, run_in_background, run_periodically
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.metrics import NodeMetrics
-from lattice_exchange.exchange.placement import peers
+from lattice_exchange.exchange.placement import owners, peers, replicas
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.placement.owners import TaskOwners
 from lattice_exchange.exchange.placement.preparations import PreparationQueue
@@ -120,6 +121,7 @@ class SimulatedNode:
     def __init__(self, cluster, url, worker_count):
         self.cluster, self.url, self.state, self.quote_error = cluster, url, "up", None
         self.tasks = self.directory = self
+        self.store_seconds = STORE_SECONDS
         self.blocked_urls, self.handlers, self.quote_counts = set(), {}, {}
         self.cores = SharedCores(worker_count)
         metrics = NodeMetrics()
@@ -211,7 +213,7 @@ class SimulatedNode:
         return Quota()
 
     async def require_majority(self):
-        await asyncio.sleep(STORE_SECONDS)
+        await asyncio.sleep(self.store_seconds)
         if self.state == "isolated":
             await asyncio.sleep(5)
             raise LatticeError(ErrorCode.UNAVAILABLE, "no majority")
@@ -310,6 +312,8 @@ async def run_cluster(node_count, worker_count, costs=Costs(), seed=0) -> AsyncI
     async with AsyncExitStack() as stack:
         clock = SimpleNamespace(monotonic=get_loop_time)
         stack.enter_context(mock.patch.object(worker_pool, "time", clock))
+        for module in (owners, replicas, health):
+            stack.enter_context(mock.patch.object(module, "random", random.Random(seed)))
         cluster = SimulatedCluster(node_count, worker_count, costs, seed)
         for node in cluster.nodes.values():
             stack.push_async_callback(node.peers.close)

@@ -8,7 +8,6 @@ import argparse
 import asyncio
 import itertools
 import json
-import random
 from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 
@@ -215,7 +214,6 @@ class Simulation:
 
 async def run_scenario(scenario: Scenario, seed: int) -> list[dict[str, float]]:
     """Return the figures of one simulation."""
-    random.seed(seed)
     async with run_cluster(scenario.node_count, scenario.worker_count, seed=seed) as cluster:
         return await Simulation(scenario, cluster, seed).run()
 

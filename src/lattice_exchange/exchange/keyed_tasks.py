@@ -1,12 +1,12 @@
 """Background tasks of which at most one runs for each key."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Hashable
+from collections.abc import Callable, Collection, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
 import structlog
 
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ResultT = TypeVar("ResultT")
 
@@ -14,9 +14,10 @@ _logger = structlog.get_logger()
 
 
 class KeyedTasks(Generic[ResultT]):
-    """Owns its tasks: it logs their failures under `name`, and `close` cancels them."""
+    """Owns its tasks: it logs their unexpected failures under `name`, and `close` cancels them."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, expected_codes: Collection[ErrorCode] = ()) -> None:
+        self._expected_codes = expected_codes
         self._name = name
         self._tasks: dict[Hashable, asyncio.Task[ResultT]] = {}
 
@@ -57,6 +58,7 @@ class KeyedTasks(Generic[ResultT]):
             del self._tasks[key]
         error = None if task.cancelled() else task.exception()
         if isinstance(error, LatticeError):
-            _logger.warning("task_interrupted", task=self._name, key=key, error=str(error))
+            if error.code not in self._expected_codes:
+                _logger.warning("task_interrupted", task=self._name, key=key, error=str(error))
         elif error is not None:
             _logger.error("task_failed", task=self._name, key=key, exc_info=error)

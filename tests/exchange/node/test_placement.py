@@ -146,6 +146,27 @@ async def test_outage_of_the_store_moves_no_task(cluster):
 
 
 @run_in_cluster
+async def test_owner_with_slow_reads_of_the_store_keeps_its_task(cluster):
+    cluster.nodes["node-0"].store_seconds = 1.3
+
+    assert await request_at_each_node(cluster) == {"node-0"}
+
+
+@run_in_cluster
+async def test_short_stalls_stop_causing_suspicion_and_a_pause_still_does(cluster):
+    peers, results = cluster.nodes["node-1"].peers, []
+    for pause_seconds in [1.2] * 6 + [10]:
+        cluster.nodes["node-0"].state = "paused"
+        probe = asyncio.create_task(peers.probe_node("node-0"))
+        await asyncio.sleep(pause_seconds)
+        cluster.nodes["node-0"].state = "up"
+        results.append(await probe is not None)
+        await asyncio.sleep(3)
+
+    assert (results[0], results[-2], results[-1]) == (False, True, False)
+
+
+@run_in_cluster
 async def test_busy_owner_keeps_its_task(cluster):
     owner = cluster.nodes["node-0"]
     jobs = [asyncio.create_task(owner.pool.run_for_buyer(x, x, id, 8.0)) for x in "ab"]

@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from typing import Generic, TypeVar
 
 import msgspec
+import structlog
 from prometheus_client import CollectorRegistry, Counter
 
 from lattice_exchange.exchange.background import get_loop_time, start_subtask
@@ -22,6 +23,7 @@ from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerEr
 from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
 from lattice_exchange.exchange.gateway.presence import Announcements, PresenceView
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.placement.decaying_delay import DecayingDelay
 from lattice_exchange.exchange.workers.worker_pool import NodeLoad
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 
@@ -33,10 +35,19 @@ RECOVERY_INTERVAL_SECONDS = 1.0
 _SILENCE_SECONDS = 0.25
 # Under overload all calls are late, so a node that has passed a probe gets no other for this long.
 _PROBE_INTERVAL_SECONDS = 1.0
-# A probe fails if it takes at least this much longer than this node's own check of the store.
+# A silent node fails a probe this long after this node's own check of the store. Each suspicion
+# that ends within `_FALSE_ALARM_SECONDS` adds as much again, which is then forgotten gradually.
 _PROBE_TOLERANCE_SECONDS = 0.5
+_FALSE_ALARM_SECONDS = 3.0
+_FALSE_ALARM_MEMORY_SECONDS = 60.0
+_MAX_FURTHER_TOLERANCE_SECONDS = 2.0
+# A node that answers a ping is only waiting for the store, whose latency has a long tail.
+_PING_DELAY_SECONDS = 0.1
+_STORE_TOLERANCE_SECONDS = 1.0
 _PROBE_TIMEOUT_SECONDS = 5.0
 _CALL_TIMEOUT_SECONDS = 3_600.0
+
+_logger = structlog.get_logger()
 
 
 @dataclass(frozen=True)
@@ -64,6 +75,7 @@ class _Failure(msgspec.Struct, frozen=True):
 
 
 _REPORT_LOAD = PeerMethod("report_load", type(None), NodeLoad)
+_PING_NODE = PeerMethod("ping_node", type(None), type(None))
 _CANCEL_CALL = PeerMethod("cancel_call", bytes, type(None))
 
 
@@ -97,12 +109,15 @@ class Peers:
         self._check_store = check_store
         self._report_load = report_load
         self._replied_at: dict[str, float] = {}
+        self._suspected_at: dict[str, float] = {}
+        self._further_tolerance = DecayingDelay(_FALSE_ALARM_MEMORY_SECONDS)
         self._next_probe_times: dict[str, float] = {}
         self._local_handlers: dict[str, Callable[..., Awaitable[object]]] = {}
         self._served_calls: dict[bytes, asyncio.Task[object] | None] = {}
         self._probes: KeyedTasks[NodeLoad | None] = KeyedTasks("probe_node")
         self._cancellations: KeyedTasks[None] = KeyedTasks("cancel_call")
         self.register_method(_REPORT_LOAD, lambda _: report_load())
+        self.register_method(_PING_NODE, lambda _: asyncio.sleep(0))
         self.register_method(_CANCEL_CALL, self._cancel_served_call)
 
     def rank_nodes(self, key: str) -> list[str]:
@@ -237,14 +252,42 @@ class Peers:
             sending = self._send_call(url, _REPORT_LOAD, None, _PROBE_TIMEOUT_SECONDS)
             async with start_subtask(sending) as probe:
                 await self._check_store()
-                own_seconds = get_loop_time() - started_at
-                await asyncio.wait([probe], timeout=own_seconds + _PROBE_TOLERANCE_SECONDS)
+                await self._wait_for_probe(url, probe, get_loop_time() - started_at)
                 if probe.done() and probe.exception() is None:
-                    self.suspected_urls.discard(url)
+                    self._clear_suspicion(url)
                     return probe.result()
-                if probe.done() or self._replied_at.get(url, -math.inf) < started_at + own_seconds:
+                if url not in self.suspected_urls:
                     self.suspected_urls.add(url)
+                    self._suspected_at[url] = get_loop_time()
+                    _logger.info("peer_suspected", url=url, is_silent=not probe.done())
         return None
+
+    async def _wait_for_probe(
+        self, url: str, probe: asyncio.Task[NodeLoad], own_seconds: float
+    ) -> None:
+        """Return when `probe` has ended, or is too late for a store check of `own_seconds`."""
+        started_at = get_loop_time()
+        await asyncio.wait([probe], timeout=_PING_DELAY_SECONDS)
+        if probe.done():
+            return
+        async with start_subtask(self._send_call(url, _PING_NODE, None, _PROBE_TIMEOUT_SECONDS)):
+            tolerance_seconds = _PROBE_TOLERANCE_SECONDS + self._further_tolerance.get_seconds()
+            for seconds in (tolerance_seconds, tolerance_seconds + _STORE_TOLERANCE_SECONDS):
+                deadline = started_at + own_seconds + seconds
+                await asyncio.wait([probe], timeout=deadline - get_loop_time())
+                if self._replied_at.get(url, -math.inf) < started_at:
+                    break
+
+    def _clear_suspicion(self, url: str) -> None:
+        self.suspected_urls.discard(url)
+        is_false_alarm = (
+            get_loop_time() - self._suspected_at.pop(url, -math.inf) < _FALSE_ALARM_SECONDS
+        )
+        if (
+            is_false_alarm
+            and self._further_tolerance.get_seconds() < _MAX_FURTHER_TOLERANCE_SECONDS
+        ):
+            self._further_tolerance.add_seconds(_PROBE_TOLERANCE_SECONDS)
 
     async def _cancel_call(self, url: str, call_id: bytes) -> None:
         with suppress_error(ErrorCode.UNAVAILABLE):

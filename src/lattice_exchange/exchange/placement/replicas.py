@@ -5,7 +5,6 @@ have waited for longer than that in total, and only on a node with an idle worke
 are overloaded, none is added.
 """
 
-import math
 import random
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -14,8 +13,10 @@ from cachetools import LRUCache
 
 from lattice_exchange.exchange.background import get_loop_time
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.placement.decaying_delay import DecayingDelay
 from lattice_exchange.exchange.placement.owners import CANDIDATE_COUNT, TaskKey, TaskOwners
 from lattice_exchange.exchange.placement.peers import PeerMethod, Peers
+from lattice_exchange.protocol.errors import ErrorCode
 
 # A shorter queue is not worth a replica's colder caches and the further hop.
 MIN_DELAY_SECONDS = 0.15
@@ -31,22 +32,9 @@ _COPY_TASK = PeerMethod("copy_task", tuple[TaskKey, str], type(None))
 
 
 @dataclass
-class _DecayingDelay:
-    seconds: float = 0.0
-    updated_at: float = 0.0
-
-    def add_seconds(self, seconds: float) -> float:
-        """Return the new total."""
-        now = get_loop_time()
-        self.seconds = self.seconds * math.exp((self.updated_at - now) / _MEMORY_SECONDS) + seconds
-        self.updated_at = now
-        return self.seconds
-
-
-@dataclass
 class _TaskState:
-    total_delay: _DecayingDelay = field(default_factory=_DecayingDelay)
-    replica_delays: dict[str, _DecayingDelay] = field(default_factory=dict)
+    total_delay: DecayingDelay = field(default_factory=lambda: DecayingDelay(_MEMORY_SECONDS))
+    replica_delays: dict[str, DecayingDelay] = field(default_factory=dict)
 
 
 class TaskReplicas:
@@ -59,7 +47,7 @@ class TaskReplicas:
         self._owners = owners
         self._load_task = load_task
         self._states: LRUCache[TaskKey, _TaskState] = LRUCache(_MAX_TASK_COUNT)
-        self._replications: KeyedTasks[None] = KeyedTasks("add_replica")
+        self._replications: KeyedTasks[None] = KeyedTasks("add_replica", [ErrorCode.UNAVAILABLE])
         peers.register_method(_COPY_TASK, self._copy_task)
 
     def select_replica(self, key: TaskKey, own_delay_seconds: float) -> str | None:
@@ -70,7 +58,7 @@ class TaskReplicas:
         delays: dict[str | None, float] = {None: own_delay_seconds}
         for replica_url, delay in state.replica_delays.items():
             if replica_url not in self._peers.suspected_urls:
-                delays[replica_url] = delay.add_seconds(0.0)
+                delays[replica_url] = delay.get_seconds()
         url = min(delays, key=delays.__getitem__)
         if url is not None:
             state.replica_delays[url].add_seconds(_SECONDS_PER_UNREPORTED_REQUEST)
@@ -83,7 +71,9 @@ class TaskReplicas:
     def record_delay(self, key: TaskKey, url: str, delay_seconds: float) -> None:
         """Record the queueing delay that a replica has reported."""
         if (state := self._states.get(key)) is not None:
-            state.replica_delays[url] = _DecayingDelay(delay_seconds, get_loop_time())
+            state.replica_delays[url] = DecayingDelay(
+                _MEMORY_SECONDS, delay_seconds, get_loop_time()
+            )
 
     def remove_replica(self, key: TaskKey, url: str) -> None:
         """Stop using a replica that has failed."""
@@ -103,9 +93,9 @@ class TaskReplicas:
             if idle_urls := [url for url, load in loads.items() if load.has_idle_worker]:
                 url = min(idle_urls, key=lambda url: loads[url].load_seconds)
                 await self._peers.call_node(url, _COPY_TASK, (key, self._peers.own_url))
-                state.replica_delays[url] = _DecayingDelay()
+                state.replica_delays[url] = DecayingDelay(_MEMORY_SECONDS)
         finally:
-            state.total_delay = _DecayingDelay()
+            state.total_delay = DecayingDelay(_MEMORY_SECONDS)
 
     async def _copy_task(self, request: tuple[TaskKey, str]) -> None:
         key, owner_url = request

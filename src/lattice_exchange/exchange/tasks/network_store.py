@@ -32,7 +32,9 @@ class NetworkStore:
             _MAX_CACHED_BYTES, lambda file: file
         )
         self._peer_files = PeerFiles(peers, cache_directory, "networks", self._get_file)
-        self._publications: KeyedTasks[None] = KeyedTasks("publish_networks")
+        self._publications: KeyedTasks[None] = KeyedTasks(
+            "publish_networks", [ErrorCode.UNAVAILABLE]
+        )
         peers.register_method(_COPY_NETWORKS, self._copy_file)
         peers.register_method(_HAS_NETWORKS, self._has_file)
 

@@ -114,7 +114,9 @@ class TaskService:
             _MAX_CACHED_BYTES, lambda cached: cached.file
         )
         self._preparations: KeyedTasks[CachedTask] = KeyedTasks("prepare_task")
-        self._creations: KeyedTasks[Task] = KeyedTasks("create_task")
+        self._creations: KeyedTasks[Task] = KeyedTasks(
+            "create_task", [ErrorCode.NOT_FOUND, ErrorCode.RATE_LIMITED]
+        )
         owners.peers.register_method(_CREATE_TASK, self._create_forwarded_task)
 
     async def create_task(
