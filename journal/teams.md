@@ -59,6 +59,7 @@ The first saturation rule used `lattice_queued_jobs`. It stayed at 0 for five mi
 those have their own workers. The rule now uses the waiting time of all queues.
 
 conda-forge's Prometheus has no `promtool`, so the tests unpack Debian's (2.42). They shorten the rules' times and change nothing else.
+In one run with the shipped times (`IS_ACCELERATED = False`, 22 minutes), all ten alerts fired, and the nine whose faults were repaired ended.
 
 ## Found on the way
 
