@@ -78,6 +78,12 @@ class Valuator:
             for seller_id in seller_ids
         ]
 
+    def prepare_sellers(self, market: Market, seller_ids: Sequence[str]) -> None:
+        """Cache the solo test of each of `seller_ids`, and the fusion's terms if it passes."""
+        builder = OfferBuilder(self.session, market, Tariff())
+        for profile in filter(builder.passes_solo_test, _get_profiles(market, seller_ids)):
+            self.session.fusion.get_terms(profile)
+
     def compute_distances(self, market: Market, seller_ids: Sequence[str]) -> list[float]:
         """Return each seller's distance to the validation set, rounded for release."""
         profiles = _get_profiles(market, seller_ids)

@@ -1,4 +1,4 @@
-"""A ranking of many sellers runs as several worker jobs, and is exact for its leaders."""
+"""A ranking or a large mix runs as several worker jobs. A ranking is exact for its leaders."""
 
 import asyncio
 from dataclasses import replace
@@ -9,12 +9,16 @@ import numpy as np
 import pytest
 
 from lattice_exchange.exchange.quotes import quote_jobs
+from lattice_exchange.exchange.quotes.mix_preparation import prepare_mix
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection
 from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT, RankingRequest
 from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
+from lattice_exchange.valuation.estimation import classifiers
+from lattice_exchange.valuation.estimation.pilot_logits import evaluate_teacher
 from lattice_exchange.valuation.pricing.screening import screen_market
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from lattice_exchange.valuation.valuator import Valuator
 from testing.cheating.fabrication import Records
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
@@ -100,6 +104,29 @@ def rank_sellers(market, monkeypatch):
         return asyncio.run(service.rank_sellers("buyer", request)).sellers
 
     return request_ranking
+
+
+@pytest.mark.parametrize(
+    ("seller_count", "idle_count", "feature_count", "expected_job_count"),
+    [(16, 8, 768, 4), (16, 3, 768, 2), (16, 2, 768, 0), (11, 8, 768, 0), (16, 8, 64, 0)],
+)
+def test_idle_workers_prepare_a_large_wide_mix_without_changing_its_quote(
+    market, valuator, monkeypatch, seller_count, idle_count, feature_count, expected_job_count
+):
+    seller_ids = tuple(sorted(list(market.evidence)[8:][:seller_count]))
+    prepared, pool, cached = Valuator(valuator.session.task), RecordingPool(), MagicMock(file="x")
+    pool.count_idle_workers = lambda _row_count: idle_count
+    monkeypatch.setattr(quote_jobs, "load_valuator", lambda _: prepared)
+    monkeypatch.setattr(quote_jobs, "load_market", lambda _: market.snapshot)
+    snapshot = MagicMock(run_with_profiles=lambda _seller_ids, run_job: run_job())
+    expected = market.request_quote(valuator, seller_ids)
+
+    asyncio.run(prepare_mix(pool, cached, SellerSelection(snapshot, seller_ids, []), feature_count))
+
+    monkeypatch.setattr(classifiers, "evaluate_teacher", spy := MagicMock(wraps=evaluate_teacher))
+    assert market.request_quote(prepared, seller_ids) == expected
+    assert pool.max_running_count == expected_job_count
+    assert spy.call_count == (0 if expected_job_count else seller_count)
 
 
 def test_each_seller_keeps_its_result_and_most_workers_stay_free(market, valuator, rank_sellers):

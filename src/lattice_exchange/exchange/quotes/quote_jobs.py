@@ -31,6 +31,12 @@ def value_request(
     return apply_min_prices(value_mix(request), request, min_prices or {}, value_mix)
 
 
+@report_missing_profiles
+def prepare_sellers(files: MarketFiles, task_file: FilePath, seller_ids: Sequence[str]) -> None:
+    """Cache what a named mix needs of each of `seller_ids` alone."""
+    load_valuator(task_file).prepare_sellers(load_market(files), seller_ids)
+
+
 def compute_features(
     files: MarketFiles, task_file: FilePath, block_indices: Sequence[int]
 ) -> list[SellerFeatures]:

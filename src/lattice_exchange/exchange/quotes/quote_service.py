@@ -15,6 +15,7 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.quotes import quote_jobs, target_jobs
+from lattice_exchange.exchange.quotes.mix_preparation import prepare_mix
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
 from lattice_exchange.exchange.quotes.rankings import RankingBuilder
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection, SellerSelector
@@ -179,6 +180,9 @@ class QuoteService:
                 )
                 _validate_min_gains(request, cached.task, valuation)
                 return valuation
+            if not request.is_search:
+                feature_count = self.schemas.get_schema().transform.input_width
+                await prepare_mix(self.workers, cached, selection, feature_count)
             run_job = partial(
                 self.workers.run_for_buyer,
                 cached.task.buyer_id,

@@ -167,6 +167,11 @@ class WorkerPool:
             has_idle_worker=bool(self._idle_workers) and not self.count_queued_jobs(),
         )
 
+    def count_idle_workers(self, validation_row_count: int) -> int:
+        """Return how many jobs of such a task would start at once and share their results."""
+        is_separate = validation_row_count >= LARGE_VALIDATION_ROW_COUNT
+        return 0 if is_separate or self.count_queued_jobs() else len(self._idle_workers)
+
     def count_queued_jobs(self) -> int:
         """Return the number of jobs that wait for a worker."""
         return self._scheduler.count_queued_jobs()

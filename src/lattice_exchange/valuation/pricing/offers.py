@@ -124,12 +124,19 @@ class OfferBuilder:
             values = compute_shapley_values(self.session.fusion.free_terms, terms, score_coalition)
         return {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
 
+    def passes_solo_test(self, profile: SellerProfile) -> bool:
+        """Return whether `profile` helps alone. Optimizing its weight takes several estimates."""
+        is_pooled = self.session.task.weighting == "pooled"
+        min_gain = 0.0 if is_pooled else -_MAX_REPAIRABLE_LOSS
+        gain = self.session.screen_seller(profile).predicted_gain
+        return gain > min_gain or self.session.fusion.has_mostly_unsketched_gain(profile)
+
     def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
         """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
         named = sorted(profiles, key=lambda profile: profile.seller_id)
         if len(named) == 1:
             return {named[0].seller_id: 1.0} if self._is_worth_selling(named) else {}
-        eligible = list(filter(self._passes_solo_test, named))
+        eligible = list(filter(self.passes_solo_test, named))
         players = named if self._are_complementary(named, eligible) else eligible
         rounded = self.compute_contributions(players)
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
@@ -221,13 +228,6 @@ class OfferBuilder:
         """Return the gain beyond the free alternative that new rows will show."""
         fusion, free = self.fuse_sellers(profiles), self.free_fusion
         return fusion.gain - max(free.gain + fusion.optimism - free.optimism, self.unpriced_gain)
-
-    def _passes_solo_test(self, profile: SellerProfile) -> bool:
-        """Return whether `profile` helps alone. Optimizing its weight takes several estimates."""
-        is_pooled = self.session.task.weighting == "pooled"
-        min_gain = 0.0 if is_pooled else -_MAX_REPAIRABLE_LOSS
-        gain = self.session.screen_seller(profile).predicted_gain
-        return gain > min_gain or self.session.fusion.has_mostly_unsketched_gain(profile)
 
     def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
         """Return whether all of `named` beat each one alone, and clearly beat `eligible`."""
