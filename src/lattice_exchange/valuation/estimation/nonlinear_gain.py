@@ -13,15 +13,13 @@ import numpy as np
 from lattice_exchange.valuation.estimation.gaussian_classifiers import (
     Advantage,
     cross_validate_logits,
-    predict_logits,
 )
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.market.synthetic_table import get_quantization_step
 from lattice_exchange.valuation.result_cache import ResultCache
+from lattice_exchange.valuation.statistics.quadratic_classifier import RANKS
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-_RANKS = (0, 2, 8)
 # Between these numbers of noise-free rows, an MLP pilot learns the classes' shapes.
 _LOG_PILOT_ROW_COUNTS = math.log(300), math.log(1_500)
 # The expected share of the sketches' gain at these predicted gains. The prediction for a harmful
@@ -53,15 +51,11 @@ def compute_unseen_share(profile: SellerProfile) -> float:
 
 
 def _measure_sketch(task: PreparedTask, profile: SellerProfile) -> Advantage:
-    table, inputs = profile.synthetic_table, task.validation_inputs[:, :-1]
-    dimension, labels = inputs.shape[1], table.labels.astype(np.int64)
-    codes = table.inputs[:, :dimension].swapaxes(1, 2).reshape(-1, dimension)
-    rows = codes * np.float32(get_quantization_step(dimension))
-    logits = predict_logits(rows, labels, profile.class_row_counts, inputs, _RANKS)
+    logits = profile.quadratic_classifier.compute_logits(task.validation_inputs[:, :-1], RANKS)
     return Advantage.from_logits(task, logits)
 
 
 def measure_validation_advantage(task: PreparedTask) -> Advantage:
     """Return that of a quadratic classifier which is cross-validated on the validation rows."""
-    logits = cross_validate_logits(task, task.validation_inputs[:, :-1], _RANKS)
+    logits = cross_validate_logits(task, task.validation_inputs[:, :-1], RANKS)
     return Advantage.from_logits(task, logits)

@@ -43,6 +43,7 @@ from lattice_exchange.valuation.statistics.density import SiteDensity
 from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, build_fingerprint
 from lattice_exchange.valuation.statistics.moments import ClassMeans, ClassMoments
+from lattice_exchange.valuation.statistics.quadratic_classifier import RANKS, QuadraticClassifier
 from lattice_exchange.valuation.statistics.reference_span import is_within_spans
 from lattice_exchange.valuation.statistics.segments import TableSplit, build_table_splits
 from lattice_exchange.valuation.statistics.sketch import (
@@ -82,6 +83,7 @@ class SellerProfile:
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
         pilot_mixings: Those teachers in terms of the logits of `pilots`.
+        quadratic_classifier: Fitted to `synthetic_table`, with the classes that it was drawn from.
         error_rates: Unproven. None without label counts. They include `appended_error_share`.
         appended_error_share: See `estimate_appended_error_share`.
         operator_gain: See `measure_operator_gain`.
@@ -114,6 +116,7 @@ class SellerProfile:
     teachers: dict[ModelKind, Teacher]
     pilot_mixings: dict[ModelKind, PilotMixing]
     synthetic_table: QuantizedTable
+    quadratic_classifier: QuadraticClassifier
     error_rates: ErrorRates | None
     appended_error_share: float
     operator_gain: float
@@ -192,6 +195,7 @@ def build_seller_profile(
     sketch_model = train_sketch_model(context, noisy)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
     class_row_counts = moments.counts
+    table = draw_synthetic_table(moments, class_row_counts, teachers["logistic_regression"])
     return SellerProfile(
         seller_id=seller_id,
         commitment_id=commitment_id,
@@ -222,8 +226,9 @@ def build_seller_profile(
             kind: PilotMixing.from_teacher(teacher, seller_pilots)
             for kind, teacher in teachers.items()
         },
-        synthetic_table=draw_synthetic_table(
-            moments, class_row_counts, teachers["logistic_regression"]
+        synthetic_table=table,
+        quadratic_classifier=QuadraticClassifier.from_rows(
+            table.restore_inputs(), table.labels, class_row_counts, max(RANKS)
         ),
         error_rates=error_rates and error_rates.add_random_labels(error_share, moments.shares),
         appended_error_share=error_share,

@@ -64,6 +64,12 @@ class QuantizedTable(NamedTuple):
         """The number of rows, including those that pad the last block and have no mass."""
         return len(self.inputs) * BLOCK_ROW_COUNT
 
+    def restore_inputs(self) -> FloatArray:
+        """Return the model inputs, of shape (len(labels), dimension)."""
+        dimension = len(self.second_moment) - 1
+        codes = self.inputs[:, :dimension].swapaxes(1, 2).reshape(-1, dimension)[: len(self.labels)]
+        return np.asarray(codes * np.float32(get_quantization_step(dimension)))
+
 
 def get_quantization_step(dimension: int) -> float:
     """Return the model input that one unit of `QuantizedTable.inputs` stands for."""
