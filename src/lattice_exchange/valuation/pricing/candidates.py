@@ -14,8 +14,8 @@ from lattice_exchange.valuation.pricing.screening import MAX_EXHAUSTIVE_COUNT, s
 PAGE_SIZE = 96
 # After the first page. A search that can afford none prices each candidate from its profile.
 _MAX_FURTHER_SELLER_COUNT = 4 * PAGE_SIZE
-# Leaders by the screening gain, and as many by the fused score. That does not grow with a seller's
-# size, and does not fall if the seller lacks classes that others can supply.
+# Leaders by the screening gain, and by the fused score. That does not grow with a seller's size,
+# and does not fall if the seller lacks classes that others can supply.
 _LEADER_COUNT = 12
 # An offer needs both gains, so these have the best sum of both ranks (journal/quote-cost.md).
 _RUNNER_UP_COUNT = 48
@@ -55,7 +55,8 @@ def _select_first_page(
     order = np.argsort(-screening.features.values[:, FUSED_SCORE], kind="stable")
     ranked_ids = [seller_ids[index] for index in order.tolist()]
     screened_ids = screening.select_leaders(max(_LEADER_COUNT, max_seller_count))
-    page = dict.fromkeys(screened_ids + ranked_ids[: max(_LEADER_COUNT, 4 * max_seller_count // 3)])
+    fused_count = max(screening.scale_count(_LEADER_COUNT), 4 * max_seller_count // 3)
+    page = dict.fromkeys(screened_ids + ranked_ids[:fused_count])
     page |= dict.fromkeys(screening.select_holders(page))
     leader_count = len(page)
     ranks = np.argsort(order) + np.argsort(screening.order_sellers())

@@ -4,6 +4,7 @@ Each round screens the sellers with the highest approximate gain. That is a ridg
 gains so far on the sellers' features. journal/shortlist.md compares the alternatives.
 """
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -26,6 +27,8 @@ from lattice_exchange.valuation.market.profile import SellerProfile
 MAX_EXHAUSTIVE_COUNT = 40
 _SAMPLE_COUNT = 6
 _ROUND_SIZE = 6
+# Above this many sellers, rounds and shortlists grow with the square root of their number.
+_BASE_SELLER_COUNT, _MAX_GROWTH_FACTOR = 400, 4.0
 _MIN_ROUND_COUNT, _MAX_ROUND_COUNT = 2, 6
 # A further round runs if the last one raised the leaders' mean gain by this many points.
 _MIN_IMPROVEMENT = 0.1
@@ -74,12 +77,19 @@ class Screening:
         yield list(dict.fromkeys(leader_ids + sample_ids + self.select_holders(leader_ids)))
         for round_count in range(1, _MAX_ROUND_COUNT + 1):
             previous_gain = self._compute_leader_gain()
-            yield self._select_unscreened(-self._fit_gains()[0][:, 0], _ROUND_SIZE)
+            yield self._select_unscreened(
+                -self._fit_gains()[0][:, 0], self.scale_count(_ROUND_SIZE)
+            )
             improvement = self._compute_leader_gain() - previous_gain
             if round_count >= _MIN_ROUND_COUNT and improvement < _MIN_IMPROVEMENT:
                 break
         if (extra_count := 2 * (leader_count - DEFAULT_EXACT_COUNT)) > 0:
             yield self._select_unscreened(-self._fit_gains()[0][:, 0], extra_count)
+
+    def scale_count(self, count: int) -> int:
+        """Enlarge `count` in a large market, whose best sellers are harder to tell apart."""
+        factor = math.sqrt(len(self._indices) / _BASE_SELLER_COUNT)
+        return round(count * min(max(factor, 1), _MAX_GROWTH_FACTOR))
 
     def select_leaders(self, count: int) -> list[str]:
         """Return the `count` screened sellers with the highest gains, best first."""
