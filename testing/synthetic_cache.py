@@ -22,7 +22,12 @@ from lattice_exchange.exchange.market.peer_queries import (
     ProfileRequest,
     decode_request,
 )
-from lattice_exchange.exchange.market.profile_builder import LazyPrior, ProfileInputs, ProfileQuery
+from lattice_exchange.exchange.market.profile_builder import (
+    LazyPrior,
+    ProfileBuildError,
+    ProfileInputs,
+    ProfileQuery,
+)
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
@@ -153,7 +158,7 @@ class SyntheticNode:
         """Implement `ProfileBuilder`."""
         self.workers.job_counts[job.__name__] += 1
         if query.inputs.seller_id in self.crashing_ids:
-            raise WorkerCrashError("2 workers exited")
+            raise ProfileBuildError(WorkerCrashError("2 workers exited"))
         save_profile = market_jobs.save_profile if job is market_jobs.write_profile else save_object
         return save_profile(self._listings.profiles[query.commitment_id], file)
 

@@ -20,6 +20,7 @@ from lattice_exchange.exchange.wiring import ExchangeNode
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
 from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.store.base import DamagedStoreError
 from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market, wait_until
 from tests.exchange.market.test_listings import append_segment
 
@@ -263,3 +264,15 @@ async def test_each_seller_has_one_owner_also_after_a_node_stops_offering_its_ca
         assert all(0 in node_ranks for node_ranks in ranks)
         assert {tuple(sorted(x)) for x in zip(*ranks, strict=True)} == {tuple(range(count))}
         nodes[-1].presence.cache_version = None
+
+
+@run_with_market()
+async def test_a_failed_read_of_the_evidence_does_not_invalidate_a_seller(market, monkeypatch):
+    node, seller = market.nodes[0], await market.add_listed_seller()
+    with monkeypatch.context() as patch:
+        error = DamagedStoreError("a replica returned other bytes")
+        patch.setattr(node.evidence, "get_pilot_results", AsyncMock(side_effect=error))
+        with pytest.raises(DamagedStoreError):
+            await node.market_cache.refresh_snapshot()
+
+    await wait_for_selection(node, {seller.seller_id: None})

@@ -1,11 +1,14 @@
 """Snapshots equal a full build in memory, whichever nodes indexed, tested and cached what."""
 
 import asyncio
+import errno
 import functools
 import gc
 import inspect
 import itertools
 import os
+from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -16,6 +19,7 @@ from lattice_exchange.exchange.market import mapped_market, market_index
 from lattice_exchange.exchange.market.profile_prefetch import ProfilePrefetcher
 from lattice_exchange.exchange.market.worker_state import load_market
 from lattice_exchange.exchange.quotes import quote_jobs
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.sqlite import SqliteStore
 from lattice_exchange.valuation.estimation.seller_features import (
     DISTANCE,
@@ -290,6 +294,17 @@ async def test_a_node_prefetches_and_keeps_its_share_or_the_whole_market(
         *expected_ids,
         profiles[seller_id].profile_id,
     }
+
+
+@run_with_cluster
+async def test_a_full_disk_makes_a_cache_miss_unavailable(cluster, monkeypatch):
+    cluster.add_sellers(1)
+    await (owner := cluster.start_node()).refresh_snapshot()
+    snapshot = await cluster.start_node(owner).refresh_snapshot()
+    monkeypatch.setattr(Path, "write_bytes", Mock(side_effect=OSError(errno.ENOSPC, "no space")))
+
+    with pytest.raises(LatticeError, match=r"^unavailable.*no space"):
+        await snapshot.load_profile_file("s00000")
 
 
 @run_with_cluster

@@ -25,7 +25,7 @@ from lattice_exchange.exchange.market.peer_queries import (
     ProfileRequest,
 )
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
-from lattice_exchange.exchange.market.profile_builder import LazyPrior, Prior
+from lattice_exchange.exchange.market.profile_builder import LazyPrior, Prior, ProfileBuildError
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.profile_prefetch import ProfilePrefetcher
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
@@ -191,9 +191,9 @@ class MarketCache:
         )
         try:
             return await self._profile_cache.load_file(query, prior, is_urgent=True)
-        except LatticeError as error:
-            if error.code is ErrorCode.UNAVAILABLE or isinstance(error, WorkerCrashError):
-                raise
+        except ProfileBuildError as error:
+            if error.has_crashed:
+                raise WorkerCrashError(error.message) from error
             return None
 
     async def _rebuild_snapshot(self) -> MarketSnapshot:

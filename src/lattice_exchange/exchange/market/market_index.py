@@ -16,18 +16,21 @@ import structlog
 from cachetools import TTLCache
 
 from lattice_exchange.exchange.background import map_concurrently
-from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.index_entries import IndexEntry
 from lattice_exchange.exchange.market.peer_queries import EntryRequest, ask_owner, decode_answer
-from lattice_exchange.exchange.market.profile_builder import LazyPrior, ProfileInputs, ProfileQuery
+from lattice_exchange.exchange.market.profile_builder import (
+    LazyPrior,
+    ProfileBuildError,
+    ProfileInputs,
+    ProfileQuery,
+)
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.published_results import PublishedResults
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.types import Catalogue
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE, split_into_blocks
 
@@ -191,12 +194,10 @@ class IndexBuilder:
                     )
                     or decode_answer(await self._produce_entry(request, prior), IndexEntry)
                 )
-            except LatticeError as error:
-                if error.code is ErrorCode.UNAVAILABLE:
-                    raise
+            except ProfileBuildError as error:
                 # One seller's evidence must not block the market's other quotes.
                 _logger.error("profile_failed", seller_id=seller_id, error=str(error))
-                if isinstance(error, WorkerCrashError):
+                if error.has_crashed:
                     profile = replace(
                         profile, retry_at=time.monotonic() + _CRASH_RETRY_DELAY_SECONDS
                     )

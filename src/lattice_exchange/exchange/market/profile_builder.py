@@ -7,13 +7,23 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_jobs import ProfileSources
 from lattice_exchange.exchange.workers.cache_files import CacheFile, compute_code_fingerprint
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.types import Listing
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ResultT = TypeVar("ResultT")
+
+
+class ProfileBuildError(LatticeError):
+    """The job on a seller's evidence has failed. An error of the store or the prior is not one."""
+
+    def __init__(self, cause: LatticeError) -> None:
+        super().__init__(cause.code, cause.message)
+        self.has_crashed = isinstance(cause, WorkerCrashError)
 
 
 class Prior(NamedTuple):
@@ -122,7 +132,12 @@ class ProfileBuilder:
                 await self._evidence.get_pilot_results(inputs.solo_pilot_ids),
             )
             run_job = self._workers.run_urgent if is_urgent else self._workers.run_job
-            return await run_job(job, sources, output_file)
+            try:
+                return await run_job(job, sources, output_file)
+            except LatticeError as error:
+                if error.code is ErrorCode.UNAVAILABLE:
+                    raise
+                raise ProfileBuildError(error) from error
 
 
 def _hash_value(value: object) -> str:

@@ -24,6 +24,7 @@ from lattice_exchange.exchange.workers.cache_files import (
     is_content_intact,
     read_verified_content,
 )
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # With more, the last ones would time out behind the first, and be built instead.
 _MAX_CONCURRENT_FETCH_COUNT = 32
@@ -109,9 +110,13 @@ class ProfileCache:
         await self._builds.close()
 
     async def _load_missing(self, request: ProfileRequest, prior: LazyPrior) -> CacheFile:
-        async with self._fetch_slots:
-            file = await self._fetch_file(request)
-        return file or await self._load_as_owner(request, prior)
+        try:
+            async with self._fetch_slots:
+                file = await self._fetch_file(request)
+            return file or await self._load_as_owner(request, prior)
+        except OSError as error:  # Another node can serve the request.
+            message = f"the node cannot cache a profile: {error.strerror}"
+            raise LatticeError(ErrorCode.UNAVAILABLE, message) from error
 
     async def _load_as_owner(self, request: ProfileRequest, prior: LazyPrior) -> CacheFile:
         query, is_urgent = request.query, request.is_urgent
