@@ -50,6 +50,7 @@ class Scenario:
     buyer_count: int = 120
     quotes_per_task: int = 40
     has_proxy: bool = False
+    retry_seconds: float = 30.0
 
     def compute_capacity(self, costs: Costs) -> float:
         """Return the quotes a second at which the cores are full, if no work is repeated."""
@@ -67,6 +68,7 @@ SCENARIOS = {
     "overload": _OVERLOAD,
     "fixed_tasks": Scenario((Period(0.7, 30),), quotes_per_task=0),
     "fixed_tasks_overload": replace(_OVERLOAD, node_count=3, quotes_per_task=0),
+    "short_retries": replace(_OVERLOAD, node_count=3, quotes_per_task=0, retry_seconds=3.0),
     "paused_node": Scenario((Period(0.8, 60, 1, "paused"), Period(0.8, 30))),
     "lost_site": Scenario((Period(0.6, 60, 6, "paused"), Period(0.6, 30))),
 }
@@ -125,7 +127,7 @@ class Simulation:
         self._random = np.random.default_rng(seed)
         urls = ["proxy"] if scenario.has_proxy else list(cluster.nodes)
         self._dispatchers = [
-            Dispatcher(urls, BuyerConnections(cluster, str(index)), 150.0, 30.0)
+            Dispatcher(urls, BuyerConnections(cluster, str(index)), 150.0, scenario.retry_seconds)
             for index in range(scenario.buyer_count)
         ]
         self._task_numbers = itertools.count()
