@@ -48,7 +48,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Continuing a pilot after each append](pilot-continuation.md)
 - [When pilots run, and who pays](pilot-schedule.md)
 - [Solo pilots, once a commitment](pilots.md)
-- [Placement by task or by seller](placement.md)
+- [Placement by task or by seller](placement.md), and its replacement: [the nodes place tasks](server-placement.md)
 - [Pricing and search](pricing.md)
 - [The cost of fusion, search and prices](pricing-cost.md)
 - [Shortlisting a large market](shortlist.md)

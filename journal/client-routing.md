@@ -73,6 +73,8 @@ Discarding a pool whenever a probe was late made a stall of the store worse. The
 
 ## Routing by reported delay
 
+This was [replaced](server-placement.md). The parent of `11a0a091` has it, and its benchmark.
+
 Those rules still let a short loss of capacity leave a lasting backlog. `python -m benchmarks.load.routing`
 runs the real dispatchers and worker pools on a virtual clock, with a bounded cache at each node. It reproduced the
 fault: at 130 quotes a second, a pause of 2.5 s raised a valuation from 103 to 168 ms and the p99 to 18.9 s. Each client

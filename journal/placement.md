@@ -1,5 +1,7 @@
 # Placement by task or by seller
 
+Clients chose the nodes then; [now the nodes do](server-placement.md). The parent of `11a0a091` has both benchmarks below.
+
 ## Problem
 
 The busiest of 600 buyers sends 14% of all quotes, which is five nodes' work at 34 nodes. A task is cheap only where its
