@@ -52,6 +52,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Pricing and search](pricing.md)
 - [The cost of fusion, search and prices](pricing-cost.md)
 - [Shortlisting a large market](shortlist.md)
+- [The cost of a wide quote, a simulation and a delivery](quote-cost.md)
 - [The reserve](reserve.md)
 - [Privacy accounting and noise](privacy-accounting.md)
 - [Review of the proofs and of everything that a seller releases](privacy-review.md)
