@@ -78,7 +78,7 @@ three parts of it. The square root was fixed after a look at these tasks' leader
 | The search's regret: offered; deliverable | 0.14; 0.24 | 0.13; 0.38 | 0.08; 0.15 |
 | The same after screening every seller | 0.44; 0.23 | 0.37; 0.45 | 0.58; 0.16 |
 
-The factor stops at 4, or 6,400 sellers. The cluster's figures at 4,000 are from before it, with about half of the screenings.
+The factor stops at 4, or 6,400 sellers. Without it, a ranking of 4,000 took 1.6 to 2.0 s and a search 0.16 to 0.24 s, against 2.0 to 2.7 and 0.33 to 0.46 s, in one run each.
 The short embedding's distances were within 3% of the exact ones, and 98% of them within 2.1%.
 
 **The only holder of a class** was dropped by the search's shortlist of 8, even among 21 sellers. With it, the offered accuracy gain of one test market rose
@@ -88,6 +88,8 @@ from 10.4 to 13.3 points. In 1 of 6 such tasks the holder was shortlisted but no
 
 - A refit of the prior rebuilds every profile, about 10 core-minutes at 4,000, and new listings wait for it. A withdrawal by one of the first 128 sellers causes one.
   The pinned profiles are still the old ones then, so an owner can build a new one twice.
+- In the second run at 4,000, nodes still built profiles after all sellers were offered, and a ranking then took 4.1 s. The logs had four `peer_suspected`. We suspect
+  that ownership moved and pins were lost, but did not confirm it. The first run had no such build, and a p99 of 0.50 and 0.58 s instead of 0.78.
 - A new seller's profile is built three times: with its sketch, and after each pilot.
 - A pair that passes the screen costs two builds. A benchmark whose repeated sellers shared their noise had thousands of such pairs, and did not finish in minutes.
 - The remaining 1.29 MB are all read by estimates. Embeddings in 16 bits would save 10%.
