@@ -11,7 +11,7 @@ Times are CPU times on a shared Xeon, where equal code varies by 10%. "AVX2" set
 
 ## Result
 
-Three seeds, side by side. The last two changes below came after these runs, and so did the [faster panel product](task-cost.md).
+Three seeds, side by side. The last three changes below came after these runs, and so did the [faster panel product](task-cost.md).
 
 | Ms | Before | After | AVX2: before | After |
 | --- | --- | --- | --- | --- |
@@ -43,9 +43,23 @@ So 30 ms needs fewer estimates. Each one decides something that a buyer sees: wh
 | A search without an offer stops after 48 runners-up | With every offer suppressed, from 10.5 s (with a smaller cache) to 1.1. Pricing all sellers, but only alone, took 5.1 |
 | A seller's quadratic classifier is stored with its profile | 29 to 1.6 ms for each new seller of an MLP task whose pilot is missing or weak |
 | Idle workers evaluate the sellers of a mix of 12 or more | A new mix of 24 from 420-520 to 260-340 ms of wall time, with four jobs; 4 to 12 ms more if all are cached |
+| A ring buffer for each task's retained results, and estimates of half the size | See below |
 
 **The replay did not show the quadratic classifier**, because all its pilots were strong. A real cluster of 24 sellers with 12,000 to 16,000 rows took
 850 to 1,250 ms for a mix that the replay predicted at 400. Check a replay against a node's own times.
+
+### Evictions
+
+The replay runs one task at a time, so it evicts nothing. A task wrote 11 MB to the buffer of small entries, which had an eighth of the memory. So those
+were evicted before the large ones, and a search of a seldom used task repeated all screenings. The results that most requests read now have their own buffer.
+An entry is also renewed after half of its lifetime instead of two thirds, and an estimate's rows are float32. The three changes were timed together.
+
+These are 800 quotes on 15 interleaved Zipf tasks, with 640 MB of shared memory, three local caches and two seeds. That is an eighth of the wide workload.
+
+| Ms | A quote | Its p99 | A search |
+| --- | --- | --- | --- |
+| Before | 104, 101 | 710, 647 | 106, 88 |
+| After | 79, 86 | 365, 385 | 22, 24 |
 
 ### The buyer's sample
 

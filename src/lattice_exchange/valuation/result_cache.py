@@ -18,12 +18,16 @@ _DEFAULT_CAPACITY_BYTES = 64 << 20
 class ResultCache(Protocol):
     """The cached results of one task. Any entry may be evicted at any time."""
 
-    def get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
+    def get_or_compute(
+        self, key: CacheKey, compute: Callable[[], ValueT], *, is_retained: bool = False
+    ) -> ValueT:
         """Return the value of `key`, calling `compute` if it is absent.
 
         Args:
             key: Strings, numbers and tuples of them, whose `repr` determines the value.
             compute: Deterministic. Its result is picklable, and the caller does not modify it.
+            is_retained: Set it for the few results that most requests of a task read, however
+                seldom they come. The results of single mixes and sellers then do not evict them.
         """
 
     def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
@@ -36,8 +40,11 @@ class LocalResultCache:
     def __init__(self, capacity_bytes: int = _DEFAULT_CAPACITY_BYTES) -> None:
         self._entries: LRUCache[CacheKey, object] = LRUCache(capacity_bytes, _measure_pickle_bytes)
 
-    def get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
-        """Implement `ResultCache`. An entry's size is that of its pickle."""
+    def get_or_compute(
+        self, key: CacheKey, compute: Callable[[], ValueT], *, is_retained: bool = False
+    ) -> ValueT:
+        """Implement `ResultCache`, with one order of eviction. A size is that of the pickle."""
+        del is_retained
         if key in self._entries:
             return cast(ValueT, self._entries[key])
         value = compute()

@@ -73,6 +73,24 @@ def test_large_values_do_not_evict_small_ones(descriptor):
     assert cache.get_or_compute(("large", 0), lambda: "evicted") == "evicted"
 
 
+def test_other_values_do_not_evict_retained_ones(descriptor):
+    cache, sizes = SharedCache(descriptor), (100, 30_000, 2 * MAX_SMALL_ENTRY_BYTES)
+    cache.get_or_compute(("retained",), lambda: 1, is_retained=True)
+    cache.get_or_compute(("ordinary",), lambda: 1)
+    for index in range(300):
+        cache.get_or_compute((index,), lambda index=index: bytes(sizes[index % 3]))
+
+    assert cache.get_or_compute(("retained",), fail_on_computation, is_retained=True) == 1
+    assert cache.get_or_compute(("ordinary",), lambda: "evicted") == "evicted"
+
+
+def test_retained_value_beyond_its_buffer_is_stored_with_the_large_ones(descriptor):
+    cache = SharedCache(descriptor)
+    cache.get_or_compute(("key",), lambda: bytes(2**18), is_retained=True)
+
+    assert len(cache.get_or_compute(("key",), fail_on_computation, is_retained=True)) == 2**18
+
+
 def test_value_larger_than_the_memory_is_returned_and_not_stored(descriptor):
     cache = SharedCache(descriptor)
 

@@ -30,7 +30,8 @@ from lattice_exchange.valuation.result_cache import CacheKey, ValueT
 # Arrays over the validation rows are large and cheap to recompute. They have their own ring buffer,
 # so that they do not evict the small and expensive estimates.
 MAX_SMALL_ENTRY_BYTES = 64 << 10
-_SMALL_ENTRY_CAPACITY_DIVISOR = 8
+# A wide task writes 1 MB of retained entries, 6 of small and 48 of large ones.
+_RETAINED_SIXTEENTHS, _SMALL_SIXTEENTHS = 2, 3
 # Holds the arrays of a typical request, which reads each of them several times.
 LOCAL_CACHE_BYTES = 20 << 20
 _OBJECT_OVERHEAD_BYTES = 1_024
@@ -61,7 +62,7 @@ class RingBuffer:
         self._capacity_bytes = len(self._entries)
 
     def read_entry(self, digest: bytes) -> memoryview | None:
-        """Return the payload of `digest` or None. An entry close to eviction is written again."""
+        """Return the payload of `digest` or None. An entry halfway to eviction is written again."""
         for slot in self._get_bucket_slots(digest):
             position = self._slots[slot]
             offset = position % self._capacity_bytes
@@ -72,16 +73,18 @@ class RingBuffer:
                 continue
             payload = _copy_aligned(self._entries[offset + _HEADER.size :][:size])
             if _compute_checksum(digest, payload) == checksum:
-                if self._slots[0] - position > self._capacity_bytes * 2 // 3:
+                if self._slots[0] - position > self._capacity_bytes // 2:
                     self._append_entry(slot, digest, payload)
                 return payload
         return None
 
-    def write_entry(self, digest: bytes, payload: bytes) -> None:
-        """Store `payload` in the oldest slot of its bucket, unless it would evict too much."""
-        if len(payload) <= self._capacity_bytes // _MAX_ENTRY_CAPACITY_DIVISOR:
-            slot = min(self._get_bucket_slots(digest), key=self._slots.__getitem__)
-            self._append_entry(slot, digest, payload)
+    def write_entry(self, digest: bytes, payload: bytes) -> bool:
+        """Store `payload` in its bucket's oldest slot. Return False if it would evict too much."""
+        if len(payload) > self._capacity_bytes // _MAX_ENTRY_CAPACITY_DIVISOR:
+            return False
+        slot = min(self._get_bucket_slots(digest), key=self._slots.__getitem__)
+        self._append_entry(slot, digest, payload)
+        return True
 
     def _get_bucket_slots(self, digest: bytes) -> range:
         first_slot = 1 + int.from_bytes(digest[:8]) % self._bucket_count * _SLOTS_PER_BUCKET
@@ -107,25 +110,31 @@ class SharedCache:
 
     def __init__(self, descriptor: int, local_bytes: int = 0) -> None:
         memory = memoryview(mmap.mmap(descriptor, 0, _MAP_FLAGS))
-        boundary = len(memory) // _SMALL_ENTRY_CAPACITY_DIVISOR
-        self._small_entries = RingBuffer(memory[:boundary])
-        self._large_entries = RingBuffer(memory[boundary:])
+        start = len(memory) // 16 * _RETAINED_SIXTEENTHS
+        stop = start + len(memory) // 16 * _SMALL_SIXTEENTHS
+        self._retained_entries, self._small_entries, self._large_entries = map(
+            RingBuffer, (memory[:start], memory[start:stop], memory[stop:])
+        )
         self._local_entries: LRUCache[CacheKey, tuple[object, int]] = LRUCache(
             local_bytes, getsizeof=itemgetter(1)
         )
 
-    def get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
+    def get_or_compute(
+        self, key: CacheKey, compute: Callable[[], ValueT], *, is_retained: bool = False
+    ) -> ValueT:
         """Return the value of `key`, calling `compute` if no worker has stored it."""
         if (entry := self._local_entries.get(key)) is not None:
             return cast(ValueT, entry[0])
         digest = hashlib.blake2b(repr(key).encode(), digest_size=_DIGEST_BYTES).digest()
         payload: bytes | memoryview | None
-        payload = self._small_entries.read_entry(digest) or self._large_entries.read_entry(digest)
+        entries = self._retained_entries if is_retained else self._small_entries
+        payload = entries.read_entry(digest) or self._large_entries.read_entry(digest)
         if payload is None:
             value = compute()
             payload = b"".join(encode_chunks(value))
-            is_small = len(payload) <= MAX_SMALL_ENTRY_BYTES
-            (self._small_entries if is_small else self._large_entries).write_entry(digest, payload)
+            is_large = not is_retained and len(payload) > MAX_SMALL_ENTRY_BYTES
+            if is_large or not entries.write_entry(digest, payload):
+                self._large_entries.write_entry(digest, payload)
         else:
             value = decode_content(memoryview(payload))
         self._store_locally(key, value, len(payload))
@@ -151,9 +160,13 @@ class TaskResultCache:
     shared_cache: SharedCache
     namespace: str
 
-    def get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
+    def get_or_compute(
+        self, key: CacheKey, compute: Callable[[], ValueT], *, is_retained: bool = False
+    ) -> ValueT:
         """Implement `ResultCache`."""
-        return self.shared_cache.get_or_compute((self.namespace, key), compute)
+        return self.shared_cache.get_or_compute(
+            (self.namespace, key), compute, is_retained=is_retained
+        )
 
     def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
         """Implement `ResultCache`."""

@@ -142,7 +142,7 @@ class Breakdown:
 def get_repeated_rows(session: TaskSession) -> BoolArray:
     """Return the cached result of `find_repeated_rows`."""
     return session.cache.get_or_compute(
-        ("repeated_rows",), lambda: find_repeated_rows(session.task)
+        ("repeated_rows",), lambda: find_repeated_rows(session.task), is_retained=True
     )
 
 

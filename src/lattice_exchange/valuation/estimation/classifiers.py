@@ -180,7 +180,7 @@ class ClassifierBuilder:
                 measure_dropped_columns(self._task, self._task.free_logistic_model.logits),
             )
 
-        return self._cache.get_or_compute(("buyer_predictions",), evaluate_buyer)
+        return self._cache.get_or_compute(("buyer_predictions",), evaluate_buyer, is_retained=True)
 
     def _get_seller_predictions(self, profile: SellerProfile) -> _SellerPredictions:
         key = ("seller_predictions", profile.evidence_id)

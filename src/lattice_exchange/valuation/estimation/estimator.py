@@ -99,4 +99,4 @@ def adjust_row_values(row_values: FloatArray, row_weights: FloatArray, score: fl
     change = score - float(row_values @ row_weights)
     max_changes = 1 - row_values if change > 0 else row_values
     share = np.clip(change / max(float(max_changes @ row_weights), 1e-6), -1, 1)
-    return np.asarray(row_values + share * max_changes)
+    return np.asarray(row_values + share * max_changes, np.float32)

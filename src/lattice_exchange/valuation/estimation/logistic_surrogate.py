@@ -77,7 +77,9 @@ class LogisticSurrogate:
     @cached_property
     def _buyer(self) -> _BuyerTerms:
         return self._cache.get_or_compute(
-            ("surrogate_buyer",), partial(_build_buyer_terms, self._task, self._free_logits)
+            ("surrogate_buyer",),
+            partial(_build_buyer_terms, self._task, self._free_logits),
+            is_retained=True,
         )
 
     def _fit_weights(self, mix: Mix, class_weights: FloatArray) -> FloatArray:

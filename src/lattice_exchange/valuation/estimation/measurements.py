@@ -165,6 +165,7 @@ def measure_mix(
     task_measurements, variances = cache.get_or_compute(
         ("task_measurements",),
         lambda: (_measure_task(task, cache), _measure_clipped_variances(task)),
+        is_retained=True,
     )
     sellers = mix.loss_shares @ [
         cache.get_local_array(

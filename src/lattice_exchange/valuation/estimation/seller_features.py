@@ -93,7 +93,9 @@ class FeatureBuilder:
             LatticeError: `numerical_failure` if a feature is not finite.
         """
         key = ("seller_features", block.block_id)
-        return self._session.cache.get_or_compute(key, partial(self._compute_features, block))
+        return self._session.cache.get_or_compute(
+            key, partial(self._compute_features, block), is_retained=True
+        )
 
     def _compute_features(self, block: ProfileBlock) -> SellerFeatures:
         task, index = self._task, block.index

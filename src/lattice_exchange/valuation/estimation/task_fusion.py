@@ -99,7 +99,10 @@ class TaskFusion:
     @cached_property
     def ensemble(self) -> FreeEnsemble:
         """The stack of the task's free models."""
-        return self._get_or_compute(("ensemble",), lambda: fit_free_ensemble(self.task))
+        key = self.task.model.kind, "ensemble"
+        return self._cache.get_or_compute(
+            key, lambda: fit_free_ensemble(self.task), is_retained=True
+        )
 
     @cached_property
     def free_terms(self) -> FloatArray:

@@ -96,6 +96,7 @@ class OfferBuilder:
         return self.session.cache.get_or_compute(
             ("fused_proxy_gain", profile.evidence_id),
             lambda: fusion.score_terms(fusion.free_terms + fusion.get_terms(profile)),
+            is_retained=True,
         )
 
     def fuse_sellers(self, profiles: Sequence[SellerProfile]) -> Fusion:

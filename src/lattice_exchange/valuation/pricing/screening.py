@@ -51,7 +51,9 @@ def get_solo_gain(session: TaskSession, profile: SellerProfile) -> SoloGain:
         estimate = session.estimate_mix([profile]).estimate
         return SoloGain(estimate.predicted_gain, *estimate.gain_interval)
 
-    return session.cache.get_or_compute(("solo_gain", profile.evidence_id), estimate_gain)
+    return session.cache.get_or_compute(
+        ("solo_gain", profile.evidence_id), estimate_gain, is_retained=True
+    )
 
 
 class Screening:

@@ -129,6 +129,7 @@ def _search_within_budget(
     proposals = session.cache.get_or_compute(
         ("proposals", build_cache_key(shortlist), max_gain, tuple(credit_gains.items())),
         lambda: _BeamSearch(builder, shortlist, max_gain, credit_gains).propose_mixes(),
+        is_retained=True,
     )
     selection.add_proposals(
         (objective, [shortlist[index] for index in members])
@@ -289,6 +290,7 @@ class _FinalistSelection:
         finalist = builder.session.cache.get_or_compute(
             ("finalist", build_cache_key(profiles), astuple(builder.tariff)),
             lambda: _price_mix(builder, profiles),
+            is_retained=True,
         )
         if finalist is None or len(finalist.shares) > self._max_seller_count:
             if len(profiles) == 1:
