@@ -88,8 +88,8 @@ from 10.4 to 13.3 points. In 1 of 6 such tasks the holder was shortlisted but no
 
 - A refit of the prior rebuilds every profile, about 10 core-minutes at 4,000, and new listings wait for it. A withdrawal by one of the first 128 sellers causes one.
   The pinned profiles are still the old ones then, so an owner can build a new one twice.
-- In the second run at 4,000, nodes still built profiles after all sellers were offered, and a ranking then took 4.1 s. The logs had four `peer_suspected`. We suspect
-  that ownership moved and pins were lost, but did not confirm it. The first run had no such build, and a p99 of 0.50 and 0.58 s instead of 0.78.
+- In the second run at 4,000, nodes still built profiles after all sellers were offered, and a ranking then took 4.1 s. We suspect
+  that the pins of an early, small snapshot displaced the owners' new profiles, but did not confirm it. The first run had no such build, and a p99 of 0.50 and 0.58 s instead of 0.78.
 - A new seller's profile is built three times: with its sketch, and after each pilot.
 - A pair that passes the screen costs two builds. A benchmark whose repeated sellers shared their noise had thousands of such pairs, and did not finish in minutes.
 - The remaining 1.29 MB are all read by estimates. Embeddings in 16 bits would save 10%.
