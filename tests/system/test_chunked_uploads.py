@@ -199,8 +199,20 @@ def test_task_on_the_nodes_disks_survives_the_loss_of_each_and_its_sale_survives
         payment = client.settle_quote(client.request_quote(task, ["s0000"]))
         unsold_sources = build_sources(cluster, next(seeds), row_count=5_000)
         unsold_task = client.create_task(**unsold_sources)
+
+        def upload_rows(seed, dtype):
+            """The SDK sends these rows as float16."""
+            sources = build_sources(cluster, seed, row_count=5_000)
+            if dtype == "float16":
+                return client.create_task(**sources)
+            return client._transport.call_route(api_routes.CREATE_TASK, build_request(sources))
+
+        converted_tasks = [upload_rows(1_000, "float16"), upload_rows(1_001, "float32")]
         destroy_nodes(*nodes)
 
+        assert [upload_rows(1_000, "float32"), upload_rows(1_001, "float16")] == converted_tasks
+        for converted_task in converted_tasks:
+            assert client.request_quote(converted_task, ["s0000"]).status == "complete"
         assert client.create_task(**unsold_sources) == unsold_task
         assert client.request_quote(unsold_task, ["s0000"]).status == "complete"
         assert client.wait_for_delivery(payment).status == "delivered"

@@ -12,10 +12,15 @@ from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
 from lattice_exchange.exchange.tasks.task_jobs import TaskUpload
-from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
+from lattice_exchange.exchange.workers.cache_files import (
+    CacheDirectory,
+    CacheFile,
+    read_object,
+    save_object,
+)
 from lattice_exchange.exchange.workers.worker_pool import LARGE_VALIDATION_ROW_COUNT
 from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
-from lattice_exchange.protocol.chunks import split_request
+from lattice_exchange.protocol.chunks import iterate_converted_chunks, split_request
 
 LARGE_TASK_VALUE_COUNT = 2**25
 LARGE_TRAINING_ROW_COUNT = 50_000
@@ -78,3 +83,23 @@ class UploadLoader:
         await asyncio.to_thread(save_object, PickleBuffer(split.encoded_request), request_file)
         schema = self.schemas.get_schema()
         return TaskUpload(request_file, files, context_file, schema.input_width, schema.class_names)
+
+    async def convert_chunks(
+        self, buyer_id: str, request: TaskRequest, upload: TaskUpload, stored_request: TaskRequest
+    ) -> dict[str, CacheFile]:
+        """Return the chunks of `stored_request`, from the same rows in the form of `request`."""
+        files = {}
+        for dataset, stored_dataset in (
+            (request.train, stored_request.train),
+            (request.validation, stored_request.validation),
+        ):
+            if stored_dataset.chunk_hashes:
+                contents = iterate_converted_chunks(
+                    dataset,
+                    stored_dataset.get_dtype(),
+                    lambda chunk_hash: bytes(read_object(upload.chunk_files[chunk_hash])),
+                )
+                while content := await asyncio.to_thread(next, contents, None):
+                    chunk_hash, file = await self.chunks.cache_chunk(buyer_id, content)
+                    files[chunk_hash] = file
+        return files

@@ -216,7 +216,7 @@ class TaskService:
                 )
                 existing = await self._task_store.find_task(buyer_id, task_id)
                 if existing is not None and not is_expired(existing, self._clock()):
-                    await self._restore_chunks(existing, upload)
+                    await self._restore_chunks(existing, split, upload)
                     return existing
                 task = await self._validate_task(buyer_id, task_id, split, upload)
                 if preparation.done():
@@ -228,11 +228,16 @@ class TaskService:
         self._owners.claim_task((buyer_id, task_id))
         return self._cache_task(CachedTask(task, file)).task
 
-    async def _restore_chunks(self, task: Task, upload: TaskUpload) -> None:
-        """Store the chunks again if their holders are lost. Another form of the rows has others."""
+    async def _restore_chunks(self, task: Task, split: SplitRequest, upload: TaskUpload) -> None:
+        """Store the chunks again if their holders are lost, whichever `dtype` `split` has."""
+        buyer_id, files = task.buyer_id, upload.chunk_files
         hashes = await self._task_store.get_chunk_hashes(task)
-        if files := {key: upload.chunk_files[key] for key in hashes if key in upload.chunk_files}:
-            await self.chunks.store_files(task.buyer_id, files)
+        if not (missing_hashes := await self.chunks.find_missing_chunks(buyer_id, hashes)):
+            return
+        if not files.keys() >= set(missing_hashes):
+            stored = (await self._load_request(task)).request
+            files = await self._loader.convert_chunks(buyer_id, split.request, upload, stored)
+        await self.chunks.store_files(buyer_id, {key: files[key] for key in missing_hashes})
 
     async def _store_request(self, task: Task, split: SplitRequest, upload: TaskUpload) -> Task:
         await self._storage_quota.charge_bytes(task.buyer_id, len(split.encoded_request))
