@@ -61,6 +61,8 @@ These are 800 quotes on 15 interleaved Zipf tasks, with 640 MB of shared memory,
 | Before | 104, 101 | 710, 647 | 106, 88 |
 | After | 79, 86 | 365, 385 | 22, 24 |
 
+A quote now repeats 0.1 estimates, 0.5 sellers' predictions and 0.7 stacks. Three other divisions of the memory were no better.
+
 ### The buyer's sample
 
 The loss on real labels is a linear term plus the loss on any linear model's soft labels. The table compares the surrogate's score with that on
