@@ -32,11 +32,15 @@ def add_outliers(market: CorpusMarket, random: np.random.Generator) -> CorpusMar
     return _map_most_sellers(market, change_seller, random)
 
 
-def rescale_sellers(market: CorpusMarket, random: np.random.Generator) -> CorpusMarket:
-    """Scale a seller's features by 0.4 to 10, about the origin or about their mean."""
+def rescale_sellers(
+    market: CorpusMarket,
+    random: np.random.Generator,
+    scale_ranges: tuple[tuple[float, float], ...] = ((0.4, 0.9), (0.5, 2), (1.3, 10)),
+) -> CorpusMarket:
+    """Scale a seller's features within one of `scale_ranges`, about the origin or their mean."""
 
     def change_seller(table: Table) -> Table:
-        scale = draw_log_uniform(random, *random.choice([(0.4, 0.9), (0.5, 2), (1.3, 10)]))
+        scale = draw_log_uniform(random, *random.choice(scale_ranges))
         is_centered = random.random() < 0.5
         return table.map_features(
             lambda features, _: (

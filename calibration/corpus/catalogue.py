@@ -44,6 +44,7 @@ _STRONG_EMBEDDINGS = (
     *("blood-resnet18", "fashion-resnet18", "gtsrb-resnet18", "mednist-resnet18"),
     *("cifar10-dinov2", "plankton-dinov2", "ham10000-dinov2", "scenes-dinov2"),
     *("faces-resnet18", "ham10000-resnet18", "malaria-resnet18"),
+    *("cifar10-vit", "fashion-resnet50"),
 )
 # Few markets of these layouts draw an extreme value, so the error model needs more of them.
 _REPEATED_LAYOUTS = ("scales1", "scales2", "scales3", "narrow_mlp1", "rare_positives1")
@@ -60,11 +61,11 @@ _CHEAP_FAMILIES = (
     *("parts", "shells", "teacher", "trees"),
 )
 _OTHER_RANDOMIZED_REAL_MARKETS = {
-    "blood-resnet18": "attenuated2 cameras4 constant_buyer1 penalties2",
-    "cifar10-dinov2": "attenuated0 penalties0",
+    "blood-resnet18": "attenuated2 cameras4 constant_buyer1 penalties2 wide_mlp1",
+    "cifar10-dinov2": "attenuated0 penalties0 wide_mlp0",
     "cifar100-resnet18": "noisy0 weighted2",
     "fashion-resnet18": "cameras4 narrow_mlp2 scales2",
-    "gtsrb-resnet18": "few_rows2 missing_classes1 noisy0 outliers2 separated0",
+    "gtsrb-resnet18": "few_rows2 missing_classes1 noisy0 outliers2 separated0 wide_mlp0",
     "mednist-resnet18": "cameras3 cameras4 confounded0 weighted0",
     "plankton-dinov2": "narrow_mlp0 noisy0 scales0",
     "plankton-resnet18": "attenuated2 constant_buyer1 noisy0 penalties2",
@@ -176,6 +177,8 @@ def _list_randomized_markets() -> list[str]:
     names += [f"{family}-wide1" for family in unsealed_latents if family != "boundary"]
     names += _format_names(unsealed_latents[::2], "very_wide", 1)
     names += _format_names(("hypercube", "modes", "parts", "spherical"), "small_sellers", 1)
+    names += _format_names(_CHEAP_FAMILIES, "wide_mlp", 1)
+    names += _format_names(_CHEAP_FAMILIES, "small_scales", 2)
     for layout in (*SMALL_LAYOUTS, "small_sellers"):
         names += _format_names(["isotropic"], layout, _ISOTROPIC_MARKET_COUNTS.get(layout, 1))
     for layout_index, layout in enumerate(SMALL_LAYOUTS):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 import numpy as np
 
@@ -138,6 +139,12 @@ RANDOM_LAYOUTS = {
         seller_row_range=(700, 1_800),
         class_count_range=(12, 36),
         add_anomaly=anomalies.drop_buyer_classes,
+    ),
+    "wide_mlp": RandomLayout(
+        seller_row_range=(4_000, 40_000), tasks=TaskDistribution(hidden_units=(512, 512, 1_024))
+    ),
+    "small_scales": RandomLayout(
+        add_anomaly=partial(anomalies.rescale_sellers, scale_ranges=((0.4, 0.85),))
     ),
     **SMALL_LAYOUTS,
 }
