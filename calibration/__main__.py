@@ -10,23 +10,13 @@ import msgspec
 import typer
 from threadpoolctl import threadpool_limits
 
-from calibration.corpus.catalogue import is_available, list_market_names
 from calibration.corpus.truth import TrueScores
 from calibration.fit import fit_constants
-from calibration.histories import HistoryKind
 from calibration.parallel import map_in_parallel
 from calibration.report import format_report, tabulate_errors
-from calibration.requests import RequestBuilder
-from calibration.samples import Sample, list_samples
-from calibration.simulate import MarketSimulation
+from calibration.samples import Sample, SampleJob, list_sample_jobs
 from lattice_exchange.valuation import estimation
 from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME
-from testing.caching import load_or_compute
-
-_VARIED_MARKETS = re.compile(r"\w+-((resnet18|dinov2)-lean[0-2]|lean([0-9]|1[01]))")
-_ERASURE_MARKETS = re.compile(
-    r"\w+-(resnet18-lean[0-2]|lean[12]|narrow_mlp\d|separated0|weighted0)"
-)
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
@@ -51,25 +41,13 @@ def calibrate_estimator(
     """
     true_scores = TrueScores()
 
-    def get_samples(key: tuple[str, bool, HistoryKind | None]) -> list[Sample]:
-        name, is_varied, history_kind = key
-        simulation = MarketSimulation(
-            corpus_directory, cache_directory / "evidence", name, is_varied
-        )
-        suffix = f"-{history_kind}" if history_kind else simulation.suffix
-        path = cache_directory / "samples" / f"{name}{suffix}.pickle"
+    def load_samples(job: SampleJob) -> list[Sample]:
+        if cached_only and not job.get_path(cache_directory).exists():
+            return []
+        return job.get_samples(corpus_directory, cache_directory, true_scores)
 
-        def build_samples() -> list[Sample]:
-            builder = RequestBuilder(simulation, true_scores, history_kind)
-            return [x for request in builder.iterate_requests() for x in list_samples(request)]
-
-        return load_or_compute(path, build_samples) if path.exists() or not cached_only else []
-
-    names = [name for name in list_market_names() if is_available(corpus_directory, name)]
-    keys: list[tuple[str, bool, HistoryKind | None]] = [(name, False, None) for name in names]
-    keys += [(name, True, None) for name in names if _VARIED_MARKETS.fullmatch(name)]
-    keys += [(x, False, "selective_erasure") for x in names if _ERASURE_MARKETS.fullmatch(x)]
-    samples = [sample for market in map_in_parallel(get_samples, keys) for sample in market]
+    jobs = list_sample_jobs(corpus_directory)
+    samples = [sample for market in map_in_parallel(load_samples, jobs) for sample in market]
     fit = fit_constants(samples)
     if not dry_run:
         write_constants(fit.constants)

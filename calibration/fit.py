@@ -19,7 +19,7 @@ from lattice_exchange.valuation.estimation.constants import (
     Manifest,
     compute_digest,
 )
-from lattice_exchange.valuation.estimation.error_model import ErrorQuantiles
+from lattice_exchange.valuation.estimation.error_model import ErrorMargins
 from lattice_exchange.valuation.estimation.model_inputs import (
     build_error_inputs,
     build_score_inputs,
@@ -35,12 +35,12 @@ _STANDARD_WEIGHT = 2.0
 
 
 class FitResult(NamedTuple):
-    """New `constants`. For each of `samples`, `scores` and `quantiles` left out its source."""
+    """New `constants`. For each of `samples`, `scores` and `margins` left out its source."""
 
     constants: Constants
     samples: Sequence[Sample]
     scores: list[float]
-    quantiles: list[ErrorQuantiles]
+    margins: list[ErrorMargins]
 
 
 def fit_constants(samples: Sequence[Sample]) -> FitResult:
@@ -52,14 +52,14 @@ def fit_constants(samples: Sequence[Sample]) -> FitResult:
             error=sample.true_score - score,
             weight=weight,
             source=get_source(sample.key.market_name),
-            group=(sample.measurements.stage, sample.measurements.metric),
+            group=(sample.key.market_name, sample.measurements.stage),
         )
         for sample, score, weight in zip(samples, scores, weight_requests(requests), strict=True)
     ]
-    error_model, quantiles = fit_error_model(error_samples, list_folds(requests))
+    error_model, margins = fit_error_model(error_samples, list_folds(requests))
     markets = describe_markets(requests)
     manifest = Manifest(METHOD_VERSION, markets, compute_digest(score_models, error_model))
-    return FitResult(Constants(manifest, score_models, error_model), samples, scores, quantiles)
+    return FitResult(Constants(manifest, score_models, error_model), samples, scores, margins)
 
 
 def fit_score_models(samples: Sequence[Sample]) -> tuple[dict[ModelKind, ScoreModel], list[float]]:

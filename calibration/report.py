@@ -8,7 +8,7 @@ from calibration.fit import FitResult
 from calibration.requests import RequestKey
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Stage
-from lattice_exchange.valuation.estimation.error_model import ErrorQuantiles
+from lattice_exchange.valuation.estimation.error_model import ErrorMargins
 
 _COLUMNS = ["coverage", "width", "mae", "bias"]
 
@@ -18,7 +18,7 @@ def tabulate_errors(fit: FitResult) -> pd.DataFrame:
     return pd.DataFrame(
         describe_error(x.key, x.measurements.stage, x.measurements.metric, x.true_score, *estimate)
         for x, estimate in zip(
-            fit.samples, zip(fit.scores, fit.quantiles, strict=True), strict=True
+            fit.samples, zip(fit.scores, fit.margins, strict=True), strict=True
         )
     )
 
@@ -29,10 +29,10 @@ def describe_error(
     metric: Metric,
     true_score: float,
     score: float,
-    errors: ErrorQuantiles,
+    margins: ErrorMargins,
 ) -> dict[str, object]:
     """Return one row of a table of errors. Errors and widths are in points."""
-    lower, upper = errors.compute_interval(score)
+    lower, upper = margins.compute_interval(score)
     return vars(key) | {
         "source": get_source(key.market_name),
         "layout": get_layout(key.market_name),

@@ -14,6 +14,8 @@ from lattice_exchange.valuation.estimation.score_model import ScoreModel
 
 _HIDDEN_UNIT_COUNT, _STEP_COUNT, _BATCH_SIZE, _LEARNING_RATE = 16, 4_000, 768, 0.01
 _INPUT_DECAY, _INDICATOR_DECAY, _OUTPUT_DECAY, _BIAS_DECAY = 0.01, 0.001, 0.03, 0.001
+# A rare term has a small mean gradient, so the decay of its weight grows with its mean magnitude.
+_TYPICAL_TERM_SIZE, _MIN_TERM_SIZE, _TERM_SIZE_EXPONENT = 0.01, 1e-5, 0.7
 # Gaussian noise on the standard scores keeps the network from identifying a market by them.
 # Relative noise on the terms keeps it from giving similar terms large weights of opposite signs.
 _INPUT_NOISE, _TERM_NOISE = 0.7, 0.4
@@ -50,11 +52,13 @@ def fit_score_model(samples: Sequence[ScoreSample]) -> ScoreModel:
     first_penalties, second_penalties = split_layers(penalties)
     first_penalties[:] = np.where(is_indicator, _INDICATOR_DECAY, _INPUT_DECAY)[:, None]
     first_penalties[0], second_penalties[0] = 0, _BIAS_DECAY
+    weights = np.array([sample.weight for sample in samples])
+    term_sizes = np.average(np.abs(terms), axis=0, weights=weights) + _MIN_TERM_SIZE
+    second_penalties *= (term_sizes / _TYPICAL_TERM_SIZE) ** _TERM_SIZE_EXPONENT
     first, second = split_layers(parameters)
     first[:], first[0] = random.normal(0, 0.1, first.shape), random.normal(0, 0.5, first.shape[1])
     optimizer = Adam(parameters, penalties, second_moment_decay=0.99)
     noise_scales = np.float32(_INPUT_NOISE) * ~is_indicator
-    weights = np.array([sample.weight for sample in samples])
     batches = random.choice(len(weights), (_STEP_COUNT, _BATCH_SIZE), p=weights / weights.sum())
     for step, indices in enumerate(batches):
         values, noisy_terms = scores[indices], terms[indices]

@@ -90,20 +90,20 @@ def fit_constants(samples: Sequence[SimulatedSample]) -> tuple[SimulationConstan
             x.true_score - score,
             weight,
             source,
-            (x.stage, x.metric),
+            (x.key.market_name, x.stage),
         )
         for (x, source, weight), score in zip(rows, scores, strict=True)
     ]
-    error_model, quantiles = fit_error_model(error_samples, folds)
+    error_model, margins = fit_error_model(error_samples, folds)
     table = pd.DataFrame(
-        describe_error(x.key, x.stage, x.metric, x.true_score, score, errors)
+        describe_error(x.key, x.stage, x.metric, x.true_score, score, margin)
         | {
             "has_mixture": x.measurements.covariates["no_mixture"] < 0.5,
             "uncorrected_bias": 100 * (x.measurements.score - x.true_score),
             "fast_bias": 100
             * (x.measurements.score + x.measurements.differences["fast_gap"] - x.true_score),
         }
-        for x, score, errors in zip(samples, scores, quantiles, strict=True)
+        for x, score, margin in zip(samples, scores, margins, strict=True)
     )
     return SimulationConstants(describe_markets(keys), score_model, error_model), table
 

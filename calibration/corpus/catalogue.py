@@ -44,8 +44,9 @@ _STRONG_EMBEDDINGS = (
     *("blood-resnet18", "fashion-resnet18", "gtsrb-resnet18", "mednist-resnet18"),
     *("cifar10-dinov2", "plankton-dinov2", "ham10000-dinov2", "scenes-dinov2"),
     *("faces-resnet18", "ham10000-resnet18", "malaria-resnet18"),
-    *("cifar10-vit", "fashion-resnet50"),
 )
+# These have strong cameras too. Their trainings are costly, so they have only two markets.
+_WIDE_STRONG_EMBEDDINGS = ("fashion-resnet50",)
 # Few markets of these layouts draw an extreme value, so the error model needs more of them.
 _REPEATED_LAYOUTS = ("scales1", "scales2", "scales3", "narrow_mlp1", "rare_positives1")
 _ISOTROPIC_MARKET_COUNTS = {
@@ -137,7 +138,8 @@ def load_market(corpus_directory: Path, name: str) -> CorpusMarket:
 def _locate_embeddings(corpus_directory: Path, name: str) -> tuple[EmbeddingStore, str]:
     """Return the store and the encoder of the real market `name`."""
     image_set, encoder_name, _ = name.split("-")
-    is_strong = get_layout(name) in RANDOM_LAYOUTS and name.startswith(_STRONG_EMBEDDINGS)
+    strong_prefixes = _STRONG_EMBEDDINGS + _WIDE_STRONG_EMBEDDINGS
+    is_strong = get_layout(name) in RANDOM_LAYOUTS and name.startswith(strong_prefixes)
     return EmbeddingStore(
         corpus_directory, image_set, "strong" if is_strong else "mild"
     ), encoder_name
@@ -168,6 +170,7 @@ def _list_randomized_markets() -> list[str]:
     ]
     for prefix in _STRONG_EMBEDDINGS:
         names += _format_names([prefix], "cameras", 2 if is_sealed(get_source(prefix)) else 3)
+    names += _format_names(_WIDE_STRONG_EMBEDDINGS, "cameras", 2)
     names += _format_names(filter(is_sealed, FAMILY_NAMES), "cameras", 2)
     names.append("folded-cameras0")
     for layout, families in _LARGE_MIX_FAMILIES.items():

@@ -12,11 +12,11 @@ from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES
 from lattice_exchange.valuation.estimation.covariate_network import (
     INTERCEPT,
 )
-from lattice_exchange.valuation.estimation.error_model import OUTPUT_NAMES, ErrorModel
+from lattice_exchange.valuation.estimation.error_model import END_NAMES, ErrorModel
 from lattice_exchange.valuation.estimation.score_model import ScoreModel
 
 CONSTANTS_FILE_NAME = "constants.json"
-METHOD_VERSION = 8
+METHOD_VERSION = 9
 """Increase it with any change to the code that changes estimates or needs new constants."""
 
 
@@ -68,7 +68,7 @@ def decode_constants(content: bytes) -> Constants:
     model, score_models = constants.error_model, constants.score_models
     _require_equal("digest", [constants.manifest.digest], [compute_digest(score_models, model)])
     _require_equal("error_model inputs", model.inputs, [INTERCEPT, *model.covariates])
-    _require_equal("error_model outputs", model.outputs, OUTPUT_NAMES)
+    _require_equal("error_model outputs", model.outputs, END_NAMES)
     _require_equal("score_models", score_models, FINAL_STAGES)
     for kind, score_model in score_models.items():
         _require_equal(f"{kind} inputs", score_model.inputs, [INTERCEPT, *score_model.covariates])

@@ -1,13 +1,15 @@
-"""The quantiles of an estimate's error, from any estimator's terms and covariates.
+"""The 90% interval of a predicted score, from any estimator's terms and covariates.
 
 A term is a magnitude in units of the score, such as the gap between two predictors. A covariate is
-dimensionless. The error's median is a weighted sum of the terms, and its distance to each end of
-the interval is a weighted norm of them. A small network gives those weights from the covariates.
+dimensionless. A small network maps both to the logarithm of the distance to each end of the
+interval. The terms of rare defects also add to that distance in quadrature, so it keeps growing
+with a defect that is larger than any fitted one.
 """
 
 import functools
-from collections.abc import Mapping
-from typing import NamedTuple
+import math
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -21,43 +23,58 @@ from lattice_exchange.valuation.estimation.covariate_network import (
     standardize_values,
 )
 
-OUTPUT_NAMES = ("median", "lower", "upper")
-# Added to each distance from the median. It cheaply covers small errors that no term shows.
-MIN_DISTANCE = 0.005
+END_NAMES = ("lower", "upper")
 # No error was observed outside the ranges, so this is a prior: the interval doubles for each
 # quarter of a range's length by which a covariate exceeds that range.
 _DOUBLING_EXTRAPOLATION = 0.25
 _MAX_DOUBLING_COUNT = 20
+# Keeps the logarithm of a term over the spread finite.
+_MIN_RELATIVE_TERM = 0.1
+# The network corrects a first guess of each distance: a multiple of a power of the spread.
+_SCALE_FACTOR, _SCALE_EXPONENT, _MIN_SPREAD = 0.14, 0.7, 0.02
 
 
 class ErrorInputs(NamedTuple):
-    """The non-negative `terms` and the `covariates` of one estimate, by name.
+    """The inputs of one estimate's interval.
 
     Attributes:
-        unbounded_loss: The least distance to the interval's lower end. It is a prior for a defect
-            whose size no release shows, and that is mostly mild in the fitted samples.
+        scale: The distance to each end if the network's outputs are 0.
+        defects: The non-negative terms that are 0 for most estimates, by name.
+        unbounded_loss: The least distance to the lower end. It is a prior for a defect whose size
+            no release shows, and that is mostly mild in the fitted samples.
     """
 
-    terms: Mapping[str, float]
+    scale: float
     covariates: Mapping[str, float]
+    defects: Mapping[str, float]
     unbounded_loss: float = 0.0
 
+    @classmethod
+    def from_terms(
+        cls,
+        spread: float,
+        terms: Mapping[str, float],
+        covariates: Mapping[str, float],
+        defect_names: Iterable[str],
+    ) -> Self:
+        """Add `terms` to `covariates`, relative to `spread`, which is about a row's variance."""
+        relative_terms = {
+            f"log_relative_{name}": math.log(value / spread + _MIN_RELATIVE_TERM)
+            for name, value in terms.items()
+        }
+        scale = _SCALE_FACTOR * (spread + _MIN_SPREAD) ** _SCALE_EXPONENT
+        return cls(scale, {**covariates, **relative_terms}, {x: terms[x] for x in defect_names})
 
-class ErrorQuantiles(NamedTuple):
-    """The true score minus the predicted one: its `median`, and the ends of its 90% interval."""
 
-    lower: float
-    median: float
-    upper: float
+class ErrorMargins(NamedTuple):
+    """The distances from a predicted score to the ends of the true score's 90% interval."""
+
+    below: float
+    above: float
 
     def compute_interval(self, score: float) -> tuple[float, float]:
-        """Return the true score's interval, extended to contain the predicted `score`.
-
-        Its center is within [0, 1], but its ends may not be.
-        """
-        center = min(max(score + self.median, 0.0), 1.0)
-        lower, upper = center + self.lower - self.median, center + self.upper - self.median
-        return min(lower, score), max(upper, score)
+        """Return the interval around `score`. Its ends may be outside [0, 1]."""
+        return score - self.below, score + self.above
 
 
 class ErrorModel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -65,46 +82,44 @@ class ErrorModel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=T
 
     Attributes:
         inputs: For `INTERCEPT` and each covariate, its weight in each hidden unit.
-        outputs: For each of `OUTPUT_NAMES` and each term, a bias and each hidden unit's weight.
-            Those of the interval's ends give the logarithm of the term's weight.
+        outputs: For each of `END_NAMES`, a bias and each hidden unit's weight.
+        defects: For each defect, its weight at each of `END_NAMES`.
+        coverage_factor: Multiplies both distances, for the coverage on left-out sources.
     """
 
     covariates: dict[str, CovariateRange]
     inputs: dict[str, list[float]]
-    outputs: dict[str, dict[str, list[float]]]
+    outputs: dict[str, list[float]]
+    defects: dict[str, list[float]]
+    coverage_factor: float = 1.0
 
-    def predict_quantiles(self, inputs: ErrorInputs) -> ErrorQuantiles:
-        """Return the quantiles for one estimate."""
-        ranges, first_layer, second_layer = self._matrices
+    def predict_margins(self, inputs: ErrorInputs) -> ErrorMargins:
+        """Return the margins of one estimate."""
+        ranges, first_layer, second_layer, defect_weights = self._matrices
         values = np.array([inputs.covariates[name] for name in self.covariates], float)
-        terms = np.array([inputs.terms[name] for name in self.outputs["median"]], float)
         scores = np.append(standardize_values(values, ranges), 1)
-        weights = evaluate_network(scores, first_layer, second_layer).reshape(-1, len(terms))
-        median, squares = weight_terms(terms, weights)
+        ordinary = inputs.scale * np.exp(evaluate_network(scores, first_layer, second_layer))
+        defects = np.array([inputs.defects[name] for name in self.defects], float)
         doubling_count = measure_extrapolation(values, ranges) / _DOUBLING_EXTRAPOLATION
-        widening = 2 ** min(doubling_count, _MAX_DOUBLING_COUNT)
-        below, above = (widening * (x**0.5 + MIN_DISTANCE) for x in squares.sum(axis=1).tolist())
-        below = max(below, inputs.unbounded_loss)
-        return ErrorQuantiles(float(median - below), float(median), float(median + above))
+        factor = self.coverage_factor * 2 ** min(doubling_count, _MAX_DOUBLING_COUNT)
+        below, above = (factor * add_defects(ordinary, defects, defect_weights)).tolist()
+        return ErrorMargins(max(below, inputs.unbounded_loss), above)
 
     @functools.cached_property
-    def _matrices(self) -> tuple[FloatArray, FloatArray, FloatArray]:
-        outputs = [
-            self.outputs[key][name] for key in OUTPUT_NAMES for name in self.outputs["median"]
-        ]
+    def _matrices(self) -> tuple[FloatArray, FloatArray, FloatArray, FloatArray]:
         return (
             np.array(list(self.covariates.values()), float),
             np.array([self.inputs[name] for name in (*self.covariates, INTERCEPT)]),
-            np.transpose(outputs),
+            np.transpose([self.outputs[name] for name in END_NAMES]),
+            np.array(list(self.defects.values())),
         )
 
 
-def weight_terms(terms: FloatArray, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return the median, and each term's part of the squared distance to each end.
+def add_defects(distances: FloatArray, defects: FloatArray, weights: FloatArray) -> FloatArray:
+    """Add the weighted `defects` to `distances`, of shape (..., 2), in quadrature.
 
     Args:
-        terms: Shape (..., term_count).
-        weights: Shape (..., 3, term_count). The network's outputs, in the order of `OUTPUT_NAMES`.
+        defects: Shape (..., defect_count).
+        weights: Shape (defect_count, 2).
     """
-    squares = np.square(np.exp(weights[..., 1:, :]) * terms[..., None, :])
-    return np.vecdot(weights[..., 0, :], terms), squares
+    return np.asarray(np.sqrt(np.square(distances) + np.square(defects) @ np.square(weights)))

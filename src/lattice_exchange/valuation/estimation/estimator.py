@@ -54,8 +54,8 @@ def estimate_gain(
     scorer, is_final = task.scorer, classifiers.stage in FINAL_STAGES.values()
     measurements, rows = measure_mix(task, mix, classifiers, cache)
     score = constants.score_models[task.model.kind].predict_score(build_score_inputs(measurements))
-    errors = constants.error_model.predict_quantiles(build_error_inputs(measurements, score))
-    lower, upper = errors.compute_interval(score)
+    margins = constants.error_model.predict_margins(build_error_inputs(measurements, score))
+    lower, upper = margins.compute_interval(score)
     baseline = cache.get_or_compute(("baseline_accuracies",), lambda: _score_baseline_rows(task))
     gain, baseline_weight = 100 * score - task.baseline_score, compute_baseline_weight(measurements)
     row_accuracies: FloatArray = rows.accuracies + baseline_weight * (baseline - rows.accuracies)
@@ -81,11 +81,11 @@ def _predict_cap_margin(model: ErrorModel, measurements: Measurements, score: fl
     """Return the points between the screening estimate and the bound that caps a price.
 
     The bound ignores the sources of error that a buyer could add to its task to lower a price, and
-    a shift by class, which an honest site can also show. A positive median does not raise it.
+    a shift by class, which an honest site can also show.
     """
     ordinary = measurements.remove_task_anomalies()._replace(transport_gain=0.0)
-    errors = model.predict_quantiles(build_error_inputs(ordinary, score))
-    return 100 * _CAP_DISTANCE_SHARE * (max(errors.median, 0) - errors.lower)
+    margins = model.predict_margins(build_error_inputs(ordinary, score))
+    return 100 * _CAP_DISTANCE_SHARE * margins.below
 
 
 def _score_baseline_rows(task: PreparedTask) -> FloatArray:

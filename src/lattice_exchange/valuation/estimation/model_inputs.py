@@ -25,9 +25,6 @@ _MAX_LEVERAGE = 1_000
 _MIN_PILOT_ROW_COUNT, _MIN_DISTANCE, _MIN_RELATIVE_TERM = 100, 1e-3, 0.1
 # The baseline's score gets the buyer's share of the rows to this power as its weight.
 _BASELINE_SHARE_EXPONENT = 4
-# The corpus has few cases of these defects, so the factors are priors that were set after the fit.
-# See journal/score-model.md.
-_CONFUSION_LOSS, _RARE_DEFECT_FACTOR = 0.3, 2.0
 # Every term is measured on the validation rows. On this many, that doubles its error's variance.
 _NOISY_VALIDATION_ROW_COUNT = 150
 # The share of the score that rows of a far larger scale, or only wrong positives, can cost.
@@ -40,6 +37,14 @@ _BIAS_NAMES = (
     *("pooled_nonlinear_gain", "baseline_nonlinear_gain", "overfitted_nonlinear_gain"),
     *("unpiloted_quadratic_margin", "class_presence", "saturated_rows", "larger_scale"),
     *("erased_rows", "appended_random_labels", "appended_confused_labels", "isotropic_noise"),
+)
+
+# The terms that are 0 for an ordinary table and task, and can be far larger than the spread.
+_DEFECT_NAMES = (
+    *("smaller_scale_quadratic_above", "saturated_rows", "scale_imbalance", "ignored_signal"),
+    *("class_presence", "impure_rankings", "threshold_range", "transport_gain"),
+    *("erased_rows", "unpiloted_erased_rows"),
+    *("appended_rows", "appended_random_labels", "appended_confused_labels"),
 )
 
 
@@ -80,8 +85,6 @@ def build_score_inputs(measurements: Measurements) -> ScoreInputs:
     }
     baseline_weight = compute_baseline_weight(measurements)
     unseen_change = measurements.nonlinear_gain + ignored_signal - measurements.outlier_loss
-    if measurements.kind == "mlp":
-        unseen_change -= _CONFUSION_LOSS * spread * measurements.sellers.confused_share
     gain = score + unseen_change - measurements.task.baseline_score
     return ScoreInputs(
         measurements.task.baseline_score + (1 - baseline_weight) * gain,
@@ -96,7 +99,7 @@ def compute_baseline_weight(measurements: Measurements) -> float:
 
 
 def build_error_inputs(measurements: Measurements, score: float) -> ErrorInputs:
-    """Return the inputs of `ErrorModel.predict_quantiles` for the predicted `score`."""
+    """Return the inputs of `ErrorModel.predict_margins` for the predicted `score`."""
     exposure, spread = _compute_error_scales(measurements, score)
     gaps = _compute_gaps(measurements, score)
     del gaps["very_noisy"], gaps["no_gain"]  # They repeat `memorizing` and `baseline`.
@@ -106,15 +109,12 @@ def build_error_inputs(measurements: Measurements, score: float) -> ErrorInputs:
         **_build_validation_terms(measurements, spread),
         **_build_magnitudes(measurements, score, exposure, spread),
     }
-    relative_terms = {
-        f"log_relative_{name}": math.log(value / spread + _MIN_RELATIVE_TERM)
-        for name, value in terms.items()
-    }
-    covariates = _build_covariates(measurements, score) | relative_terms
+    covariates = _build_covariates(measurements, score)
+    inputs = ErrorInputs.from_terms(spread, terms, covariates, _DEFECT_NAMES)
     row_count = measurements.validation_row_count / measurements.task.design_effect
     factor = math.sqrt(1 + _NOISY_VALIDATION_ROW_COUNT / row_count)
     loss = _UNBOUNDED_LOSS_SHARE * max(terms["saturated_rows"], score * terms["impure_rankings"])
-    return ErrorInputs({name: factor * value for name, value in terms.items()}, covariates, loss)
+    return inputs._replace(scale=factor * inputs.scale, unbounded_loss=loss)
 
 
 def _compute_error_scales(measurements: Measurements, score: float) -> tuple[float, float]:
@@ -184,7 +184,7 @@ def _build_conflict_terms(
         "baseline_nonlinear_gain": max(others["baseline"] - max(others["free"], score), 0),
         "label_conflict": exposure * math.sqrt(conflict),
         "quadratic_above": sellers.loss_share * shortfall,
-        "smaller_scale_quadratic_above": _RARE_DEFECT_FACTOR * sellers.variance_deficit * shortfall,
+        "smaller_scale_quadratic_above": sellers.variance_deficit * shortfall,
         "unpiloted_quadratic_margin": sellers.unseen_share * quadratic.margin,
         "pooled_nonlinear_gain": nonlinear_gain * measurements.covariates.log_seller_count,
         "transport_gain": measurements.transport_gain,
@@ -249,7 +249,7 @@ def _build_evidence_terms(
         "saturated_rows": max_score * sellers.saturated_share * task.unclipped_share,
         "erased_rows": max_score * sellers.erased_share**2 * outdated_share,
         "unpiloted_erased_rows": max_score * sellers.erased_share**2 * covariates.unpiloted_share,
-        "appended_rows": _RARE_DEFECT_FACTOR * spread * sellers.linear_untrained_share,
+        "appended_rows": spread * sellers.linear_untrained_share,
         "appended_classes": (1 - score) * math.sqrt(sellers.mlp_untrained_share),
         "appended_random_labels": max_score * sellers.appended_error_share,
         "appended_confused_labels": 2 * max_score * sellers.confused_share,
@@ -285,5 +285,7 @@ def _build_covariates(measurements: Measurements, score: float) -> dict[str, flo
         "has_mlp_surrogate": stage == "mlp",
         "is_balanced_accuracy": metric == "balanced_accuracy",
         "is_auroc": metric == "auroc",
-        "is_sensitivity": metric in DETECTION_METRICS,
+        "is_detection": metric in DETECTION_METRICS,
+        "is_partial_auroc": metric == "partial_auroc",
+        "is_average_precision": metric == "average_precision",
     }

@@ -21,8 +21,8 @@ class SimulationConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     def correct_score(self, measurements: Measurements) -> tuple[float, tuple[float, float]]:
         """Return the median of real training's score, and its 90% interval."""
         score = self.score_model.predict_score(measurements.build_score_inputs())
-        errors = self.error_model.predict_quantiles(measurements.build_error_inputs(score))
-        return score, errors.compute_interval(score)
+        margins = self.error_model.predict_margins(measurements.build_error_inputs(score))
+        return score, margins.compute_interval(score)
 
 
 @functools.cache

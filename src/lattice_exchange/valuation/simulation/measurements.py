@@ -1,11 +1,12 @@
 """What predicts the error of a simulated score."""
 
 import math
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.error_model import ErrorInputs
 from lattice_exchange.valuation.estimation.model_inputs import ScoreInputs
 from lattice_exchange.valuation.market.mix import Mix
@@ -16,6 +17,10 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 _ODDS_FACTOR = 1.5
 # A class with this many rows at a seller has about as much privacy noise as signal.
 _HALF_NOISE_ROW_COUNT = 300
+# Even a perfect predicted score can be wrong.
+_MIN_SPREAD = 0.01
+# The terms that can be far larger than usual. The fast estimate's width has that estimate's defects.
+_DEFECT_NAMES = ("fast_gap", "fast_width", "erased", "saturated", "appended_error")
 
 
 class Measurements(NamedTuple):
@@ -49,7 +54,10 @@ class Measurements(NamedTuple):
         correction = corrected_score - self.score
         differences = self.differences | {"correction": correction}
         terms = {name: abs(value) for name, value in differences.items()}
-        return ErrorInputs(terms | self.magnitudes, self.covariates)
+        spread = corrected_score * (1 - corrected_score) + _MIN_SPREAD
+        return ErrorInputs.from_terms(
+            spread, terms | self.magnitudes, self.covariates, _DEFECT_NAMES
+        )
 
 
 def measure_runs(task: PreparedTask, mix: Mix, runs: TrainingRuns) -> Measurements:
@@ -132,11 +140,8 @@ def _describe_task(task: PreparedTask, mix: Mix) -> dict[str, float]:
     """Sizes saturate: real training handles them, so they need no extrapolation."""
     row_count = mix.seller_row_count + mix.buyer_row_count
     return {
-        **{
-            f"is_{x}": float(task.scorer.metric == x)
-            for x in ("accuracy", "balanced_accuracy", "auroc")
-        },
-        "is_sensitivity": float(task.scorer.positive_class is not None),
+        **{f"is_{metric}": float(task.scorer.metric == metric) for metric in get_args(Metric)},
+        "is_detection": float(task.scorer.positive_class is not None),
         "is_mlp": float(task.model.kind == "mlp"),
         "is_balanced": float(task.model.class_weight is not None),
         "is_projected": float(task.validation_residuals.width > 0),
