@@ -1,6 +1,6 @@
 """Fits an `ErrorModel` to any estimator's errors, and scales it for coverage on each market."""
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,15 +20,15 @@ from lattice_exchange.valuation.estimation.error_model import (
     add_defects,
 )
 
-# Errors within a market are correlated, so this share of the groups must reach `MIN_COVERAGE`.
-COVERED_GROUP_SHARE, MIN_COVERAGE = 0.9, 0.85
-_MIN_GROUP_SIZE = 20
+# Errors within a market are correlated, so this share of the markets must reach `MIN_COVERAGE`.
+COVERED_MARKET_SHARE, MIN_COVERAGE = 0.875, 0.85
+_MIN_MARKET_SAMPLE_COUNT = 20
 # Errors follow Student's t, with a scale for each sign. An end is this many scales away.
-_DEGREES_OF_FREEDOM, _END_QUANTILE = 5, 2.015
+_DEGREES_OF_FREEDOM, _END_QUANTILE = 30, 1.697
 _HIDDEN_UNIT_COUNT, _STEP_COUNT, _BATCH_SIZE, _LEARNING_RATE = 16, 4_000, 512, 0.015
 _WEIGHT_DECAY, _BIAS_DECAY = 0.008, 1e-4
 # Gaussian noise on the standard scores keeps the network from identifying a market by them.
-_INPUT_NOISE = 0.9
+_INPUT_NOISE = 0.6
 # An indicator identifies no market, so it gets no noise, and this share of the weight decay.
 _INDICATOR_DECAY_SHARE = 0.1
 _INITIAL_LOG_DEFECT_WEIGHT = -1.5
@@ -42,14 +42,13 @@ class ErrorSample(NamedTuple):
 
     Attributes:
         source: The unit that cross-validation leaves out.
-        group: The samples of one group must be covered by themselves.
     """
 
     inputs: ErrorInputs
     error: float
     weight: float
     source: str
-    group: Hashable
+    market_name: str
 
 
 def fit_error_model(
@@ -60,24 +59,28 @@ def fit_error_model(
         lambda fold: fit_margins([x for x in samples if x.source not in fold]), [*folds, ()]
     )
 
-    def predict_left_out(factor: float) -> list[ErrorMargins]:
-        scaled = [replace(model, coverage_factor=factor) for model in models]
+    def predict_left_out(factors: dict[str, float]) -> list[ErrorMargins]:
+        scaled = [replace(model, coverage_factors=factors) for model in models]
         by_source = {x: model for fold, model in zip(folds, scaled, strict=True) for x in fold}
         return [by_source[sample.source].predict_margins(sample.inputs) for sample in samples]
 
-    factor = round(compute_coverage_factor(samples, predict_left_out(1.0)), 4)
-    return replace(final_model, coverage_factor=factor), predict_left_out(factor)
+    factors = compute_coverage_factors(samples, predict_left_out(final_model.coverage_factors))
+    return replace(final_model, coverage_factors=factors), predict_left_out(factors)
 
 
-def compute_coverage_factor(
+def compute_coverage_factors(
     samples: Sequence[ErrorSample], margins: Sequence[ErrorMargins]
-) -> float:
-    """Return the factor of `margins` that covers `COVERED_GROUP_SHARE` of the groups."""
+) -> dict[str, float]:
+    """Return for each stage the factor of `margins` that covers `COVERED_MARKET_SHARE`."""
     errors, (below, above) = np.array([sample.error for sample in samples]), np.transpose(margins)
     ratios = pd.Series(np.maximum(-errors / below, errors / above))
-    groups = ratios.groupby(pd.Series([sample.group for sample in samples]))
-    factors = groups.quantile(MIN_COVERAGE, "higher")[groups.size() >= _MIN_GROUP_SIZE]
-    return float(factors.quantile(COVERED_GROUP_SHARE))
+    stages, markets = map(
+        pd.Series, zip(*((x.inputs.stage, x.market_name) for x in samples), strict=True)
+    )
+    groups = ratios.groupby([stages, markets])
+    factors = groups.quantile(MIN_COVERAGE, "higher")[groups.size() >= _MIN_MARKET_SAMPLE_COUNT]
+    quantiles = factors.groupby(level=0).quantile(COVERED_MARKET_SHARE)
+    return {str(stage): round(factor, 4) for stage, factor in quantiles.items()}
 
 
 def fit_margins(samples: Sequence[ErrorSample]) -> ErrorModel:
@@ -99,6 +102,7 @@ def fit_margins(samples: Sequence[ErrorSample]) -> ErrorModel:
         dict(zip((INTERCEPT, *ranges), first.tolist(), strict=True)),
         dict(zip(END_NAMES, second.T.tolist(), strict=True)),
         dict(zip(defect_names, defect_weights.tolist(), strict=True)),
+        {sample.inputs.stage: 1.0 for sample in samples},
     )
 
 

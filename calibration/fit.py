@@ -52,7 +52,7 @@ def fit_constants(samples: Sequence[Sample]) -> FitResult:
             error=sample.true_score - score,
             weight=weight,
             source=get_source(sample.key.market_name),
-            group=(sample.key.market_name, sample.measurements.stage),
+            market_name=sample.key.market_name,
         )
         for sample, score, weight in zip(samples, scores, weight_requests(requests), strict=True)
     ]
@@ -99,10 +99,12 @@ def list_folds(keys: Sequence[RequestKey]) -> list[tuple[str, ...]]:
 def weight_requests(keys: Sequence[RequestKey]) -> list[float]:
     """Return the weight of each of `keys` in a fit."""
     sample_counts = Counter(key.market_name for key in keys)
-    market_counts = Counter(map(get_source, sample_counts))
+    # Each encoder of an image set counts as a source, so that few wide embeddings have weight.
+    prefixes = {name: name.rpartition("-")[0] for name in sample_counts}
+    market_counts = Counter(prefixes.values())
     weights = {
         name: count**_MARKET_EXPONENT
-        * market_counts[get_source(name)] ** _SOURCE_EXPONENT
+        * market_counts[prefixes[name]] ** _SOURCE_EXPONENT
         * _REAL_WEIGHT ** is_real(name)
         for name, count in sample_counts.items()
     }

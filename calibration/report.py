@@ -17,9 +17,7 @@ def tabulate_errors(fit: FitResult) -> pd.DataFrame:
     """Return the result of `describe_error` for each sample."""
     return pd.DataFrame(
         describe_error(x.key, x.measurements.stage, x.measurements.metric, x.true_score, *estimate)
-        for x, estimate in zip(
-            fit.samples, zip(fit.scores, fit.margins, strict=True), strict=True
-        )
+        for x, estimate in zip(fit.samples, zip(fit.scores, fit.margins, strict=True), strict=True)
     )
 
 

@@ -22,8 +22,12 @@ _VARIED_MARKETS = re.compile(r"\w+-(resnet18-lean0|lean[01])")
 # Each market has one random history. These also have one of a kind whose errors are large.
 _HISTORY_MARKETS: dict[HistoryKind, re.Pattern[str]] = {
     "selective_erasure": re.compile(r"\w+-(lean[12]|narrow_mlp\d|separated0|weighted0)"),
-    "relabelled_append": re.compile(r"\w+-(narrow_mlp\d|separated0|small_scales0|weighted0)"),
-    "append": re.compile(r"\w+-(lean[34]|many_classes\d|narrow_mlp\d|separated0|weighted\d)"),
+    "relabelled_append": re.compile(
+        r"\w+-(narrow_mlp\d|separated0|small_scales0|weighted0)|bimodal-\w+"
+    ),
+    "append": re.compile(
+        r"\w+-(lean[34]|many_classes\d|narrow_mlp\d|separated0|weighted\d)|isotropic-\w+"
+    ),
 }
 
 

@@ -15,7 +15,7 @@ from lattice_exchange.valuation.estimation.score_model import ScoreModel
 _HIDDEN_UNIT_COUNT, _STEP_COUNT, _BATCH_SIZE, _LEARNING_RATE = 16, 4_000, 768, 0.01
 _INPUT_DECAY, _INDICATOR_DECAY, _OUTPUT_DECAY, _BIAS_DECAY = 0.01, 0.001, 0.03, 0.001
 # A rare term has a small mean gradient, so the decay of its weight grows with its mean magnitude.
-_TYPICAL_TERM_SIZE, _MIN_TERM_SIZE, _TERM_SIZE_EXPONENT = 0.01, 1e-5, 0.7
+_TYPICAL_TERM_SIZE, _MIN_TERM_SIZE, _TERM_SIZE_EXPONENT = 0.01, 1e-5, 0.35
 # Gaussian noise on the standard scores keeps the network from identifying a market by them.
 # Relative noise on the terms keeps it from giving similar terms large weights of opposite signs.
 _INPUT_NOISE, _TERM_NOISE = 0.7, 0.4

@@ -90,7 +90,7 @@ def fit_constants(samples: Sequence[SimulatedSample]) -> tuple[SimulationConstan
             x.true_score - score,
             weight,
             source,
-            (x.key.market_name, x.stage),
+            x.key.market_name,
         )
         for (x, source, weight), score in zip(rows, scores, strict=True)
     ]

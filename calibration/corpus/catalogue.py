@@ -56,6 +56,17 @@ _ISOTROPIC_MARKET_COUNTS = {
     "missing_classes": 4,
     "few_rows": 4,
     "small_sellers": 5,
+    "confounded": 4,
+    "narrow_mlp": 4,
+}
+_BIMODAL_MARKET_COUNTS = {
+    "small_scales": 6,
+    "attenuated": 4,
+    "shuffled": 3,
+    "narrow_mlp": 3,
+    "penalties": 2,
+    "weighted": 2,
+    "few_rows": 2,
 }
 _CHEAP_FAMILIES = (
     *("boundary", "hypercube", "manifolds", "modes"),
@@ -68,8 +79,10 @@ _OTHER_RANDOMIZED_REAL_MARKETS = {
     "fashion-resnet18": "cameras4 narrow_mlp2 scales2",
     "gtsrb-resnet18": "few_rows2 missing_classes1 noisy0 outliers2 separated0 wide_mlp0",
     "mednist-resnet18": "cameras3 cameras4 confounded0 weighted0",
+    "mednist-resnet50": "noisy0",
     "plankton-dinov2": "narrow_mlp0 noisy0 scales0",
     "plankton-resnet18": "attenuated2 constant_buyer1 noisy0 penalties2",
+    "plankton-vit": "cameras1 noisy0",
     "tiny_imagenet-resnet18": "narrow_mlp2 noisy0",
 }
 _LARGE_MIX_FAMILIES = {
@@ -184,6 +197,8 @@ def _list_randomized_markets() -> list[str]:
     names += _format_names(_CHEAP_FAMILIES, "small_scales", 2)
     for layout in (*SMALL_LAYOUTS, "small_sellers"):
         names += _format_names(["isotropic"], layout, _ISOTROPIC_MARKET_COUNTS.get(layout, 1))
+    for layout, count in _BIMODAL_MARKET_COUNTS.items():
+        names += _format_names(["bimodal"], layout, count)
     for layout_index, layout in enumerate(SMALL_LAYOUTS):
         for family_index, family in enumerate(FAMILY_NAMES):
             # Built-in families have fixed classes, and `boundary` may never draw one of dozens.

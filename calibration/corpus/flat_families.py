@@ -44,4 +44,23 @@ class FoldedFamily(IsotropicFamily):
         return sample_features
 
 
-FLAT_FAMILIES = {"isotropic": IsotropicFamily, "folded": FoldedFamily}
+class BimodalFamily(IsotropicFamily):
+    """Each class has two modes at opposite offsets from its mean, which only an MLP can use."""
+
+    def __init__(self, random: np.random.Generator, class_count: int | None = None) -> None:
+        super().__init__(random, class_count)
+        scale = draw_log_uniform(random, 1.5, 4.0) / self.width**0.5
+        self._offsets = draw_normal(random, len(self.class_prior), self.width, scale=scale)
+
+    def create_sampler(self, random: np.random.Generator, shift_scale: float) -> FeatureSampler:
+        """Draw one site's offset."""
+        sample_unimodal = super().create_sampler(random, shift_scale)
+
+        def sample_features(labels: IntArray, random: np.random.Generator) -> FloatArray:
+            signs = random.choice(np.array([-1, 1], np.float32), (len(labels), 1))
+            return np.asarray(sample_unimodal(labels, random) + signs * self._offsets[labels])
+
+        return sample_features
+
+
+FLAT_FAMILIES = {"isotropic": IsotropicFamily, "folded": FoldedFamily, "bimodal": BimodalFamily}

@@ -38,12 +38,14 @@ class ErrorInputs(NamedTuple):
     """The inputs of one estimate's interval.
 
     Attributes:
+        stage: The estimates of each stage are scaled for their own coverage.
         scale: The distance to each end if the network's outputs are 0.
         defects: The non-negative terms that are 0 for most estimates, by name.
         unbounded_loss: The least distance to the lower end. It is a prior for a defect whose size
             no release shows, and that is mostly mild in the fitted samples.
     """
 
+    stage: str
     scale: float
     covariates: Mapping[str, float]
     defects: Mapping[str, float]
@@ -52,6 +54,7 @@ class ErrorInputs(NamedTuple):
     @classmethod
     def from_terms(
         cls,
+        stage: str,
         spread: float,
         terms: Mapping[str, float],
         covariates: Mapping[str, float],
@@ -63,7 +66,8 @@ class ErrorInputs(NamedTuple):
             for name, value in terms.items()
         }
         scale = _SCALE_FACTOR * (spread + _MIN_SPREAD) ** _SCALE_EXPONENT
-        return cls(scale, {**covariates, **relative_terms}, {x: terms[x] for x in defect_names})
+        defects = {name: terms[name] for name in defect_names}
+        return cls(stage, scale, {**covariates, **relative_terms}, defects)
 
 
 class ErrorMargins(NamedTuple):
@@ -84,14 +88,14 @@ class ErrorModel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=T
         inputs: For `INTERCEPT` and each covariate, its weight in each hidden unit.
         outputs: For each of `END_NAMES`, a bias and each hidden unit's weight.
         defects: For each defect, its weight at each of `END_NAMES`.
-        coverage_factor: Multiplies both distances, for the coverage on left-out sources.
+        coverage_factors: By stage. It multiplies both distances, to cover left-out sources.
     """
 
     covariates: dict[str, CovariateRange]
     inputs: dict[str, list[float]]
     outputs: dict[str, list[float]]
     defects: dict[str, list[float]]
-    coverage_factor: float = 1.0
+    coverage_factors: dict[str, float]
 
     def predict_margins(self, inputs: ErrorInputs) -> ErrorMargins:
         """Return the margins of one estimate."""
@@ -101,7 +105,7 @@ class ErrorModel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=T
         ordinary = inputs.scale * np.exp(evaluate_network(scores, first_layer, second_layer))
         defects = np.array([inputs.defects[name] for name in self.defects], float)
         doubling_count = measure_extrapolation(values, ranges) / _DOUBLING_EXTRAPOLATION
-        factor = self.coverage_factor * 2 ** min(doubling_count, _MAX_DOUBLING_COUNT)
+        factor = self.coverage_factors[inputs.stage] * 2 ** min(doubling_count, _MAX_DOUBLING_COUNT)
         below, above = (factor * add_defects(ordinary, defects, defect_weights)).tolist()
         return ErrorMargins(max(below, inputs.unbounded_loss), above)
 

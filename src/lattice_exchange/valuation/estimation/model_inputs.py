@@ -23,6 +23,8 @@ _MAX_VALIDATION_ROW_COUNT = 5_000
 _MAX_LEVERAGE = 1_000
 # These keep a logarithm finite.
 _MIN_PILOT_ROW_COUNT, _MIN_DISTANCE, _MIN_RELATIVE_TERM = 100, 1e-3, 0.1
+# Beyond this, a gap to another predictor grows only logarithmically, which limits its influence.
+_LINEAR_GAP = 0.1
 # The baseline's score gets the buyer's share of the rows to this power as its weight.
 _BASELINE_SHARE_EXPONENT = 4
 # Every term is measured on the validation rows. On this many, that doubles its error's variance.
@@ -37,12 +39,15 @@ _BIAS_NAMES = (
     *("pooled_nonlinear_gain", "baseline_nonlinear_gain", "overfitted_nonlinear_gain"),
     *("unpiloted_quadratic_margin", "class_presence", "saturated_rows", "larger_scale"),
     *("erased_rows", "appended_random_labels", "appended_confused_labels", "isotropic_noise"),
+    *("appended_rows", "appended_classes", "smaller_scale_quadratic_above"),
 )
 
-# The terms that are 0 for an ordinary table and task, and can be far larger than the spread.
+# The terms that are small for an ordinary table and task, and independent sources of error.
 _DEFECT_NAMES = (
-    *("smaller_scale_quadratic_above", "saturated_rows", "scale_imbalance", "ignored_signal"),
-    *("class_presence", "impure_rankings", "threshold_range", "transport_gain"),
+    *("sampling", "uncertain_rows", "baseline_seeds", "threshold_range"),
+    *("quadratic_above", "smaller_scale_quadratic_above", "label_conflict", "transport_gain"),
+    *("saturated_rows", "scale_imbalance", "ignored_signal", "isotropic_noise", "outlier_loss"),
+    *("class_presence", "rare_classes", "impure_rare_classes", "impure_rankings"),
     *("erased_rows", "unpiloted_erased_rows"),
     *("appended_rows", "appended_random_labels", "appended_confused_labels"),
 )
@@ -110,7 +115,7 @@ def build_error_inputs(measurements: Measurements, score: float) -> ErrorInputs:
         **_build_magnitudes(measurements, score, exposure, spread),
     }
     covariates = _build_covariates(measurements, score)
-    inputs = ErrorInputs.from_terms(spread, terms, covariates, _DEFECT_NAMES)
+    inputs = ErrorInputs.from_terms(measurements.stage, spread, terms, covariates, _DEFECT_NAMES)
     row_count = measurements.validation_row_count / measurements.task.design_effect
     factor = math.sqrt(1 + _NOISY_VALIDATION_ROW_COUNT / row_count)
     loss = _UNBOUNDED_LOSS_SHARE * max(terms["saturated_rows"], score * terms["impure_rankings"])
@@ -131,6 +136,7 @@ def _compute_gaps(measurements: Measurements, score: float) -> dict[str, float]:
 
 def _build_gap_terms(measurements: Measurements, gaps: dict[str, float]) -> dict[str, float]:
     """Return the directions in which real training may differ from the surrogate."""
+    gaps = {name: _LINEAR_GAP * math.asinh(gap / _LINEAR_GAP) for name, gap in gaps.items()}
     terms = {f"{name}_gap": gap for name, gap in gaps.items() if name != "unadapted"}
     memorized_share = 2 * measurements.rarity * math.sqrt(measurements.covariates.capacity)
     if measurements.kind == "mlp":

@@ -180,7 +180,8 @@ def build_seller_profile(
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
     seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), moments.means)
     class_masks = find_trained_classes(seller_pilots, sketch, pilot_sketches or {})
-    teachers = build_teachers(moments, weights, seller_pilots, class_masks)
+    untrained_share = compute_linear_untrained_share(seller_pilots, sketch, pilot_sketches or {})
+    teachers = build_teachers(moments, weights, seller_pilots, class_masks, untrained_share)
     teachers |= build_confused_teachers(context, prior, seller_pilots, sketch, pilot_sketches or {})
     error_rates = estimate_error_rates(seller_pilots)
     sketch_error_rate = measure_error_rate(teachers["logistic_regression"], moments)
@@ -212,9 +213,7 @@ def build_seller_profile(
         erased_share=sketch.erased_share,
         saturated_share=_compute_saturated_share(context, [x for _, x in segments] or [sketch]),
         variance_bound=compute_variance_bound(noisy),
-        linear_untrained_share=compute_linear_untrained_share(
-            seller_pilots, sketch, pilot_sketches or {}
-        ),
+        linear_untrained_share=untrained_share,
         mlp_untrained_share=compute_mlp_untrained_share(
             seller_pilots, sketch, pilot_sketches or {}
         ),

@@ -85,6 +85,7 @@ def build_teachers(
     sketch_weights: FloatArray,
     pilots: SellerPilots,
     trained_class_masks: Mapping[ModelKind, BoolArray],
+    untrained_share: float = 0.0,
 ) -> dict[ModelKind, Teacher]:
     """Return the teacher for each kind of task. Either pilot may be missing.
 
@@ -92,6 +93,8 @@ def build_teachers(
         sketch_weights: The logistic model of `moments`, of shape (class_count, dimension + 1).
         trained_class_masks: The classes that a pilot trained on, if it lacks a listed one. It then
             only separates those from each other, and the sketch's model decides the rest.
+        untrained_share: Of the rows, those that were appended after the linear pilot. Only the
+            sketch has them, so the pilot's weight falls with its share of the rows.
     """
     sample = _SketchSample.from_moments(moments)
     trained_samples = {
@@ -107,7 +110,7 @@ def build_teachers(
         parameters = pilot.parameters + trained.reduce_model(linear, _LINEAR_PILOT_SHARE).parameters
         linear = replace(pilot, parameters=parameters)
     elif pilots.linear is not None and "logistic_regression" not in trained_class_masks:
-        pilot = sample.normalize_model(pilots.linear, _LINEAR_PILOT_SHARE)
+        pilot = sample.normalize_model(pilots.linear, _LINEAR_PILOT_SHARE * (1 - untrained_share))
         sketch = sample.normalize_model(linear, 1 - _LINEAR_PILOT_SHARE)
         parameters = pilot.parameters + sketch.parameters
         linear = FullWidthModel(pilot.architecture, parameters, pilot.residual_weights)

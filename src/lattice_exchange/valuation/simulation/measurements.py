@@ -55,8 +55,9 @@ class Measurements(NamedTuple):
         differences = self.differences | {"correction": correction}
         terms = {name: abs(value) for name, value in differences.items()}
         spread = corrected_score * (1 - corrected_score) + _MIN_SPREAD
+        stage = "mlp" if self.covariates["is_mlp"] else "logistic"
         return ErrorInputs.from_terms(
-            spread, terms | self.magnitudes, self.covariates, _DEFECT_NAMES
+            stage, spread, terms | self.magnitudes, self.covariates, _DEFECT_NAMES
         )
 
 
