@@ -12,7 +12,7 @@ from lattice_exchange.valuation.estimation.covariate_network import INTERCEPT, e
 from lattice_exchange.valuation.estimation.model_inputs import ScoreInputs
 from lattice_exchange.valuation.estimation.score_model import ScoreModel
 
-_HIDDEN_UNIT_COUNT, _STEP_COUNT, _BATCH_SIZE, _LEARNING_RATE = 16, 4_000, 768, 0.01
+_HIDDEN_UNIT_COUNT, _STEP_COUNT, _BATCH_SIZE, _LEARNING_RATE = 16, 8_000, 768, 0.01
 _INPUT_DECAY, _INDICATOR_DECAY, _OUTPUT_DECAY, _BIAS_DECAY = 0.01, 0.001, 0.03, 0.001
 # A rare term has a small mean gradient, so the decay of its weight grows with its mean magnitude.
 _TYPICAL_TERM_SIZE, _MIN_TERM_SIZE, _TERM_SIZE_EXPONENT = 0.01, 1e-5, 0.35

@@ -6,7 +6,7 @@ import numpy as np
 
 from calibration.corpus.latents import draw_log_uniform
 from calibration.corpus.market import Buyer, CorpusMarket, Table, TableMap
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.simulation.families.base import draw_normal, draw_tail_scales
 
 _AFFECTED_SELLER_SHARE = 0.8
@@ -80,6 +80,27 @@ def confound_classes(market: CorpusMarket, random: np.random.Generator) -> Corpu
         return _draw_class_shift(market, length, random, is_isotropic=is_isotropic)(table)
 
     return _map_most_sellers(market, change_seller, random)
+
+
+def assign_cameras_by_class(market: CorpusMarket, random: np.random.Generator) -> CorpusMarket:
+    """Offset each row by one of 4 to 10 cameras. At a seller, each class has only one to three."""
+    camera_count, scale = int(random.integers(4, 11)), draw_log_uniform(random, 0.25, 0.8)
+    deviations = market.reference.load_features().std(axis=0, dtype=np.float32)
+    offsets = deviations * draw_normal(random, camera_count, market.width, scale=scale)
+
+    def add_offsets(table: Table, cameras: IntArray) -> Table:
+        return table.map_features(lambda features, _: features + offsets[cameras], scale)
+
+    def change_table(table: Table) -> Table:
+        return add_offsets(table, random.integers(camera_count, size=len(table.labels)))
+
+    def change_seller(table: Table) -> Table:
+        first_cameras = random.integers(camera_count, size=market.class_count)[table.labels]
+        steps = random.integers(random.integers(1, 4), size=len(table.labels))
+        return add_offsets(table, (first_cameras + steps) % camera_count)
+
+    changed = market.map_buyers(change_table).map_sellers(change_seller)
+    return replace(changed, reference=change_table(market.reference))
 
 
 def separate_classes(market: CorpusMarket, random: np.random.Generator) -> CorpusMarket:

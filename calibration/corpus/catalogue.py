@@ -67,6 +67,8 @@ _BIMODAL_MARKET_COUNTS = {
     "penalties": 2,
     "weighted": 2,
     "few_rows": 2,
+    "confounded": 3,
+    "class_cameras": 2,
 }
 _CHEAP_FAMILIES = (
     *("boundary", "hypercube", "manifolds", "modes"),
@@ -197,6 +199,8 @@ def _list_randomized_markets() -> list[str]:
     names += _format_names(_CHEAP_FAMILIES, "small_scales", 2)
     for layout in (*SMALL_LAYOUTS, "small_sellers"):
         names += _format_names(["isotropic"], layout, _ISOTROPIC_MARKET_COUNTS.get(layout, 1))
+    names += _format_names(["isotropic"], "class_cameras", 5)
+    names += _format_names(("boundary", "modes", "teacher"), "class_cameras", 1)
     for layout, count in _BIMODAL_MARKET_COUNTS.items():
         names += _format_names(["bimodal"], layout, count)
     for layout_index, layout in enumerate(SMALL_LAYOUTS):

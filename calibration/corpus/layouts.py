@@ -146,5 +146,6 @@ RANDOM_LAYOUTS = {
     "small_scales": RandomLayout(
         add_anomaly=partial(anomalies.rescale_sellers, scale_ranges=((0.4, 0.85),))
     ),
+    "class_cameras": RandomLayout(add_anomaly=anomalies.assign_cameras_by_class),
     **SMALL_LAYOUTS,
 }

@@ -23,7 +23,7 @@ LIMITS = {
     "modes-confounded9": (5.5, 54),
     "boundary-rare_positives9": (4.9, 31),
     "manifolds-few_rows9": (3.5, 21),
-    "trees-narrow_mlp9": (1.9, 17),
+    "trees-narrow_mlp9": (1.9, 13),
     "dermatology-weighted9": (2.7, 12),
     "teacher-separated9": (1.1, 6),
     "modes-outliers9": (3.0, 20),
@@ -32,8 +32,8 @@ LIMITS = {
     "parts-many_classes9": (1.9, 12),
     "manifolds-wide_short9": (2.5, 16),
 }
-# The ratio is about 6 over the corpus, and 7.5 on these few markets.
-MIN_COVERAGE, MAX_WIDTH_OVER_ERROR = 0.85, 8.5
+# The ratio is about 5.2 over the corpus, and 7.3 on these few markets.
+MIN_COVERAGE, MAX_WIDTH_OVER_ERROR = 0.85, 8.2
 
 
 def estimate_request(request, metric):

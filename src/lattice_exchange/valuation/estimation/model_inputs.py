@@ -79,6 +79,8 @@ def build_score_inputs(measurements: Measurements) -> ScoreInputs:
     gaps = _compute_gaps(measurements, score)
     magnitudes = _build_magnitudes(measurements, score, exposure, spread)
     terms = _build_gap_terms(measurements, gaps) | {x: magnitudes[x] for x in _BIAS_NAMES}
+    # The MLP surrogate trains on validation rows that are already transported to the sellers.
+    terms["transport_gain"] *= measurements.stage != "mlp"
     # The free model stands for unlisted classes, and was really trained.
     listed_share = 1 - measurements.scores.unlisted_share
     noise_names = "law_gap", "noisy_gap", "very_noisy_gap", "memorizing_gap"
