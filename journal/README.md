@@ -36,6 +36,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The accuracy of method 6](earlier-accuracy.md)
 - [One model of the error's quantiles](error-model.md)
 - [Site adaptation, and one score model](score-model.md)
+- [A direct model of the interval, and a reproducible fit](direct-intervals.md)
 - [Scorings of the sealed sources](sealed-scorings.md)
 - [Inputs that broke similar software](known-failures.md)
 - [How the ledger commits](ledger-commit.md)

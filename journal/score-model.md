@@ -91,6 +91,8 @@ The median honest price there fell from 150 to 100, and the honest twin's earnin
 
 ## Left open
 
+[The next fit](direct-intervals.md) removed the two factors, and added wide encoders and wide MLPs.
+
 - MLP quotes on wide nonlinear families miss the floor. With many classes the teachers are far below the buyer's own model, and the evidence cannot tell a weak pilot from a different concept.
 - No real embedding of over 512 features was available. The fitted range ends at 1,536, so that intervals widen at 2,048.
 - `hypercube-wide0`, `shells-wide0` and `manifolds-wide_tall0` had the earlier pilots' evidence in the final fit.

@@ -19,7 +19,7 @@ _ODDS_FACTOR = 1.5
 _HALF_NOISE_ROW_COUNT = 300
 # Even a perfect predicted score can be wrong.
 _MIN_SPREAD = 0.01
-# The terms that can be far larger than usual. The fast estimate's width has that estimate's defects.
+# The terms that can be far larger than usual. The fast width has that estimate's own defects.
 _DEFECT_NAMES = ("fast_gap", "fast_width", "erased", "saturated", "appended_error")
 
 
