@@ -66,3 +66,19 @@ async def test_rotation_needs_the_root_and_the_candidate_and_outlasts_a_restart(
         await signer.activate_key(certificate, [])
 
     assert signer.key_id == (await start_node(store, keys, "a")).key_id == certificate.key_id
+
+
+async def test_revoked_candidate_of_an_interrupted_rotation_is_never_activated(store, keys):
+    signer, other = await start_node(store, keys, "a"), await start_node(store, keys, "b")
+    key_id = signer.key_id
+    certificate = keys.root_signer.certify_key("a", signer.get_candidate_key())
+    revocation = keys.root_signer.sign_document(KeyRevocation(certificate.key_id))
+    await other.extend_ring(
+        KeyRing({certificate.key_id: certificate}, {certificate.key_id: revocation})
+    )
+
+    with pytest.raises(LatticeError, match="is revoked; repeat the rotation"):
+        await signer.activate_key(certificate, [])
+    assert signer.sign_document(KeyRevocation("any document")).key_id == key_id
+    await signer.activate_key(keys.root_signer.certify_key("a", signer.get_candidate_key()), [])
+    assert signer.sign_document(KeyRevocation("any document")).key_id != key_id

@@ -109,6 +109,11 @@ class NodeSigner:
             message = "the certificate is not for this node's candidate key; repeat the rotation"
             raise LatticeError(ErrorCode.INVALID_REQUEST, message)
         await self.extend_ring(KeyRing({certificate.key_id: certificate}, {}), puts)
+        # An interrupted rotation leaves the candidate in the ring, where it looks retired.
+        if certificate.key_id in self.key_ring.revocations:
+            self._candidate_key = Ed25519PrivateKey.generate()
+            message = f"the candidate key {certificate.key_id} is revoked; repeat the rotation"
+            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
         async with self._file_lock:
             try:  # No cancellation may separate the file from the key in use.
                 self._files.replace_key(private_key, certificate)
