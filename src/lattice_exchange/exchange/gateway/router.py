@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import structlog
 from websockets.asyncio.client import ClientConnection, connect
-from websockets.exceptions import WebSocketException
+from websockets.exceptions import ConnectionClosed, WebSocketException
 
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
@@ -57,7 +57,7 @@ class _PeerChannel(Channel):
 
     async def monitor_peer(self) -> None:
         """Abort the connection when a ping is not answered within `_PEER_TIMEOUT_SECONDS`."""
-        with suppress(TimeoutError):
+        with suppress(TimeoutError, ConnectionClosed):
             while await self._is_in_use.wait():
                 if not self._replies:
                     self._is_in_use.clear()
