@@ -65,6 +65,37 @@ def test_original_that_appends_after_its_copy_stays_the_original():
     assert find_original_ids(*enrollments) == {"copier": "clinic"}
 
 
+def draw_other_site_records(row_count, seed):
+    records = draw_records(row_count, seed)
+    offsets = np.random.default_rng(seed).normal(0, 0.3, (12, 32)).astype(np.float32)
+    return Records(records.features + offsets[records.labels], records.labels)
+
+
+@pytest.mark.parametrize("copier_id", ["a-copier", "copier"])
+@pytest.mark.parametrize("is_other_site", [False, True])
+def test_copy_stays_a_duplicate_whatever_its_original_appends(copier_id, is_other_site):
+    appended = draw_other_site_records(15_000, 11) if is_other_site else draw_records(100_000, 11)
+    enrollments = [
+        ("clinic", SHARED_ROWS),
+        ("clinic", OWN_ROWS),
+        (copier_id, ALL_ROWS),
+        ("independent", draw_records(50_000, 12)),
+        ("independent", draw_records(10_000, 13)),
+        ("clinic", appended),
+        ("clinic", draw_records(20_000, 14)),
+    ]
+
+    assert find_original_ids(*enrollments) == {copier_id: "clinic"}
+
+
+def test_rows_that_the_earlier_seller_erased_are_no_duplicate_after_it_appends():
+    appended = draw_other_site_records(30_000, 11)
+    enrollments = ("earlier", ALL_ROWS), ("clinic", SHARED_ROWS), ("earlier", appended)
+
+    assert find_original_ids(*enrollments, erased_share=0.01) == {"clinic": "earlier"}
+    assert find_original_ids(*enrollments, erased_share=0.6) == {}
+
+
 def test_rows_that_the_earlier_seller_erased_are_no_duplicate():
     enrollments = ("earlier", ALL_ROWS), ("clinic", SHARED_ROWS)
 
@@ -117,3 +148,10 @@ def test_copy_stays_a_duplicate_after_its_original_erases_as_many_other_rows():
     enrollments = ("clinic", ALL_ROWS), ("copier", ALL_ROWS.select_rows(slice(24_000)))
 
     assert find_original_ids(*enrollments, erased_share=0.52) == {"copier": "clinic"}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a sketch describes a whole segment")
+def test_copy_of_a_small_part_of_a_table_is_a_duplicate():
+    enrollments = ("clinic", ALL_ROWS), ("copier", ALL_ROWS.select_rows(slice(12_000)))
+
+    assert find_original_ids(*enrollments) == {"copier": "clinic"}

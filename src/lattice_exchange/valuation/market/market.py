@@ -1,5 +1,6 @@
 """The listed sellers, and the evidence that concerns more than one of them."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -14,6 +15,7 @@ from lattice_exchange.valuation.statistics.clones import (
     repeats_listed_rows,
 )
 from lattice_exchange.valuation.statistics.copy_screen import screen_pairs
+from lattice_exchange.valuation.statistics.fingerprints import Fingerprint
 
 SellerPair = tuple[str, str]
 
@@ -93,13 +95,22 @@ def list_candidate_pairs(tested: ProfileBlock, blocks: Iterable[ProfileBlock]) -
 
 def find_copy(first: SellerProfile, second: SellerProfile) -> Copy | None:
     """Decide which of two sellers is a copy of the other, if either is."""
-    if not are_copies(first.fingerprint, second.fingerprint):
-        return None
     earlier, later = sorted((first, second), key=lambda x: (x.listing_sequence, x.seller_id))
-    is_appended = _has_appended_copy(earlier, later)
-    copy, original = (earlier, later) if is_appended else (later, earlier)
-    is_copy = _repeats_listed_rows(copy, original)
-    return Copy(copy.seller_id, original.seller_id, is_appended) if is_copy else None
+    if are_copies(first.fingerprint, second.fingerprint):
+        is_appended = _has_appended_copy(earlier, later)
+        copy, original = (earlier, later) if is_appended else (later, earlier)
+        if _repeats_listed_rows(copy, original):
+            return Copy(copy.seller_id, original.seller_id, is_appended)
+    # The rows that an original appends move its moments away from those of an existing copy.
+    prefix = _get_enrolled_rows(earlier, later.listing_sequence)
+    # `erased_share` does not say which segments have lost rows, so the prefix's counts bound that.
+    erased_count = math.inf if earlier.erased_share else 0.0
+    is_copy = (
+        prefix is not earlier.fingerprint
+        and are_copies(prefix, later.fingerprint)
+        and repeats_listed_rows(later.fingerprint, prefix, erased_count)
+    )
+    return Copy(later.seller_id, earlier.seller_id, is_appended=False) if is_copy else None
 
 
 def summarize_market(
@@ -119,11 +130,16 @@ def _has_appended_copy(profile: SellerProfile, source: SellerProfile) -> bool:
     for split in profile.table_splits:
         if split.sequence < source.listing_sequence:
             continue
-        prefixes = (item.prefix for item in source.table_splits if item.sequence > split.sequence)
-        enrolled = next(prefixes, source.fingerprint)
+        enrolled = _get_enrolled_rows(source, split.sequence)
         if are_copies(split.suffix, enrolled) and not are_copies(split.prefix, enrolled):
             return True
     return False
+
+
+def _get_enrolled_rows(profile: SellerProfile, sequence: int) -> Fingerprint:
+    """Return the fingerprint of the table without the segments that followed `sequence`."""
+    prefixes = (split.prefix for split in profile.table_splits if split.sequence > sequence)
+    return next(prefixes, profile.fingerprint)
 
 
 def _repeats_listed_rows(copy: SellerProfile, original: SellerProfile) -> bool:

@@ -34,9 +34,10 @@ class ProfileBlock:
     @classmethod
     def from_profile(cls, profile: SellerProfile) -> Self:
         """Return the entry of one seller."""
+        prefixes = [split.prefix for split in profile.table_splits]
         parts = (
             SellerIndex.from_profile(profile),
-            CopyStatistics.from_fingerprint(profile.fingerprint),
+            CopyStatistics.from_fingerprint(profile.fingerprint, prefixes),
         )
         return cls((profile.seller_id,), (profile.evidence_id,), *parts)
 
@@ -90,7 +91,7 @@ def concatenate_fields(parts: Sequence[Sequence[NDArray[Any]]]) -> list[NDArray[
 
 
 def _concatenate_padded(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
-    """Append zeros to the last axis of a seller that lacks a pilot or testable covariances."""
+    """Append zeros for a seller that lacks a pilot, testable covariances or as many prefixes."""
     shape = max(array.shape[1:] for array in arrays)
     result, start = np.zeros((sum(map(len, arrays)), *shape), arrays[0].dtype), 0
     for array in arrays:

@@ -4,6 +4,7 @@ Privacy noise dominates a covariance entry, so the test needs every entry but on
 journal/market-index.md compares the alternatives.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -28,26 +29,36 @@ _QUANTIZATION_DEVIATION_COUNT = 6.0
 
 
 class CopyStatistics(NamedTuple):
-    """Arrays whose first axes are (table_count, class_count).
+    """Arrays whose first axes are (table_count, class_count), with one for prefixes in between.
 
     Attributes:
         mean_scalars: The three other fields of the means' `MomentEstimates`, along the last axis.
         covariance_codes: The entries of the `WeightedCovariances`. Zero if they are absent.
         covariance_scalars: The fields of `_CovarianceScalars`, along the last axis.
+        prefix_values: The `mean_values` of the table before each append, padded with zeros.
+        prefix_scalars: Their `mean_scalars`.
     """
 
     mean_values: FloatArray
     mean_scalars: FloatArray
     covariance_codes: NDArray[np.int8]
     covariance_scalars: FloatArray
+    prefix_values: FloatArray
+    prefix_scalars: FloatArray
 
     @classmethod
-    def from_fingerprint(cls, fingerprint: Fingerprint) -> Self:
-        """Return the statistics of one table."""
-        means = fingerprint.means
-        scalars = np.hstack([means.counts, means.noise_variances, means.sampling_variances])
+    def from_fingerprint(
+        cls, fingerprint: Fingerprint, prefixes: Sequence[Fingerprint] = ()
+    ) -> Self:
+        """Return the statistics of one table, which was each of `prefixes` before an append."""
+        means = [item.means for item in (fingerprint, *prefixes)]
+        values = np.array([x.values[:, 0] for x in means])
+        scalars = np.array(
+            [np.hstack([x.counts, x.noise_variances, x.sampling_variances]) for x in means]
+        )
         codes, covariance_scalars = _quantize_covariances(fingerprint)
-        return cls(means.values[None, :, 0], scalars[None], codes[None], covariance_scalars[None])
+        covariances = codes[None], covariance_scalars[None]
+        return cls(values[:1], scalars[:1], *covariances, values[None, 1:], scalars[None, 1:])
 
     def get_means(self) -> MomentEstimates:
         """Return the class means of all tables."""
@@ -77,7 +88,24 @@ def screen_pairs(rows: CopyStatistics, columns: CopyStatistics) -> BoolArray:
 
     A pair's result depends on its two tables alone.
     """
-    return _screen_means(rows.get_means(), columns.get_means()) | _screen_covariances(rows, columns)
+    return (
+        _screen_means(rows.get_means(), columns.get_means())
+        | _screen_covariances(rows, columns)
+        | _screen_prefixes(rows, columns)
+        | _screen_prefixes(columns, rows).T
+    )
+
+
+def _screen_prefixes(rows: CopyStatistics, columns: CopyStatistics) -> BoolArray:
+    """Return whether a prefix of each table of `rows` has the means of each of `columns`."""
+    is_candidate = np.zeros((len(rows.mean_values), len(columns.mean_values)), bool)
+    if (is_prefix := rows.prefix_scalars.any(axis=(2, 3))).any():
+        values, scalars = rows.prefix_values[is_prefix], rows.prefix_scalars[is_prefix]
+        matches = _screen_means(
+            MomentEstimates(values.swapaxes(0, 1), *scalars.T), columns.get_means()
+        )
+        np.logical_or.at(is_candidate, np.nonzero(is_prefix)[0], matches)
+    return is_candidate
 
 
 def _quantize_covariances(fingerprint: Fingerprint) -> tuple[NDArray[np.int8], FloatArray]:
