@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from lattice_exchange import ModelSpec
-from lattice_exchange.protocol.specs import OperatingPoint
+from lattice_exchange.protocol.specs import DETECTION_METRICS, OperatingPoint
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.database import SellerState
@@ -67,7 +67,10 @@ def print_purchase(
     baseline, pooled = (
         measure_true_scores(cluster.market, x, model).get_score(metric) for x in ((), seller_ids)
     )
-    options = {"positive_label": 1, "specificity": 0.9} if metric == "sensitivity" else {}
+    options = {
+        "positive_label": OPERATING_POINT.positive_class if metric in DETECTION_METRICS else None,
+        "specificity": OPERATING_POINT.specificity if metric == "sensitivity" else None,
+    }
     with cluster.create_client(BUYER_ID) as client:
         task = create_buyer_task(cluster, client, model=model, metric=metric, **options)
         quote, delivered = client.request_quote(task, seller_ids=list(seller_ids)), "none"
