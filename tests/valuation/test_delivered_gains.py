@@ -224,10 +224,11 @@ def list_withheld_reasons(figures):
     return [figure.withheld_reason for figure in figures.values()]
 
 
-def test_sensitivity_quote_says_why_it_withholds_a_subgroup(market):
+@pytest.mark.parametrize("metric", ["sensitivity", "partial_auroc", "average_precision"])
+def test_detection_quote_says_why_it_withholds_a_subgroup(market, metric):
     groups = (np.arange(2_000) < 200).astype(int)
 
-    quote = market.quote_task(replace(TASK, metric="sensitivity", validation_groups=groups))
+    quote = market.quote_task(replace(TASK, metric=metric, validation_groups=groups))
 
     assert list_withheld_reasons(quote.delivered_group_gains) == [None, "few_positive_rows"]
     assert quote.delivered_group_gains[1].row_count == sum(VALIDATION.labels[:200] == 1)

@@ -300,8 +300,8 @@ class DeliveredGain(msgspec.Struct, frozen=True):
     """The delivered model against the buyer's current one on a class or subgroup, in whole points.
 
     Attributes:
-        row_count: The validation rows that count: no near copies, and for a subgroup's sensitivity
-            only the positive rows.
+        row_count: The validation rows that count: no near copies. For a subgroup's sensitivity, or
+            any detection metric that is withheld, only the positive rows.
         gain: Over `current_score`, on those rows.
         interval: The 90% interval of the gain on new rows.
         withheld_reason: Why `current_score`, `gain` and `interval` are null.

@@ -143,6 +143,8 @@ def _iterate_groups(
             reason = "too_many_groups"
         elif reason is None and is_ranked and not np.ptp(scorer.labels[subset.rows]):
             reason = "single_class"
+        if reason is not None:  # The quote compares this row count with the minimum.
+            subset = subset._replace(rows=subset.rows[has_weight[subset.rows]])
         yield subset, reason
 
 
