@@ -16,7 +16,7 @@ from testing.caching import load_or_compute
 # The other markets of the fixed layouts cost minutes each, and add no source.
 _FIXED_MARKETS = re.compile(
     r"\w+-(resnet18-)?lean[0-7]|mednist-resnet50-lean\d|plankton-vit-\w+"
-    r"|(boundary|dermatology|manifolds|modes|teacher)-plain"
+    r"|(boundary|dermatology|manifolds|modes|teacher)-plain|(boundary|teacher)-crowded"
 )
 _VARIED_MARKETS = re.compile(r"\w+-(resnet18-lean0|lean[01])")
 # Each market has one random history. These also have one of a kind whose errors are large.

@@ -103,5 +103,5 @@ A model for each kind of task, more weight for accuracy, a fifth or four times t
 
 - Wide non-linear MLP mixes are 5 points too low before the correction. Neither 48 components nor a solo pilot holds what many sellers teach together.
 - `blood` and `plankton` MLPs are 3 too low. Their sellers hold several views of each image, which drawn rows do not imitate.
-- Half of the fitted markets, and nearly all real ones, have pilots at rho 0.56, from before the mixture took its share. A refit from an empty cache removes that.
+- Half of these markets, and nearly all real ones, had pilots at rho 0.56. [The next fit](direct-intervals.md) simulated them again.
 - The corpus's mixtures treat a row as the privacy unit, so those of sellers with several records a patient are noisier than the fitted ones.
