@@ -139,8 +139,8 @@ async def test_reader_misses_nothing_of_concurrent_writers(
             await writer_ledger.record_deposit("seller:x", 1, idempotency_key=f"{name}{index}")
 
     writers = [("a", store, ledger), ("b", other_store, other_ledger), ("c", store, ledger)]
-    writes = asyncio.gather(*(write_events(*writer) for writer in writers))
     events, cursor, is_last_read = [], (await read_events(store, SELLER))[1], False
+    writes = asyncio.gather(*(write_events(*writer) for writer in writers))
     while not is_last_read:
         is_last_read = writes.done()
         new_events, cursor = await read_events(other_store, SELLER, cursor, limit=2)
