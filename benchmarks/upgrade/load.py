@@ -61,7 +61,7 @@ def _run_buyer(
     purchase_time = time.monotonic() + rng.uniform(0, PURCHASE_INTERVAL_SECONDS)
     with cluster.create_client(buyer_id) as client:
         while not stop_event.wait(QUOTE_INTERVAL_SECONDS):
-            mix = rng.sample(seller_ids, rng.randint(1, MAX_MIX_SIZE))
+            mix = rng.sample(seller_ids, rng.randint(1, min(MAX_MIX_SIZE, len(seller_ids))))
             try:
                 quote = client.request_quote(rng.choice(history.task_ids[buyer_id]), mix)
                 history.quote_times.append(time.monotonic())

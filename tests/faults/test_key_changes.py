@@ -147,8 +147,19 @@ def test_stolen_key_signs_nothing_after_its_revocation(
     with cluster.create_client("b0000", **connection) as node_client:
         payment = node_client.settle_quote(request_priced_quote(node_client, task))
         provenance = node_client.get_provenance(payment).signed_provenance
-        open_quote = request_priced_quote(node_client, task)
+        open_quote, other_quote = (request_priced_quote(node_client, task) for _ in range(2))
     assert {x.key_id for x in (payment.receipt, provenance)} == {stolen_signer.key_id}
+    # A refused payment stores its quote as a purchase, which must not outlast the revocation.
+    other_payload = decode_document(other_quote.signed, Quote)
+    refused_quotes = [
+        stolen_signer.sign_document(replace(other_payload, quote_id=quote_id, issued_at=0.0))
+        for quote_id in ("quote_forged", other_payload.quote_id)
+    ]
+    limited_key = client.create_api_key("limited", ["pay"], monthly_limit_cents=0).api_key
+    with cluster.create_client("b0000", api_key=limited_key) as limited_client:
+        for signed in refused_quotes:
+            with pytest.raises(LatticeError, match="spending_limit_exceeded"):
+                limited_client.submit_payment(signed)
 
     with cluster.create_operator_client(api_urls=cluster.state.api_urls[1]) as operator:
         root_key_file = cluster.state_directory / "keys" / "signing.key"
@@ -168,8 +179,9 @@ def test_stolen_key_signs_nothing_after_its_revocation(
     for receipt in filter(None, (item.receipt for item in history.payments)):
         verify_receipt(receipt, history.public_key, key_ring)
     forged_quote = replace(decode_document(open_quote.signed, Quote), issued_at=0.0)
-    with pytest.raises(LatticeError, match="revoked key"):
-        client.settle_quote(stolen_signer.sign_document(forged_quote))
+    for signed in (stolen_signer.sign_document(forged_quote), *refused_quotes, other_quote.signed):
+        with pytest.raises(LatticeError, match="revoked key"):
+            client.settle_quote(signed)
     assert client.settle_quote(replace(open_quote.signed, certificate=None)).status == "settled"
 
     forged_receipt = replace(decode_document(payment.receipt, Receipt), payment_id="forged")

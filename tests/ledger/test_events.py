@@ -220,6 +220,25 @@ async def test_restore_keeps_cursors_and_refuses_those_of_lost_entries(
     assert [event.reference for event in later_events] == ["first", "second"]
 
 
+async def test_cursor_of_a_lost_audit_is_refused_after_its_number_is_reused(
+    store, ledger, spare_store, tmp_path
+):
+    await record_audit(store, "kept")
+    await write_backup(store, tmp_path / "backup")
+    _, cursor = await read_events(store, SELLER)
+    await record_audit(store, "lost")
+    _, lost_cursor = await read_events(store, SELLER, cursor)
+
+    await restore_backup(spare_store, tmp_path / "backup")
+
+    for audit_id in ("first", "second"):
+        await record_audit(spare_store, audit_id, "failed")
+        with pytest.raises(LatticeError, match=r"^version_conflict"):
+            await read_events(spare_store, SELLER, lost_cursor)
+    later_events, _ = await read_events(spare_store, SELLER, cursor)
+    assert [event.audit_id for event in later_events] == ["first", "second"]
+
+
 async def test_verification_finds_a_missing_index_row(store, ledger):
     (row, _) = await store.scan_documents(keys.LISTING_INDEX_PREFIX)
     assert (await verify_store(store)).problems == []

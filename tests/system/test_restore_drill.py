@@ -112,10 +112,13 @@ def drill(request, tmp_path_factory):
         with cluster.create_client("b0000") as buyer:
             task = create_buyer_task(cluster, buyer)
             old_quotes = {key: buyer.request_quote(task, [key]) for key in SELLER_IDS[:4]}
+            revoked_api_key = buyer.create_api_key("leaked", ["read"]).api_key
         run_seller_command(cluster, RELISTING, "retire")
         wait_until(lambda: get_statuses(cluster)[RELISTING].state == "delisted", "it has retired")
         write_backup_under_load(cluster, backup_file, task)
 
+        with cluster.create_client("b0000") as buyer:
+            buyer.revoke_api_key("leaked")
         for index in range(3):
             erase_row(cluster, ERASING, get_seller_path(ERASING), index)
         erase_row(cluster, PROOFLESS, get_seller_path(PROOFLESS), 0)
@@ -154,6 +157,7 @@ def drill(request, tmp_path_factory):
             task=task,
             buyer_store_directory=buyer_store_file.parent,
             old_quotes=old_quotes,
+            revoked_api_key=revoked_api_key,
             expected_states=expected_states,
             statuses=statuses,
         )
@@ -222,6 +226,14 @@ def test_clinic_relists_a_segment_whose_erasure_was_made_on_release_0_2_0(drill)
         return status.state == "delisted" and "delisted"
 
     assert wait_until(find_final_state, "it is relisted or delisted") == "relisted"
+
+
+def test_revoked_api_key_stays_revoked_after_a_restore(drill):
+    with (
+        drill.cluster.create_client("b0000", api_key=drill.revoked_api_key) as buyer,
+        pytest.raises(LatticeError, match="unauthenticated"),
+    ):
+        buyer.get_account()
 
 
 def test_narrowed_approval_stands_after_a_restore(drill):

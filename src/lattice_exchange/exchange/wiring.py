@@ -46,6 +46,7 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores, StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.revocation_copy import RevocationCopy
 from lattice_exchange.exchange.parties.transfer_log import reconcile_transfer_log
 from lattice_exchange.exchange.placement import peers
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
@@ -133,6 +134,7 @@ class ExchangeNode:
             store, buyer_stores, archive_wait_seconds, self.metrics.registry
         )
         self.directory = Directory(store, config.operator_key_hash, sorted(buyer_stores))
+        self.revocation_copy = RevocationCopy(config.data_directory, self.directory)
         get_buyer_store = BuyerStores(store, buyer_stores, self.directory).get_store
         self.evidence = EvidenceStore(store)
         self.mixtures = MixtureStore(store, self.evidence)
@@ -542,7 +544,7 @@ async def open_node(
         watch_prefixes = node.events.watch_prefixes
         async with run_in_background(
             run_on_change(
-                node.directory.refresh_state,
+                node.revocation_copy.synchronize_revocations,
                 watch_prefixes(directory.LOG_PREFIX),
                 _REFRESH_DELAY_SECONDS,
             ),

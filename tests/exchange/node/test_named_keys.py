@@ -10,6 +10,7 @@ from lattice_exchange.exchange.parties import key_commands
 from lattice_exchange.exchange.parties.api_keys import generate_secret, hash_secret
 from lattice_exchange.exchange.parties.approvals import APPROVAL_LIFETIME_SECONDS, OPERATOR_IDENTITY
 from lattice_exchange.exchange.parties.directory import LOG_PREFIX, Directory
+from lattice_exchange.exchange.parties.revocation_copy import RevocationCopy
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_access import ApiKeyRequest
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SettingsUpdate
@@ -177,6 +178,25 @@ async def test_only_a_new_primary_key_replaces_lost_approvers(directory, store):
     assert (await get_refusal(reconfigured.authenticate_key(secret))).startswith("unauthenticated")
 
 
+async def test_request_of_a_replaced_primary_key_cannot_be_approved_or_used(directory, store):
+    alice, _ = await create_key(directory, OPERATOR_IDENTITY, "alice", "approve")
+    await set_threshold(directory, 100)
+    for cents in (200, 300):
+        await get_refusal(set_threshold(directory, cents))
+    approved, pending = directory.approvals.list_approvals()
+    decided = directory.approvals.build_decision(approved.approval_id, "approved", alice)
+    await directory.append_entry(
+        lambda: directory.build_approval_entry("approve_request", decided, "alice")
+    )
+
+    reconfigured = Directory(store, hash_secret("new operator"))
+    bob, _ = await create_key(reconfigured, OPERATOR_IDENTITY, "bob", "approve")
+
+    with pytest.raises(LatticeError, match="is expired"):
+        reconfigured.approvals.build_decision(pending.approval_id, "approved", bob)
+    assert (await get_refusal(set_threshold(reconfigured, 300))).startswith("approval_required")
+
+
 async def test_request_is_stored_once_and_expires(directory, other_directory, store):
     alice, _ = await create_key(directory, OPERATOR_IDENTITY, "alice", "approve")
     await set_threshold(directory, 100)
@@ -243,3 +263,52 @@ async def test_backup_keeps_keys_and_verification_finds_a_lost_revocation(
     await store.delete_document(await store.find_last_key(LOG_PREFIX))
     (problem,) = await describe_broken_references(store)
     assert "revoke_api_key" in problem
+
+
+async def test_restore_of_an_older_backup_revives_no_revoked_or_replaced_key(
+    directory, store, tmp_path
+):
+    _, kept_secret = await create_key(directory, BUYER, "kept", "read")
+    _, revoked_secret = await create_key(directory, BUYER, "revoked", "read")
+    replaced_secret = (await directory.admit_party(AdmissionRequest("c", "buyer"))).api_key
+    _, child_secret = await create_key(directory, Identity("buyer", "c"), "child", "read")
+    await write_backup(store, tmp_path / "backup")
+    await key_commands.revoke_key(directory, BUYER, "revoked")
+    await directory.admit_party(AdmissionRequest("c", "buyer"))
+    await RevocationCopy(str(tmp_path), directory).synchronize_revocations()
+    restored_store = await SqliteStore.open(tmp_path / "restored.sqlite3")
+
+    async def require_refusals(directory):
+        assert (await directory.authenticate_key(kept_secret)).key_name == "kept"
+        for secret in (revoked_secret, replaced_secret, child_secret):
+            assert "revoked" in await get_refusal(directory.authenticate_key(secret))
+        assert [key.status for key in directory.keys.list_keys(BUYER)] == ["active", "revoked"]
+
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(restored_store.close)
+        await RevocationCopy(str(tmp_path), Directory(restored_store, "")).synchronize_revocations()
+        assert not await restored_store.find_last_key(LOG_PREFIX)
+        await restore_backup(restored_store, tmp_path / "backup")
+        copy = RevocationCopy(str(tmp_path), restarted := Directory(restored_store, ""))
+        await require_refusals(restarted)
+
+        for _ in range(2):
+            await copy.synchronize_revocations()
+
+        await require_refusals(new_node := Directory(restored_store, ""))
+        actions = [item.action for item in (await new_node.list_actions(None, 100)).items]
+        assert actions.count("restore_revocations") == 1
+        assert await describe_broken_references(restored_store) == []
+        new_secret = (await new_node.admit_party(AdmissionRequest("c", "buyer"))).api_key
+        assert (await restarted.authenticate_key(new_secret)).party_id == "c"
+
+
+@pytest.mark.parametrize("content", [b"", b"\xff{", b'{"key_hashes": 1}'])
+async def test_damaged_copy_of_the_revocations_is_replaced(directory, tmp_path, content):
+    (tmp_path / "revoked-api-keys.json").write_bytes(content)
+    _, secret = await create_key(directory, BUYER, "revoked", "read")
+    await key_commands.revoke_key(directory, BUYER, "revoked")
+
+    await RevocationCopy(str(tmp_path), directory).synchronize_revocations()
+
+    assert hash_secret(secret) in (tmp_path / "revoked-api-keys.json").read_text()

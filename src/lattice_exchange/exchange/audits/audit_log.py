@@ -5,6 +5,7 @@ cursor over them would skip some. These logs are written with the reports, in co
 """
 
 import asyncio
+import secrets
 from collections.abc import Mapping, Sequence
 
 import msgspec
@@ -23,16 +24,22 @@ class AuditLogEnd(msgspec.Struct, frozen=True):
 
     number: int = 0
     journal_sequence: int = 0
+    nonce: str = ""
     format_version: int = 1
 
 
 class AuditLogItem(msgspec.Struct, frozen=True):
-    """A result or a review, which followed the ledger's entry `journal_sequence`."""
+    """A result or a review, which followed the ledger's entry `journal_sequence`.
+
+    A restore reuses the numbers of lost items, so only the random `nonce` identifies an item.
+    """
 
     number: int
     journal_sequence: int
     created_at: float
     report: AuditReport
+    nonce: str = ""
+    previous_nonce: str = ""
     format_version: int = 1
 
 
@@ -60,9 +67,10 @@ async def write_with_report(
         previous_ends, log_puts, conditions = ends, [], dict(expected_revisions)
         for name, end_key in zip(log_names, end_keys, strict=True):
             document = ends.get(end_key)
-            end = AuditLogEnd() if document is None else document.decode(AuditLogEnd)
-            end = AuditLogEnd(end.number + 1, max(end.journal_sequence, head.journal_sequence))
-            item = AuditLogItem(end.number, end.journal_sequence, now, report)
+            previous = AuditLogEnd() if document is None else document.decode(AuditLogEnd)
+            sequence = max(previous.journal_sequence, head.journal_sequence)
+            end = AuditLogEnd(previous.number + 1, sequence, secrets.token_hex(4))
+            item = AuditLogItem(end.number, sequence, now, report, end.nonce, previous.nonce)
             expires_at = None if is_failure else now + PASSED_RETENTION_SECONDS
             log_puts += [
                 Put(end_key, msgspec.msgpack.encode(end)),

@@ -23,13 +23,19 @@ Decision = Literal["approved", "rejected"]
 class ApprovalIndex:
     """The state that the directory's log gives."""
 
-    def __init__(self, keys: KeyIndex, clock: Callable[[], float]) -> None:
+    def __init__(self, keys: KeyIndex, clock: Callable[[], float], operator_key_hash: str) -> None:
+        self._operator_key_hash = operator_key_hash
         self._keys = keys
         self._clock = clock
         self._approvals: dict[str, Approval] = {}
 
-    def apply_approval(self, approval: Approval) -> None:
-        """Add an approval, or replace its state."""
+    def apply_approval(self, approval: Approval, operator_key_hash: str | None) -> None:
+        """Add an approval, or replace its state. An open one ends with its primary key.
+
+        Otherwise a request of a stolen primary key would appear to be its successor's.
+        """
+        if _is_open(approval) and operator_key_hash != self._operator_key_hash:
+            approval = replace(approval, status="expired")
         self._approvals[approval.approval_id] = approval
 
     def list_approvals(self) -> list[Approval]:

@@ -52,6 +52,7 @@ _LOGGED_ACTIONS = (
     "update_settings",
     "create_api_key",
     "revoke_api_key",
+    "restore_revocations",
     "request_approval",
     "approve_request",
     "reject_request",
@@ -87,7 +88,13 @@ class _PartyRecord(msgspec.Struct, frozen=True):
 
 
 class LogEntry(msgspec.Struct, frozen=True):
-    """`request_hash` identifies the call that made the entry, see `hash_request`."""
+    """An action and its effect.
+
+    Attributes:
+        request_hash: Identifies the call that made the entry, see `hash_request`.
+        operator_key_hash: The operator's primary key at the time of `approval`.
+        revoked_key_hashes: Keys whose revocation or replacement a restore has lost.
+    """
 
     action: OperatorAction
     record: _PartyRecord | None = None
@@ -96,6 +103,8 @@ class LogEntry(msgspec.Struct, frozen=True):
     request_hash: str | None = None
     keys: tuple[KeyRecord, ...] = ()
     approval: Approval | None = None
+    operator_key_hash: str | None = None
+    revoked_key_hashes: tuple[str, ...] = ()
 
     @property
     def party_id(self) -> str | None:
@@ -142,7 +151,7 @@ class Directory:
         self.version = 0
         self.settings = MarketSettings()
         self.keys = KeyIndex(self._get_primary_key_hash, self.read_time)
-        self.approvals = ApprovalIndex(self.keys, self.read_time)
+        self.approvals = ApprovalIndex(self.keys, self.read_time, operator_key_hash)
 
     def read_time(self) -> float:
         """Return the market's time."""
@@ -197,6 +206,8 @@ class Directory:
         """Return the caller of a key that is neither revoked nor expired, whatever its party."""
         if hmac.compare_digest(key_hash, self._operator_key_hash):
             return OPERATOR_IDENTITY
+        if self.keys.is_hash_revoked(key_hash):
+            return None
         if (party_id := self._party_ids_by_key_hash.get(key_hash)) is not None:
             return Identity(self._records[party_id].party.role, party_id)
         record = self.keys.find_record(key_hash)
@@ -204,7 +215,7 @@ class Directory:
             return record.identity
         return None
 
-    def is_key_hash_used(self, key_hash: str) -> bool:
+    def has_key_hash(self, key_hash: str) -> bool:
         """Return whether a primary key has `key_hash`, or a named key ever had."""
         is_primary = key_hash == self._operator_key_hash or key_hash in self._party_ids_by_key_hash
         return is_primary or self.keys.find_record(key_hash) is not None
@@ -406,7 +417,7 @@ class Directory:
         logged_action = build_action(
             self.read_time(), action, approval.approval_id, key_name, request=approval.action
         )
-        return LogEntry(logged_action, approval=approval)
+        return LogEntry(logged_action, approval=approval, operator_key_hash=self._operator_key_hash)
 
     async def append_entry(
         self,
@@ -442,9 +453,10 @@ class Directory:
         return outcome
 
     def _get_primary_key_hash(self, role: Role, party_id: str) -> str:
-        return (
-            self._operator_key_hash if role == "operator" else self._records[party_id].api_key_hash
-        )
+        if role == "operator":
+            return self._operator_key_hash
+        key_hash = self._records[party_id].api_key_hash
+        return _REVOKED_KEY_HASH if self.keys.is_hash_revoked(key_hash) else key_hash
 
     def _has_conflict(self, entry: LogEntry, version: int) -> bool:
         """Return whether `entry` would overwrite a change that followed `version`.
@@ -507,6 +519,8 @@ class Directory:
 
     def _affects_key(self, entry: LogEntry, key_hash: str) -> bool:
         """Return whether `entry` changes the settings, a seller, or the key or its buyer."""
+        if entry.revoked_key_hashes:
+            return True
         if entry.record is None:
             return entry.settings is not None or any(x.key_hash == key_hash for x in entry.keys)
         owner = self.find_identity(key_hash)
@@ -529,12 +543,15 @@ class Directory:
                 party_id = entry.record.party.party_id
                 if previous := self._records.get(party_id):
                     del self._party_ids_by_key_hash[previous.api_key_hash]
+                    if previous.api_key_hash != entry.record.api_key_hash:
+                        self.keys.logged_revocations.add(previous.api_key_hash)
                 self._records[party_id] = entry.record
                 self._party_ids_by_key_hash[entry.record.api_key_hash] = party_id
             for key_record in entry.keys:
                 self.keys.apply_record(key_record)
+            self.keys.logged_revocations.update(entry.revoked_key_hashes)
             if entry.approval is not None:
-                self.approvals.apply_approval(entry.approval)
+                self.approvals.apply_approval(entry.approval, entry.operator_key_hash)
             self.version += 1
             if entry.record is not None or entry.settings is not None:
                 for name, value in (entry.action.parameters or {entry.action.action: ""}).items():

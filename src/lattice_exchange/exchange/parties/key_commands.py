@@ -26,7 +26,7 @@ async def create_key(
         if creator_secret and directory.find_identity(hash_secret(creator_secret)) is None:
             raise LatticeError(ErrorCode.UNAUTHENTICATED, "the API key has just been revoked")
         record = directory.keys.build_record(creator, request, key_hash)
-        if directory.is_key_hash_used(key_hash):
+        if directory.has_key_hash(key_hash) or directory.keys.is_hash_revoked(key_hash):
             raise LatticeError(ErrorCode.INVALID_REQUEST, "key_hash belongs to another key")
         key = record.key
         bounds = {"expires_at": key.expires_at, "monthly_limit_cents": key.monthly_limit_cents}

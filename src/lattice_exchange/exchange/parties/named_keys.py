@@ -37,7 +37,12 @@ class KeyRecord(msgspec.Struct, frozen=True):
 
 
 class KeyIndex:
-    """The state that the directory's log gives. Each `Identity` argument selects an owner."""
+    """The state that the directory's log gives. Each `Identity` argument selects an owner.
+
+    Attributes:
+        logged_revocations: The hashes of revoked named keys and of parties' replaced primary keys.
+        copied_revocations: Those that the node had seen before its start, which the log can lack.
+    """
 
     def __init__(
         self, get_primary_key_hash: Callable[[Role, str], str], clock: Callable[[], float]
@@ -46,12 +51,20 @@ class KeyIndex:
         self._clock = clock
         self._records: defaultdict[tuple[Role, str], dict[str, KeyRecord]] = defaultdict(dict)
         self._records_by_hash: dict[str, KeyRecord] = {}
+        self.logged_revocations: set[str] = set()
+        self.copied_revocations: frozenset[str] = frozenset()
 
     def apply_record(self, record: KeyRecord) -> None:
         """Add or replace a key. A hash that two owners claim in one write stays the first's."""
         self._records[record.role, record.party_id][record.key.name] = record
         if self._records_by_hash.get(record.key_hash, record).identity == record.identity:
             self._records_by_hash[record.key_hash] = record
+            if record.key.status == "revoked":
+                self.logged_revocations.add(record.key_hash)
+
+    def is_hash_revoked(self, key_hash: str) -> bool:
+        """Return whether the log or the node's copy revokes `key_hash`."""
+        return key_hash in self.logged_revocations or key_hash in self.copied_revocations
 
     def find_record(self, key_hash: str) -> KeyRecord | None:
         """Return the key that has `key_hash`, whatever its status."""
@@ -60,7 +73,7 @@ class KeyIndex:
     def describe_key(self, record: KeyRecord) -> ApiKey:
         """Return the key with its current status."""
         key = record.key
-        if not self._is_under_primary_key(record):
+        if not self._is_under_primary_key(record) or self.is_hash_revoked(record.key_hash):
             return replace(key, status="revoked")
         if key.status == "active" and key.expires_at and key.expires_at <= self._clock():
             return replace(key, status="expired")

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.audits import audit_log
-from lattice_exchange.exchange.audits.audit_log import AuditLogItem
+from lattice_exchange.exchange.audits.audit_log import AuditLogEnd, AuditLogItem
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.journal_tail import JournalTail
 from lattice_exchange.ledger.service import Ledger
@@ -30,7 +30,9 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 
 _HASH_LENGTH = 12
-_CURSOR_PATTERN = re.compile(rf"([0-9]{{1,15}})-([0-9a-f]{{{_HASH_LENGTH}}})-([0-9]{{1,12}})")
+_CURSOR_PATTERN = re.compile(
+    rf"([0-9]{{1,15}})-([0-9a-f]{{{_HASH_LENGTH}}})-([0-9]{{1,12}})(?:-([0-9a-f]{{8}}))?"
+)
 _EVENT_KINDS: dict[EntryKind, EventKind] = {
     EntryKind.DEPOSIT: "funds.deposited",
     EntryKind.WITHDRAWAL: "funds.withdrawn",
@@ -48,9 +50,14 @@ class _Cursor(NamedTuple):
     journal_sequence: int = 0
     journal_hash: str = GENESIS_HASH
     audit_number: int = 0
+    audit_nonce: str = ""
 
     def __str__(self) -> str:
-        return f"{self.journal_sequence}-{self.journal_hash[:_HASH_LENGTH]}-{self.audit_number}"
+        text = f"{self.journal_sequence}-{self.journal_hash[:_HASH_LENGTH]}-{self.audit_number}"
+        return f"{text}-{self.audit_nonce}" if self.audit_nonce else text
+
+    def advance_journal(self, sequence: int, entry_hash: str) -> "_Cursor":
+        return self._replace(journal_sequence=sequence, journal_hash=entry_hash)
 
 
 class EventFeed:
@@ -67,19 +74,15 @@ class EventFeed:
         # It is read first, so the later reads have everything that precedes it.
         head = await self._ledger.get_head()
         log_name = audit_log.OPERATOR_LOG_NAME if caller.role == "operator" else caller.party_id
-        last_audit_number = 0
+        log_end = AuditLogEnd()
         if caller.role != "buyer":
-            last_audit_number = (await audit_log.get_log_end(self._store, log_name)).number
-        end = _Cursor(head.journal_sequence, head.journal_hash, last_audit_number)
+            log_end = await audit_log.get_log_end(self._store, log_name)
+        end = _Cursor(head.journal_sequence, head.journal_hash, log_end.number, log_end.nonce)
         cursor = end if cursor_text == LATEST_CURSOR else _parse_cursor(cursor_text)
         if cursor.journal_sequence > end.journal_sequence or cursor.audit_number > end.audit_number:
             raise _build_history_error()
         entries = await self._list_entries(caller, cursor, head, limit + 1)
-        audits = []
-        if cursor.audit_number < last_audit_number:
-            audits = await audit_log.list_log_items(
-                self._store, log_name, cursor.audit_number, limit + 1
-            )
+        audits = await self._list_audits(log_name, cursor, log_end, limit + 1)
         # An audit follows the entry that it names. One beyond the head waits for the next page.
         audits = [item for item in audits if item.journal_sequence <= head.journal_sequence]
         items: list[HashedEntry | AuditLogItem] = sorted([*entries, *audits], key=_get_sequence)
@@ -87,8 +90,24 @@ class EventFeed:
             await self._archive.wait_for_entry(entries[-1].entry.sequence)
         events, cursor = _describe_items(items[:limit], caller, cursor)
         has_more = len(items) > limit
-        next_cursor = cursor if has_more else end._replace(audit_number=cursor.audit_number)
-        return EventPage(events, str(next_cursor), has_more)
+        if not has_more:
+            cursor = cursor.advance_journal(head.journal_sequence, head.journal_hash)
+        return EventPage(events, str(cursor), has_more)
+
+    async def _list_audits(
+        self, log_name: str, cursor: _Cursor, log_end: AuditLogEnd, limit: int
+    ) -> list[AuditLogItem]:
+        """Return the items after `cursor`, or refuse the cursor of an item that a restore lost."""
+        items, nonces = [], {log_end.number: log_end.nonce}
+        if cursor.audit_number < log_end.number:
+            items = await audit_log.list_log_items(
+                self._store, log_name, cursor.audit_number, limit
+            )
+            nonces = {item.number - 1: item.previous_nonce for item in items[:1]}
+        # The cursor cannot be checked once the next item has expired.
+        if nonces.get(cursor.audit_number, cursor.audit_nonce) != cursor.audit_nonce:
+            raise _build_history_error()
+        return items
 
     async def _list_entries(
         self, caller: Identity, cursor: _Cursor, head: LedgerHead, limit: int
@@ -121,7 +140,7 @@ def _parse_cursor(text: str | None) -> _Cursor:
     if (match := _CURSOR_PATTERN.fullmatch(text)) is None:
         message = f"cursor must be the cursor of an event or a page, or {LATEST_CURSOR!r}"
         raise LatticeError(ErrorCode.INVALID_REQUEST, message)
-    return _Cursor(int(match[1]), match[2], int(match[3]))
+    return _Cursor(int(match[1]), match[2], int(match[3]), match[4] or "")
 
 
 def _build_history_error() -> LatticeError:
@@ -148,10 +167,10 @@ def _describe_items(
     events = []
     for item in items:
         if isinstance(item, AuditLogItem):
-            cursor = cursor._replace(audit_number=item.number)
+            cursor = cursor._replace(audit_number=item.number, audit_nonce=item.nonce)
             events.append(_describe_audit(item, str(cursor)))
             continue
-        cursor = _Cursor(item.entry.sequence, item.entry_hash, cursor.audit_number)
+        cursor = cursor.advance_journal(item.entry.sequence, item.entry_hash)
         if item.entry.kind in _EVENT_KINDS:
             events.append(_describe_entry(item.entry, caller, str(cursor)))
     return events, cursor

@@ -111,7 +111,9 @@ class PaymentService:
         # Stored first, so that a node that finds the hold after a crash also finds its quote.
         signed = self.signer.key_ring.attach_certificate(request.quote)
         purchase = Purchase(signed, self.outcome_auditor.draw_selection(quote))
-        await self._purchases.create_purchase(payment_id, purchase, quote)
+        purchase = await self._purchases.create_purchase(payment_id, purchase, quote)
+        if purchase.signed_quote.payload != signed.payload:  # The stored one would be delivered.
+            await self._verify_quote(buyer_id, purchase.signed_quote)
         lineage = self.directory.keys.list_lineage(Identity("buyer", buyer_id, key_name))
         try:
             payment = await self.ledger.hold_payment(
@@ -199,7 +201,10 @@ class PaymentService:
         return quote
 
     async def _find_stored_quote(self, buyer_id: str, quote_id: str) -> SignedDocument | None:
-        if purchase := await self._purchases.find_purchase(derive_payment_id(quote_id)):
+        """A refused payment leaves a purchase too, whose quote may be forged."""
+        payment_id = derive_payment_id(quote_id)
+        purchase = await self._purchases.find_purchase(payment_id)
+        if purchase is not None and await self.ledger.get_payment(payment_id) is not None:
             return purchase.signed_quote
         try:
             return await self.get_stored_quote(buyer_id, quote_id)
