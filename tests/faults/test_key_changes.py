@@ -145,7 +145,7 @@ def test_stolen_key_signs_nothing_after_its_revocation(
     stolen_signer = load_node_signer(cluster, "exchange-0")
     connection = {"api_urls": cluster.state.api_urls[0], "api_key": api_key}
     with cluster.create_client("b0000", **connection) as node_client:
-        payment = node_client.settle_quote(request_priced_quote(node_client, task))
+        payment = node_client.settle_quote(request_priced_quote(node_client, task), "used-key")
         provenance = node_client.get_provenance(payment).signed_provenance
         open_quote, other_quote = (request_priced_quote(node_client, task) for _ in range(2))
     assert {x.key_id for x in (payment.receipt, provenance)} == {stolen_signer.key_id}
@@ -155,11 +155,9 @@ def test_stolen_key_signs_nothing_after_its_revocation(
         stolen_signer.sign_document(replace(other_payload, quote_id=quote_id, issued_at=0.0))
         for quote_id in ("quote_forged", other_payload.quote_id)
     ]
-    limited_key = client.create_api_key("limited", ["pay"], monthly_limit_cents=0).api_key
-    with cluster.create_client("b0000", api_key=limited_key) as limited_client:
-        for signed in refused_quotes:
-            with pytest.raises(LatticeError, match="spending_limit_exceeded"):
-                limited_client.submit_payment(signed)
+    for signed in refused_quotes:
+        with pytest.raises(LatticeError, match="idempotency_conflict"):
+            client.submit_payment(signed, "used-key")
 
     with cluster.create_operator_client(api_urls=cluster.state.api_urls[1]) as operator:
         root_key_file = cluster.state_directory / "keys" / "signing.key"
