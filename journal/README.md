@@ -106,3 +106,4 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Keys that can be replaced](keys.md)
 - [Named keys, approvals, events and alerts](teams.md)
 - [Upgrades without a stop](rolling-upgrades.md)
+- [Review of keys, approvals and events](access-review.md)
