@@ -26,7 +26,8 @@ keep a replaced key's owner connected, but nodes would then need to agree on the
 ## Programs of 0.3.0
 
 The code blocks of that release's README and its buyer, clinic, deployment and operator guides were run with its own tests against this package.
-Unchanged, they fail at two changes that the changelog lists: `builds_on` is gone, and `add` needs record IDs.
+Unchanged, they fail at two changes that the changelog lists: `builds_on` is gone, and `add` and `check` need record IDs and a patient option.
+With those edits, every block runs. Two of the old assertions differ: the text of a printed quote, and an erasure's count of stored records.
 
 `benchmarks.upgrade` from 0.3.0, with 3 sellers and 2 buyers on two shared cores, answered 343 quotes without an error, delivered all 8 payments,
 and changed no balance total, budget or task ID. It had crashed with fewer sellers than its largest mix.
