@@ -22,6 +22,7 @@ from lattice_exchange.cli.file_options import (
     GroupColumnOption,
     KeyRingOption,
     LabelColumnOption,
+    SchemaVersionOption,
 )
 from lattice_exchange.cli.model_options import (
     BoostingOption,
@@ -52,6 +53,7 @@ from lattice_exchange.protocol.api_quotes import PriceCurve, Ranking
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_ranked_model
 from lattice_exchange.protocol.key_ring import read_key_ring
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import (
     ClassWeight,
@@ -103,9 +105,13 @@ class SavedResult(msgspec.Struct):
 
 
 @app.command("schema")
-def show_schema(context: typer.Context, as_json: JsonOption = False) -> None:
+def show_schema(
+    context: typer.Context,
+    schema_version: SchemaVersionOption = FIRST_SCHEMA_VERSION,
+    as_json: JsonOption = False,
+) -> None:
     """Show the encoder, feature width and classes that datasets must have."""
-    print_result(connect_client(context, Client).get_schema(), as_json=as_json)
+    print_result(connect_client(context, Client).get_schema(schema_version), as_json=as_json)
 
 
 @app.command("sellers")
@@ -113,7 +119,9 @@ def list_sellers(context: typer.Context, as_json: JsonOption = False) -> None:
     """List the sellers, with their audited sizes."""
     sellers = connect_client(context, Client).list_sellers()
     columns = ("seller_id", "display_name", "row_count", "pilot_count", "unavailable_reason")
-    print_result(sellers, as_json=as_json, text_fields=columns)
+    has_later_schema = any(seller.schema_version != FIRST_SCHEMA_VERSION for seller in sellers)
+    fields = (*columns, "schema_version") if has_later_schema else columns
+    print_result(sellers, as_json=as_json, text_fields=fields)
 
 
 @app.command("create-task")
@@ -144,6 +152,7 @@ def create_task(
     label_column: LabelColumnOption = None,
     group_column: GroupColumnOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    schema_version: SchemaVersionOption = FIRST_SCHEMA_VERSION,
     id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -167,6 +176,7 @@ def create_task(
             positive_label=positive_label,
             specificity=specificity,
             current_scores=current_scores,
+            schema_version=schema_version,
             weighting=weighting,
             name=name,
             label_column=label_column,

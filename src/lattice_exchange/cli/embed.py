@@ -13,7 +13,11 @@ from lattice_exchange.cli.connection import (
     connect_client,
     store_connection_options,
 )
-from lattice_exchange.cli.file_options import GroupColumnOption, LabelColumnOption
+from lattice_exchange.cli.file_options import (
+    GroupColumnOption,
+    LabelColumnOption,
+    SchemaVersionOption,
+)
 from lattice_exchange.cli.output import JsonOption, print_result, show_progress
 from lattice_exchange.client.base import BaseClient
 from lattice_exchange.datasets.table import ColumnNames
@@ -22,6 +26,7 @@ from lattice_exchange.embedding.image_directory import ImageDirectory
 from lattice_exchange.embedding.label_sheets import read_label_sheet
 from lattice_exchange.embedding.pipeline import EmbeddingRun
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 
 app = typer.Typer()
 
@@ -52,6 +57,7 @@ def embed_images(
     thread_count: Annotated[
         int | None, typer.Option("--threads", min=1, help="Default: one for each core.")
     ] = None,
+    schema_version: SchemaVersionOption = FIRST_SCHEMA_VERSION,
     api_urls: ApiUrlsOption = None,
     api_key: ApiKeyOption = None,
     ca_file: CaFileOption = None,
@@ -70,7 +76,9 @@ def embed_images(
     if encoder_file is None:
         store_connection_options(context, api_urls, api_key, ca_file)
         with show_progress("Loading the encoder") as update_progress:
-            encoder = connect_client(context, BaseClient).fetch_encoder(update_progress)
+            encoder = connect_client(context, BaseClient).fetch_encoder(
+                update_progress, schema_version=schema_version
+            )
     else:
         encoder = Encoder.from_file(encoder_file)
     with show_progress("Embedding images") as update_progress:

@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, MAX_SCHEMA_VERSION
+
 ExcludedColumnsOption = Annotated[
     list[str] | None,
     typer.Option("--exclude-column", help="A numeric column that is not a feature. Repeat."),
@@ -16,6 +18,12 @@ GroupColumnOption = Annotated[
 ClassNamesOption = Annotated[
     list[str] | None,
     typer.Option("--class", help="Repeat for each of the market's classes. Default: the labels."),
+]
+SchemaVersionOption = Annotated[
+    int,
+    typer.Option(
+        min=FIRST_SCHEMA_VERSION, max=MAX_SCHEMA_VERSION, help="The schema, if there are several."
+    ),
 ]
 KeyRingOption = Annotated[
     Path | None, typer.Option("--key-ring", help="The saved output of `lattice buyer key-ring`.")

@@ -17,11 +17,13 @@ from lattice_exchange.cli.file_options import (
     ClassNamesOption,
     ExcludedColumnsOption,
     LabelColumnOption,
+    SchemaVersionOption,
 )
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.protocol.api_operator import PartyStatus, SettingsUpdate
 from lattice_exchange.protocol.formatting import format_time
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 
 app = typer.Typer(callback=store_connection_options)
 
@@ -52,9 +54,10 @@ def publish_schema(
     ] = None,
     label_column: LabelColumnOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    schema_version: SchemaVersionOption = FIRST_SCHEMA_VERSION,
     as_json: JsonOption = False,
 ) -> None:
-    """Fit the market's public transform on a reference set. A market has one schema."""
+    """Fit a public transform on a reference set. A further schema takes the next version."""
     with show_progress("Publishing the schema"):
         schema = connect_client(context, OperatorClient).publish_schema(
             reference,
@@ -64,6 +67,7 @@ def publish_schema(
             encoder_file=encoder_file,
             probe_directory=probe_directory,
             max_dimension=max_dimension,
+            schema_version=schema_version,
             label_column=label_column,
             excluded_columns=excluded_columns or (),
         )

@@ -4,14 +4,14 @@ import asyncio
 import sqlite3
 import sys
 from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager, redirect_stdout, suppress
+from contextlib import ExitStack, closing, contextmanager, redirect_stdout, suppress
 from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
 import typer
 
-from lattice_exchange.cli.file_options import ExcludedColumnsOption
+from lattice_exchange.cli.file_options import ExcludedColumnsOption, SchemaVersionOption
 from lattice_exchange.cli.option_checks import require_exclusive_options
 from lattice_exchange.cli.output import (
     JsonOption,
@@ -27,7 +27,7 @@ from lattice_exchange.migrations.seller.directory import (
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formatting import format_time
 from lattice_exchange.seller.clinic import Clinic, NodeStatus
-from lattice_exchange.seller.node.joining import CONFIG_FILE_NAME, join_market
+from lattice_exchange.seller.node.joining import CONFIG_FILE_NAME, download_schema, join_market
 from lattice_exchange.seller.node.node import run_node
 from lattice_exchange.seller.records import ingestion
 from lattice_exchange.seller.records.batch_removal import discard_batch
@@ -38,9 +38,11 @@ from lattice_exchange.seller.records.feature_replacement import replace_features
 from lattice_exchange.seller.records.id_assignment import assign_ids
 from lattice_exchange.seller.records.id_links import link_ids
 from lattice_exchange.seller.records.ingestion import IngestionOptions
+from lattice_exchange.seller.records.schema_change import change_schema
 from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON
+from lattice_exchange.seller.state.locks import is_node_running, lock_data_directory
 from lattice_exchange.seller.state.segments import find_quotable_id, is_publication_deferred
 
 app = typer.Typer(help="Run a clinic's node and decide what it releases.", no_args_is_help=True)
@@ -269,6 +271,46 @@ def replace_stored_features(
         if not is_dry_run:
             _wait_for_update(clinic, UPDATE_TIMEOUT_SECONDS)
         _print_report(report, as_json, commitment_id=find_quotable_id(clinic.state))
+
+
+@app.command("change-schema")
+def change_stored_schema(
+    schema_version: SchemaVersionOption,
+    file: Annotated[
+        Path | None, typer.Argument(help="The new features of every stored record, with its ID.")
+    ] = None,
+    label_column: LabelOption = None,
+    patient_column: PatientOption = None,
+    record_column: RecordOption = None,
+    excluded_columns: ExcludedColumnsOption = None,
+    allows_partial: Annotated[
+        bool, typer.Option("--allow-partial", help="Even if some cannot be listed again.")
+    ] = False,
+    clips_extreme_rows: ExtremeRowsOption = False,
+    is_dry_run: DryRunOption = False,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Move a stopped node and its records to another schema. They keep their spent budget.
+
+    The listing ends for ever. Try --dry-run first: it shows what the new one can afford.
+    """
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    with _open_clinic(config) as clinic, ExitStack() as stack:
+        if is_node_running(clinic.state.directory):
+            raise LatticeError(ErrorCode.INVALID_REQUEST, "stop the node before `change-schema`")
+        stack.callback(lock_data_directory(clinic.state.directory).release)
+        welcome = asyncio.run(download_schema(clinic.config, clinic.state, schema_version))
+        with show_progress("Converting") as update_progress:
+            report = change_schema(
+                clinic.state,
+                welcome,
+                SourceFile(file, columns, update_progress) if file else None,
+                allows_partial=allows_partial,
+                clips_extreme_rows=clips_extreme_rows,
+                is_dry_run=is_dry_run,
+            )
+        _print_report(report, as_json)
 
 
 @app.command("assign-ids")

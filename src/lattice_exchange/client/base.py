@@ -21,6 +21,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.key_ring import KeyRing
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.protocol.signatures import DocumentT, SignedDocument
 
 if TYPE_CHECKING:
@@ -128,31 +129,43 @@ class BaseClient:
         query = {"cursor": LATEST_CURSOR}
         return self._transport.call_route(api_routes.LIST_EVENTS, query=query).next_cursor
 
-    def get_schema(self) -> SchemaInfo:
+    def get_schema(self, schema_version: int = FIRST_SCHEMA_VERSION) -> SchemaInfo:
         """Return the encoder, feature width and class names that datasets must have."""
-        return self._transport.call_route(api_routes.GET_SCHEMA)
+        query = {} if schema_version == FIRST_SCHEMA_VERSION else {"schema_version": schema_version}
+        return self._transport.call_route(api_routes.GET_SCHEMA, query=query)
 
-    def fetch_encoder(self, report_progress: Callable[[int, int], None] | None = None) -> "Encoder":
+    def fetch_encoder(
+        self,
+        report_progress: Callable[[int, int], None] | None = None,
+        *,
+        schema_version: int = FIRST_SCHEMA_VERSION,
+    ) -> "Encoder":
         """Return the market's encoder, for `embed_images(paths)`. Needs the extra `images`."""
         from lattice_exchange.embedding.encoder import Encoder
 
         with classify_errors():
-            return Encoder(self._fetch_encoder_file(report_progress))
+            return Encoder(self._fetch_encoder_file(report_progress, schema_version))
 
     def download_encoder(
-        self, path: str | Path, report_progress: Callable[[int, int], None] | None = None
+        self,
+        path: str | Path,
+        report_progress: Callable[[int, int], None] | None = None,
+        *,
+        schema_version: int = FIRST_SCHEMA_VERSION,
     ) -> str:
         """Write the market's ONNX file to `path`, and return its verified SHA-256 digest."""
-        content = self._fetch_encoder_file(report_progress)
+        content = self._fetch_encoder_file(report_progress, schema_version)
         try:
             write_private_file(Path(path).resolve(), content)
         except OSError as error:
             raise InputError(ErrorCode.INVALID_FILE, f"{path}: {error.strerror}") from None
         return hashlib.sha256(content).hexdigest()
 
-    def fetch_probes(self) -> ProbeSet:
+    def fetch_probes(self, schema_version: int = FIRST_SCHEMA_VERSION) -> ProbeSet:
         """Return the probe images, for `write_images(directory)` and `compare_features(source)`."""
-        content = fetch_file(self._transport, self.get_schema().probe_file, "probe images")
+        content = fetch_file(
+            self._transport, self.get_schema(schema_version).probe_file, "probe images"
+        )
         return decode_record(content, ProbeSet)
 
     def get_public_key(self) -> bytes:
@@ -177,8 +190,10 @@ class BaseClient:
         self._public_key = self._transport.call_route(api_routes.GET_SIGNING_KEY).public_key
         return verify(signed, self._public_key)
 
-    def _fetch_encoder_file(self, report_progress: Callable[[int, int], None] | None) -> bytes:
-        file = self.get_schema().encoder_file
+    def _fetch_encoder_file(
+        self, report_progress: Callable[[int, int], None] | None, schema_version: int
+    ) -> bytes:
+        file = self.get_schema(schema_version).encoder_file
         return fetch_file(self._transport, file, "an encoder file", report_progress)
 
 

@@ -4,6 +4,7 @@ import asyncio
 import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
+from functools import partial
 from numbers import Real
 from pathlib import Path
 from typing import Any
@@ -53,6 +54,7 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, encode_schema_version
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import EstimateKind, Metric, ModelSpec, Weighting
 
@@ -82,6 +84,7 @@ class Client(AccountHolderClient):
         positive_label: str | int | None = None,
         specificity: float | None = None,
         current_scores: Any = None,
+        schema_version: int = FIRST_SCHEMA_VERSION,
     ) -> Task:
         """Upload a task. The same arguments give the same task, and no rows are sent twice.
 
@@ -103,14 +106,16 @@ class Client(AccountHolderClient):
             current_scores: The model that you have now, as a fitted estimator or as its predictions
                 for the validation rows: an array, columns by label, or a CSV or NPY file. Defaults
                 to `model` if that is fitted. Quotes compare with it, and their price is the same.
+            schema_version: The schema of the features. Only its sellers are quoted.
         """
+        get_schema = partial(self.get_schema, schema_version)
         current_scores = select_current_model(model, current_scores)
         with classify_errors():
             named_groups = None if label_groups is None else format_label_groups(label_groups)
             train_set, validation_set, spelling = read_task_datasets(
                 train,
                 validation,
-                self.get_schema,
+                get_schema,
                 label_column,
                 group_column,
                 excluded_columns,
@@ -130,12 +135,13 @@ class Client(AccountHolderClient):
             label_groups=named_groups,
             positive_label=None if positive_label is None else str(positive_label),
             specificity=specificity,
+            schema_version=encode_schema_version(schema_version),
         )
         request = add_current_scores(
             request,
             current_scores,
             validation=validation,
-            get_schema=self.get_schema,
+            get_schema=get_schema,
             has_text_labels=spelling.has_text_labels,
         )
         query = {"has_text_labels": "true"} if spelling.has_text_labels else {}

@@ -45,6 +45,7 @@ from lattice_exchange.protocol.api_payments import Account, Payment, StatementEn
 from lattice_exchange.protocol.api_routes import ResponseT, Route
 from lattice_exchange.protocol.api_signing import NodeKey
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, encode_schema_version
 from lattice_exchange.protocol.signatures import DocumentSigner
 
 
@@ -63,10 +64,12 @@ class OperatorClient(BaseClient):
         excluded_columns: Iterable[str] = (),
         encoder_file: str | Path | None = None,
         probe_directory: str | Path | None = None,
+        schema_version: int = FIRST_SCHEMA_VERSION,
     ) -> SchemaInfo:
         """Fit the public transform on `reference`, whose labels are the default classes.
 
         Every party can download the ONNX `encoder_file`, and the images in `probe_directory`.
+        A further schema takes the next unused `schema_version`.
         """
         files = None
         with classify_errors():
@@ -97,13 +100,19 @@ class OperatorClient(BaseClient):
                 )
         names = [str(name) if isinstance(name, str) else format_label(name) for name in class_names]
         request = SchemaRequest(
-            dataset, names, encoder, encoder_version, max_dimension, feature_names
+            dataset,
+            names,
+            encoder,
+            encoder_version,
+            max_dimension,
+            feature_names,
+            schema_version=encode_schema_version(schema_version),
         )
         if files:
             request = replace(
                 request,
-                encoder_chunks=upload_file(self._transport, files.encoder_content),
-                probe_chunks=upload_file(self._transport, files.probe_content),
+                encoder_chunks=upload_file(self._transport, files.encoder_content, schema_version),
+                probe_chunks=upload_file(self._transport, files.probe_content, schema_version),
             )
         return self._transport.call_route(api_routes.PUBLISH_SCHEMA, request)
 

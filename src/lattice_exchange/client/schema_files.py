@@ -14,12 +14,16 @@ from lattice_exchange.protocol.api import SchemaFileInfo
 from lattice_exchange.protocol.chunks import split_content
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 
 
-def upload_file(transport: Transport, content: bytes) -> tuple[str, ...]:
+def upload_file(
+    transport: Transport, content: bytes, schema_version: int = FIRST_SCHEMA_VERSION
+) -> tuple[str, ...]:
     """Store `content` at the exchange, and return the hashes of its chunks."""
     chunks = split_content(content)
-    upload_chunks(transport, api_routes.UPLOAD_SCHEMA_CHUNK, dict(chunks).values())
+    query = {} if schema_version == FIRST_SCHEMA_VERSION else {"schema_version": schema_version}
+    upload_chunks(transport, api_routes.UPLOAD_SCHEMA_CHUNK, dict(chunks).values(), query)
     return tuple(chunk_hash for chunk_hash, _ in chunks)
 
 

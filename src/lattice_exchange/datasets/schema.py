@@ -34,7 +34,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         format_version: Version of this structure.
-        version: The operator's revision number of the schema.
+        version: Its number among the market's schemas, from 1.
         encoder: Name of the model that computes the features.
         encoder_version: Version of that model.
         class_names: A class index is a position in this tuple.

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
 from pathlib import Path
 
 from prometheus_client import Gauge
@@ -37,6 +38,7 @@ from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.mixture_store import MixtureStore
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
 from lattice_exchange.exchange.market.profile_builder import ProfileBuilder
@@ -93,6 +95,7 @@ from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.ledger.keys import CATALOGUE_PREFIX, UNDELIVERED_PREFIX
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store import events
 from lattice_exchange.store.base import Fence, MarketClock, Store
@@ -141,25 +144,15 @@ class ExchangeNode:
         self._build_presence()
         self.workers = WorkerPool(config.worker_count, config.max_queue_seconds, self.metrics)
         self.schemas = SchemaRegistry(store, self.workers)
-        self.market_cache = MarketCache(
-            store,
-            self.ledger,
-            self.evidence,
-            self.schemas,
-            self.workers,
-            cache_directory,
-            ProfileCache(
-                ProfileBuilder(self.evidence, self.workers),
-                self.peer_cache,
-                Path(config.data_directory) / "profiles",
-                config.profile_cache_bytes,
-                self.metrics,
-            ),
-            PilotOffers(self.evidence, self.presence),
+        self.market_caches = MarketCaches(
+            self.evidence, partial(self._create_market_cache, cache_directory)
         )
-        self.peer_cache.register_handler(self.market_cache.peer_answers.answer_query)
+        self.metrics.profile_cache_bytes.set_function(
+            lambda: sum(cache.count_cached_bytes() for cache in self.market_caches.list_caches())
+        )
+        self.peer_cache.register_handler(self.market_caches.peer_answers.answer_query)
         self.selector = SellerSelector(
-            self.ledger, self.directory, self.presence_feed, self.market_cache
+            self.ledger, self.directory, self.presence_feed, self.evidence, self.market_caches
         )
         self._build_placement()
         find_quote = PurchaseStore(store).find_quote
@@ -171,7 +164,7 @@ class ExchangeNode:
             TaskQuota(get_buyer_store, self.directory, self.ledger, find_quote, self.clock),
             self.directory,
             self.schemas,
-            self.market_cache,
+            self.market_caches,
             self.workers,
             cache_directory,
             self.chunk_replicator,
@@ -206,6 +199,27 @@ class ExchangeNode:
         self._build_audits()
         self._build_enrollment()
         self._build_settlement()
+
+    def _create_market_cache(self, directory: CacheDirectory, schema_version: int) -> MarketCache:
+        suffix = "" if schema_version == FIRST_SCHEMA_VERSION else f"-{schema_version}"
+        profile_cache = ProfileCache(
+            ProfileBuilder(self.evidence, self.workers),
+            self.peer_cache,
+            Path(self.config.data_directory) / f"profiles{suffix}",
+            self.config.profile_cache_bytes,
+            self.metrics,
+        )
+        return MarketCache(
+            self.store,
+            self.ledger,
+            self.evidence,
+            self.schemas,
+            self.workers,
+            directory,
+            profile_cache,
+            PilotOffers(self.evidence, self.presence),
+            schema_version,
+        )
 
     def _build_presence(self) -> None:
         config, store = self.config, self.store
@@ -270,7 +284,7 @@ class ExchangeNode:
             evidence=self.evidence,
             presence=self.presence,
             workers=self.workers,
-            market_cache=self.market_cache,
+            market_caches=self.market_caches,
             router=self.router,
         )
         self.solo_pilots = SoloPilotScheduler(
@@ -311,7 +325,7 @@ class ExchangeNode:
             evidence=self.evidence,
             presence=self.presence,
             workers=self.workers,
-            market_cache=self.market_cache,
+            market_caches=self.market_caches,
             tasks=self.tasks,
             runner=self.runner,
         )
@@ -340,7 +354,8 @@ class ExchangeNode:
             ledger=self.ledger,
             evidence=self.evidence,
             workers=self.workers,
-            market_cache=self.market_cache,
+            schemas=self.schemas,
+            market_caches=self.market_caches,
         )
         self.seller_requests = SellerRequestHandler(
             config=self.config.market,
@@ -391,7 +406,7 @@ class ExchangeNode:
             schemas=self.schemas,
             evidence=self.evidence,
             workers=self.workers,
-            market_cache=self.market_cache,
+            market_caches=self.market_caches,
             tasks=self.tasks,
             jobs=self.training_jobs,
         )
@@ -456,7 +471,7 @@ class ExchangeNode:
             evidence=self.evidence,
             workers=self.workers,
             schemas=self.schemas,
-            market_cache=self.market_cache,
+            market_caches=self.market_caches,
             tasks=self.tasks,
             nodes=self.nodes,
             selector=self.selector,
@@ -475,13 +490,11 @@ class ExchangeNode:
     async def refresh_market_cache(self) -> None:
         """Follow the ledger and the evidence log, once a schema is published."""
         if await self.schemas.find_schema() is not None:
-            snapshot = await self.market_cache.refresh_snapshot()
-            self.metrics.cached_profiles.set(len(snapshot.profiles))
-            self.market_cache.prefetcher.start_prefetch()
+            self.metrics.cached_profiles.set(await self.market_caches.refresh_snapshots())
 
     async def refresh_restored_pilots(self) -> None:
         """Refresh the market cache if a heartbeat, which causes no event, has restored pilots."""
-        if self.market_cache.has_restored_pilots():
+        if any(cache.has_restored_pilots() for cache in self.market_caches.list_caches()):
             await self.refresh_market_cache()
 
     def is_assigned(self, key: str) -> bool:
@@ -536,7 +549,7 @@ async def open_node(
         cache_memory = stack.enter_context(create_cache_memory(cache_bytes))
         setup = WorkerSetup(initialize_worker, (cache_memory.fileno(),))
         await stack.enter_async_context(node.workers.start_workers(setup))
-        stack.push_async_callback(node.market_cache.close)
+        stack.push_async_callback(node.market_caches.close)
         for close in (node.peers.close, node.owners.close, node.valuations.replicas.close):
             stack.push_async_callback(close)
         stack.push_async_callback(node.tasks.close)

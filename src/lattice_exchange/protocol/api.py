@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.protocol.validation_errors import convert_validation_error
 
 MESSAGEPACK_MEDIA_TYPE = "application/x-msgpack"
@@ -193,7 +194,7 @@ class SchemaFileInfo(msgspec.Struct, frozen=True):
 
 
 class SchemaInfo(msgspec.Struct, frozen=True):
-    """What every dataset in the market must conform to.
+    """What every dataset of one schema must conform to.
 
     Attributes:
         feature_names: The features in the order of a `Dataset`, if the reference set names them.
@@ -210,6 +211,7 @@ class SchemaInfo(msgspec.Struct, frozen=True):
     feature_names: list[str] = []
     encoder_file: SchemaFileInfo | None = None
     probe_file: SchemaFileInfo | None = None
+    schema_version: int = FIRST_SCHEMA_VERSION
 
 
 class CatalogueEntry(msgspec.Struct, frozen=True):
@@ -218,6 +220,7 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     Attributes:
         row_count: The audited size, rounded to two significant digits.
         unavailable_reason: Why a quote for the caller would omit this seller now, or null.
+        schema_version: Only tasks of this schema can buy from the seller.
     """
 
     seller_id: str
@@ -227,6 +230,7 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     class_names: list[str]
     pilot_count: int
     unavailable_reason: str | None
+    schema_version: int = FIRST_SCHEMA_VERSION
 
 
 class Health(msgspec.Struct, frozen=True):

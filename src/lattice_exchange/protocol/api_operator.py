@@ -17,6 +17,7 @@ from lattice_exchange.protocol.api import (
     RequestBody,
     Sha256,
 )
+from lattice_exchange.protocol.schema_versions import OptionalSchemaVersion
 
 PartyStatus = Literal["active", "suspended", "revoked"]
 PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=10**9)]
@@ -26,11 +27,12 @@ ChunkHashes = Annotated[
 
 
 class SchemaRequest(RequestBody, frozen=True, omit_defaults=True):
-    """Fit the public transform on `reference`. A market has one schema; a repeat is a no-op.
+    """Fit the public transform on `reference`. A schema never changes; a repeat is a no-op.
 
     Attributes:
         encoder_chunks: The uploaded chunks of the ONNX encoder, in order.
         probe_chunks: Those of the probe file.
+        schema_version: For a further schema, the next unused number. Defaults to 1.
     """
 
     reference: Dataset
@@ -41,6 +43,7 @@ class SchemaRequest(RequestBody, frozen=True, omit_defaults=True):
     feature_names: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_INPUT_WIDTH)] = ()
     encoder_chunks: ChunkHashes = ()
     probe_chunks: ChunkHashes = ()
+    schema_version: OptionalSchemaVersion = msgspec.UNSET
 
 
 class AdmissionRequest(RequestBody, frozen=True):

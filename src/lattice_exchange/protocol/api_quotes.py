@@ -17,6 +17,7 @@ from lattice_exchange.protocol.api import (
     RequestBody,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.schema_versions import OptionalSchemaVersion, decode_schema_version
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import (
     EstimateKind,
@@ -82,6 +83,7 @@ class TaskRequest(RequestBody, frozen=True):
         positive_label: For one of `DETECTION_METRICS`, the label to detect.
         specificity: For that metric, the share of the other rows that must be rejected.
         current_scores: They give a quote's `current_score`, and have no effect on its price.
+        schema_version: The schema of the datasets, and of the sellers to value. Defaults to 1.
     """
 
     train: Dataset
@@ -94,6 +96,11 @@ class TaskRequest(RequestBody, frozen=True):
     positive_label: Name | int | None = None
     specificity: Annotated[float, msgspec.Meta(gt=0, lt=1)] | None = None
     current_scores: CurrentScores | None = None
+    schema_version: OptionalSchemaVersion = msgspec.UNSET
+
+    def get_schema_version(self) -> int:
+        """Return `schema_version`, which is omitted for the first schema."""
+        return decode_schema_version(self.schema_version)
 
     def list_chunk_hashes(self) -> tuple[str, ...]:
         """Return the distinct chunks of both datasets."""
@@ -173,6 +180,11 @@ class Task(msgspec.Struct, frozen=True):
     format_version: int = 1
     has_text_labels: bool = False
     feature_name_pattern: str = ""
+    schema_version: OptionalSchemaVersion = msgspec.UNSET
+
+    def get_schema_version(self) -> int:
+        """Return `schema_version`, which is omitted for the first schema."""
+        return decode_schema_version(self.schema_version)
 
     def get_spelling(self) -> TaskSpelling:
         """Return how the latest upload spelled its labels and features."""
@@ -429,6 +441,11 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     unchecked_classes: tuple[str, ...] = ()
     unchecked_groups: tuple[str, ...] = ()
     best_score: float | None = None
+    schema_version: OptionalSchemaVersion = msgspec.UNSET
+
+    def get_schema_version(self) -> int:
+        """Return `schema_version`, which is omitted for the first schema."""
+        return decode_schema_version(self.schema_version)
 
     def __post_init__(self) -> None:
         if not self.list_price_cents:

@@ -14,7 +14,7 @@ from enum import StrEnum
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.message_types import (
@@ -29,6 +29,7 @@ from lattice_exchange.protocol.message_types import (
     Seed,
     TrainingPurpose,
 )
+from lattice_exchange.protocol.schema_versions import OptionalSchemaVersion
 from lattice_exchange.protocol.training_messages import (
     AnyTrainingMessage,
     Budget,
@@ -225,18 +226,20 @@ class Hello(Message, frozen=True, forbid_unknown_fields=False):
         schema_hash: Names the schema that the seller has.
         session_number: Increases with each session of the process. Release 0.2.0 sends none.
         supports_mixtures: The node decodes `MixtureRequest`, unlike release 0.3.0.
+        schema_version: Without `schema_hash`, the schema that the seller requests.
     """
 
     schema_hash: Identifier | None = None
     session_number: Count = 0
     supports_mixtures: bool = False
+    schema_version: OptionalSchemaVersion = UNSET
 
 
 class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     """What the exchange has stored about the seller, read with majority consistency.
 
     Attributes:
-        schema_hash: The hash of the published schema.
+        schema_hash: That of the schema that `Hello` names if it is published, or else the first.
         schema: Its encoding, or None if `Hello.schema_hash` is the same.
         commitment_id: The seller's listed commitment, if any.
         checkpoint: The stored checkpoint, if any.
@@ -258,6 +261,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     sequence_number: Count = 0
     reference_class_counts: Annotated[tuple[Count, ...], Meta(max_length=4_096)] = ()
     stored_counts: StoredCounts | None = None
+    schema_version: OptionalSchemaVersion = UNSET
 
 
 class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):

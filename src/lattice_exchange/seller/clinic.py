@@ -60,6 +60,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     approved_purposes: tuple[str, ...]
     min_price_cents: int
     ceiling_epsilon: float
+    schema_version: int | None
     classes: list[ClassStatus]
 
 
@@ -127,6 +128,7 @@ class Clinic:
                 approved_purposes=settings.policy.approved_purposes,
                 min_price_cents=settings.policy.min_price_cents,
                 ceiling_epsilon=settings.ceiling_epsilon,
+                schema_version=load_schema(self.state).version if settings.schema_hash else None,
                 classes=classes,
             )
 

@@ -142,7 +142,7 @@ class TestMarket:
         node.workers.run_for_buyer = lambda _buyer, _key, *call, **_: asyncio.to_thread(*call)
         node.tasks.retain_task = functools.partial(_retain_stored_task, node.tasks.retain_task)
         stack.push_async_callback(node.ledger.close)
-        stack.push_async_callback(node.market_cache.close)
+        stack.push_async_callback(node.market_caches.close)
         refreshes = (
             node.directory.refresh_state,
             node.evidence.refresh_index,

@@ -156,7 +156,7 @@ class ScriptedBuyer:
         return await self._node.tasks.create_task(BUYER_ID, request)
 
     async def request_quote(self, task, *seller_ids, **options):
-        await self._node.market_cache.refresh_snapshot()
+        await self._node.market_caches.get_cache().refresh_snapshot()
         request = QuoteRequest(task.task_id, list(seller_ids), **options)
         signed = await self._node.quote_service.create_quote(BUYER_ID, request)
         return decode_document(signed, Quote)

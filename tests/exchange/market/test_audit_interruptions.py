@@ -95,7 +95,7 @@ async def test_pilots_are_not_sold_while_the_seller_stalls_their_audit(market, m
     assert await count_offered_pilots(market, seller) == 0
     seller.overrides = {}
     await wait_until(lambda: market.nodes[0].evidence.has_outcome_pilot(seller.commitment_id))
-    await market.nodes[0].market_cache.refresh_snapshot()
+    await market.nodes[0].market_caches.get_cache().refresh_snapshot()
     assert await count_offered_pilots(market, seller) == 2
     assert (await market.pay_quote([seller], **quote_fields)).status == "settled"
     assert await list_failures(market) == []
@@ -276,7 +276,7 @@ async def test_approval_that_ends_during_an_audit_fails_no_audit(market):
     assert await count_offered_pilots(market, seller) == 0  # Although its heartbeat approves them.
     seller.overrides = {}
     await wait_until(lambda: market.nodes[0].evidence.has_outcome_pilot(seller.commitment_id))
-    await market.nodes[0].market_cache.refresh_snapshot()
+    await market.nodes[0].market_caches.get_cache().refresh_snapshot()
     assert await count_offered_pilots(market, seller) == 2
     assert (await market.pay_quote([seller], **quote_fields)).status == "settled"
     assert await list_failures(market) == []
@@ -343,5 +343,5 @@ async def test_ceiling_that_is_restored_before_the_verdict_withholds_no_pilots(m
 
     await market.pay_quote([seller], **quote_fields)
 
-    await market.nodes[0].market_cache.refresh_snapshot()
+    await market.nodes[0].market_caches.get_cache().refresh_snapshot()
     assert await count_offered_pilots(market, seller) == 2

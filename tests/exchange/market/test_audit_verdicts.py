@@ -138,7 +138,7 @@ async def test_pilots_are_not_sold_without_approval(market):
 @run_with_market()
 async def test_restored_pilots_are_sold_before_the_fallback_refresh(market):
     """The harness runs no fallback refresh, so only the heartbeat can update the snapshot."""
-    (seller, _), cache = await add_piloted_seller(market), market.nodes[0].market_cache
+    (seller, _), cache = await add_piloted_seller(market), market.nodes[0].market_caches.get_cache()
     seller.policy = harness.NO_PILOTS
     assert await count_offered_pilots(market, seller) == 0
 
@@ -174,7 +174,7 @@ async def test_pilots_are_not_sold_while_the_seller_cannot_repeat_them(market, m
         assert await count_offered_pilots(market, seller) == 0
 
     await wait_for_heartbeat(market, seller)
-    await market.nodes[0].market_cache.refresh_snapshot()
+    await market.nodes[0].market_caches.get_cache().refresh_snapshot()
     assert await count_offered_pilots(market, seller) == 2
 
 

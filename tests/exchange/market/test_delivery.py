@@ -165,7 +165,7 @@ async def test_reissue_before_delivery_does_not_change_the_model(market):
     payment = await market.pay_quote([seller], task_id=task_id)
 
     await seller.publish_segments(seller.segments)
-    await market.nodes[0].market_cache.refresh_snapshot()
+    await market.nodes[0].market_caches.get_cache().refresh_snapshot()
     build_allowed.set()
 
     _, estimator = await wait_for_delivery(market, payment)

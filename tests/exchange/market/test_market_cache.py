@@ -44,12 +44,14 @@ async def restart_cache(node):
     restarted = ExchangeNode(node.config, node.store, {})
     counts = count_jobs(restarted)
     await restarted.schemas.find_schema()
-    await restarted.market_cache.refresh_snapshot()
+    await restarted.market_caches.get_cache().refresh_snapshot()
     return restarted, counts
 
 
 async def load_file(node, seller_id):
-    return await (await node.market_cache.refresh_snapshot()).load_profile_file(seller_id)
+    return await (await node.market_caches.get_cache().refresh_snapshot()).load_profile_file(
+        seller_id
+    )
 
 
 @report_missing_profiles
@@ -60,7 +62,7 @@ def list_class_counts(files):
 async def wait_for_selection(node, expected_reasons):
     async def has_expected_reasons():
         await node.directory.refresh_state()
-        await node.market_cache.refresh_snapshot()
+        await node.market_caches.get_cache().refresh_snapshot()
         selection = await node.selector.select_sellers(BUYER_ID, None)
         reasons = {seller.seller_id: seller.reason for seller in selection.omitted}
         return reasons | dict.fromkeys(selection.available_ids) == expected_reasons
@@ -75,13 +77,13 @@ async def test_a_restart_rebuilds_only_a_damaged_profile_and_deletes_foreign_fil
         await market.add_listed_seller()
     node = market.nodes[0]
     damaged_path = Path(await load_file(node, "seller-1"))
-    await node.market_cache.index_builder.published.wait_for_writes()
-    await node.market_cache.copy_tester.published.wait_for_writes()
+    await node.market_caches.get_cache().index_builder.published.wait_for_writes()
+    await node.market_caches.get_cache().copy_tester.published.wait_for_writes()
     os.truncate(damaged_path, 4_096)
     (damaged_path.parent / "other-code-version").write_bytes(b"")
 
     restarted, counts = await restart_cache(node)
-    snapshot = restarted.market_cache.snapshot
+    snapshot = restarted.market_caches.get_cache().snapshot
     assert counts.keys() == {"write_context", "write_block"}
     run_job = partial(asyncio.to_thread, list_class_counts, snapshot.files)
     class_counts = await snapshot.run_with_profiles(snapshot.profiles, run_job)
@@ -101,7 +103,7 @@ async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_fi
     counts = count_jobs(node)
 
     commitment_id = await append_segment(sellers[0])
-    snapshot = await node.market_cache.refresh_snapshot()
+    snapshot = await node.market_caches.get_cache().refresh_snapshot()
     gc.collect()
 
     assert counts["write_profile"] == 1
@@ -120,8 +122,8 @@ async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(mark
     )
     await seller.publish_segments(seller.segments)
 
-    snapshot = await node.market_cache.refresh_snapshot()
-    files = await node.market_cache.load_profile_files([purchased], snapshot)
+    snapshot = await node.market_caches.get_cache().refresh_snapshot()
+    files = await node.market_caches.get_cache().load_profile_files([purchased], snapshot)
 
     assert files[seller.seller_id] is await snapshot.load_profile_file(seller.seller_id)
     profile = load_object(files[seller.seller_id])
@@ -136,7 +138,7 @@ async def test_a_profile_that_crashes_workers_is_omitted_and_retried(market, mon
     node = market.nodes[0]
     # A fifth seller is too little growth to refit the prior, which would rebuild every profile.
     expected = dict.fromkeys([(await market.add_listed_seller()).seller_id for _ in range(4)])
-    await node.market_cache.refresh_snapshot()
+    await node.market_caches.get_cache().refresh_snapshot()
     count_jobs(node, crashing_name="write_profile")
     await market.add_listed_seller()
 
@@ -168,7 +170,7 @@ async def test_a_search_follows_presence_policies_and_the_operator(market):
 @run_with_market()
 async def test_a_reissue_runs_no_job_and_keeps_every_file(market):
     node, seller = market.nodes[0], await market.add_listed_seller()
-    before, counts = await node.market_cache.refresh_snapshot(), count_jobs(node)
+    before, counts = await node.market_caches.get_cache().refresh_snapshot(), count_jobs(node)
 
     commitment_id = await seller.publish_segments(seller.segments)
     await market.wait_for_reason(seller, None)
@@ -188,7 +190,7 @@ async def replace_shared_table(market):
     """Extend a table once all nodes share profiles. Return the nodes, its owner first."""
     seller, _ = [await market.add_listed_seller() for _ in range(2)]
     for node in market.nodes:
-        await node.market_cache.refresh_snapshot()
+        await node.market_caches.get_cache().refresh_snapshot()
     version, key = market.nodes[0].peer_cache.cache_version, seller.seller_id
     await wait_until(
         lambda: (
@@ -225,7 +227,7 @@ async def test_a_node_builds_a_profile_that_its_owner_does_not_provide(market, m
         owner.peer_cache.register_handler(lambda _: asyncio.Event().wait())
     elif fault == "stalled":
         monkeypatch.setattr(peer_queries, "_POLL_SECONDS", 0.01)
-        owner.market_cache.peer_answers._answer_request = lambda _: asyncio.Event().wait()
+        owner.market_caches.peer_answers._answer_request = lambda _: asyncio.Event().wait()
     elif fault == "damaged":
         owner.peer_cache.register_handler(
             AsyncMock(return_value=msgspec.msgpack.encode([[0], b"truncated"]))
@@ -234,7 +236,7 @@ async def test_a_node_builds_a_profile_that_its_owner_does_not_provide(market, m
         owner.presence.cache_version = "other code"
         owner.router.transfer_handlers.clear()
 
-    snapshot = await node.market_cache.refresh_snapshot()
+    snapshot = await node.market_caches.get_cache().refresh_snapshot()
 
     assert (counts["write_profile"], snapshot.profiles["seller-0"].class_indices) == (1, (0, 1))
 
@@ -273,6 +275,6 @@ async def test_a_failed_read_of_the_evidence_does_not_invalidate_a_seller(market
         error = DamagedStoreError("a replica returned other bytes")
         patch.setattr(node.evidence, "get_pilot_results", AsyncMock(side_effect=error))
         with pytest.raises(DamagedStoreError):
-            await node.market_cache.refresh_snapshot()
+            await node.market_caches.get_cache().refresh_snapshot()
 
     await wait_for_selection(node, {seller.seller_id: None})

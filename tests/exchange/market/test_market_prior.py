@@ -5,7 +5,7 @@ from tests.exchange.market.test_listings import append_segment, erase_row, publi
 
 
 async def get_sample_id(node):
-    return (await node.market_cache.refresh_snapshot()).index.prior.sample_id
+    return (await node.market_caches.get_cache().refresh_snapshot()).index.prior.sample_id
 
 
 @run_with_market(node_count=2)

@@ -10,7 +10,7 @@ async def test_revoked_seller_is_reported_as_unavailable_only_if_it_is_named(mar
     active_id, revoked_id = [(await market.add_listed_seller()).seller_id for _ in range(2)]
     node = market.nodes[0]
     await node.directory.update_party(revoked_id, PartyUpdate("revoked"))
-    await node.market_cache.refresh_snapshot()
+    await node.market_caches.get_cache().refresh_snapshot()
 
     whole_market = await node.selector.select_sellers(BUYER_ID, None)
     named = await node.selector.select_sellers(BUYER_ID, [active_id, revoked_id])

@@ -107,7 +107,7 @@ async def test_new_node_lists_no_seller_as_offline_before_it_could_redial(market
     with pytest.raises(LatticeError, match="waiting for sellers"):
         await node.selector.prepare_reasons([seller.seller_id])
 
-    assert seller.seller_id in node.market_cache.snapshot.profiles
+    assert seller.seller_id in node.market_caches.get_cache().snapshot.profiles
 
 
 @run_with_market()

@@ -57,7 +57,7 @@ async def replace_pilots(market, seller, name):
 async def measure_quotes(market, seller, task_ids):
     """Return the figures of each task's quote, and the pilots' sizes that the valuation read."""
     node, figures = market.nodes[0], []
-    snapshot = await node.market_cache.refresh_snapshot()
+    snapshot = await node.market_caches.get_cache().refresh_snapshot()
     profile = snapshot.profiles[seller.seller_id]
     for task_id in task_ids:
         request = QuoteRequest(task_id, [seller.seller_id])

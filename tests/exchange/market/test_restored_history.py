@@ -55,7 +55,7 @@ async def test_cached_profile_of_a_lost_pilot_result_is_not_reused(market):
         replace(item, pilot_id="repeated", commitment_ids=(table_id,))
         for item in await node.evidence.get_pilot_results(pilot_ids)
     )
-    await node.market_cache.refresh_snapshot()
+    await node.market_caches.get_cache().refresh_snapshot()
     await write_backup(node.store, backup_file)
     await node.evidence.record_pilot("solo", result, None)
     lost_path = os.fspath(await load_file(node, seller.seller_id))
@@ -68,7 +68,7 @@ async def test_cached_profile_of_a_lost_pilot_result_is_not_reused(market):
             SimpleNamespace(config=node.config, store=store)
         )
         path = os.fspath(await load_file(restarted, seller.seller_id))
-        await restarted.market_cache.close()
+        await restarted.market_caches.close()
     finally:
         await store.close()
 

@@ -22,7 +22,7 @@ def plan_every_job(monkeypatch):
 
 
 async def get_share_errors(market):
-    snapshot = await market.nodes[0].market_cache.refresh_snapshot()
+    snapshot = await market.nodes[0].market_caches.get_cache().refresh_snapshot()
     return load_object(await snapshot.load_profile_file(FIRST_ID)).pilot_share_errors
 
 

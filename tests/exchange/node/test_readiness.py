@@ -16,7 +16,7 @@ HEALTHY_DISK = {"f_bavail": 10**6, "f_frsize": 4096, "f_files": 10**6, "f_favail
 
 
 async def request_readiness(node, start_worker):
-    await node.market_cache.refresh_snapshot()
+    await node.market_caches.get_cache().refresh_snapshot()
     async with node.workers.supervise_workers(start_worker):
         await asyncio.sleep(0)
         return await get_readiness.handler(ApiCall(node.build_api_services(), None))

@@ -23,7 +23,7 @@ from lattice_exchange.exchange.audits.reports import build_report_puts, derive_a
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.training.runner import PilotRunner
@@ -107,7 +107,7 @@ class OutcomeAuditor:
     evidence: EvidenceStore
     presence: PresenceView
     workers: WorkerPool
-    market_cache: MarketCache
+    market_caches: MarketCaches
     tasks: TaskService
     runner: PilotRunner
     clock: MarketClock
@@ -203,7 +203,7 @@ class OutcomeAuditor:
             return _Verdict.OUTDATED
         verdict = await self.workers.run_urgent(
             _compare_pilots,
-            await self.market_cache.get_context_file(),
+            await self.market_caches.get_context_file(line.commitment_id),
             await self.tasks.get_task_file(quote.buyer_id, quote.task_id),
             result,
             solo,

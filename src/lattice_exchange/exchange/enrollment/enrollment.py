@@ -87,18 +87,14 @@ class EnrollmentService:
     clock: MarketClock
     slots: PacedSlots
 
-    async def accept_offer(
-        self, session: SellerSession, offer: messages.ManifestOffer, schema_hash: str
-    ) -> None:
+    async def accept_offer(self, session: SellerSession, offer: messages.ManifestOffer) -> None:
         """Record the manifest with its seed, and finish its enrollment in the background."""
-        enrollment = await self._record_manifest(session.seller_id, offer.manifest, schema_hash)
+        enrollment = await self._record_manifest(session.seller_id, offer.manifest)
         session.tasks.start_task(
             enrollment.manifest_hash, self._finish_enrollment, session, offer, enrollment
         )
 
-    async def _record_manifest(
-        self, seller_id: str, manifest: bytes, schema_hash: str
-    ) -> Enrollment:
+    async def _record_manifest(self, seller_id: str, manifest: bytes) -> Enrollment:
         store, key = self.store, _build_key(seller_id)
         manifest_hash = messages.hash_manifest(manifest)
         document = await store.get_document(key)
@@ -113,7 +109,7 @@ class EnrollmentService:
             offer_times=await self._admit_offer(seller_id, previous),
             manifest_count=1 if previous is None else previous.manifest_count + 1,
         )
-        enrollment = self._check_manifest(enrollment, manifest, schema_hash)
+        enrollment = await self._check_manifest(enrollment, manifest)
         if not await self._store_enrollment(enrollment, document.revision if document else None):
             raise RefusedError(RefusalCode.UNAVAILABLE)
         return enrollment
@@ -140,15 +136,18 @@ class EnrollmentService:
             raise RefusedError(RefusalCode.RATE_LIMITED, recent_times[0] + _DAY_SECONDS - now)
         return (*recent_times, now)
 
-    def _check_manifest(self, draft: Enrollment, encoded: bytes, schema_hash: str) -> Enrollment:
+    async def _check_manifest(self, draft: Enrollment, encoded: bytes) -> Enrollment:
         """Return `draft` with the manifest's sequence number, or failed if it is not valid."""
-        schema = self.schemas.get_schema()
         try:
             manifest = decode_manifest(encoded)
+        except LatticeError as error:
+            return _mark_failed(draft, error.message)
+        schema = await self.schemas.resolve_hash(manifest.header.schema_hash)
+        try:
             check_manifest_scope(
                 manifest,
                 seller_id=draft.seller_id,
-                schema_hash=schema_hash,
+                schema_hash=self.schemas.get_hash(schema),
                 dimension=schema.dimension,
                 class_count=schema.class_count,
             )
@@ -209,7 +208,8 @@ class EnrollmentService:
     ) -> Enrollment:
         sketch = await self.workers.run_job(_verify_answer, offer.manifest, enrollment.seed, answer)
         sequence = find_sequence(self.derivation_secret, enrollment.manifest_hash, offer.receipt)
-        await self.evidence.record_segment(offer.manifest, sketch, sequence)
+        schema = await self.schemas.resolve_hash(sketch.header.schema_hash)
+        await self.evidence.record_segment(offer.manifest, sketch, sequence, schema.version)
         return msgspec.structs.replace(
             enrollment, status="passed", commitment_id=sketch.commitment_id
         )

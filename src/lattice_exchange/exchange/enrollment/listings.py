@@ -17,7 +17,8 @@ from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.locks import delist_if_locked, is_locked
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.evidence import CommitmentEntry, EvidenceStore, SegmentClasses
-from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_caches import MarketCaches
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
@@ -54,7 +55,8 @@ class ListingService:
     ledger: Ledger
     evidence: EvidenceStore
     workers: WorkerPool
-    market_cache: MarketCache
+    schemas: SchemaRegistry
+    market_caches: MarketCaches
     clock: MarketClock
 
     async def get_listing_state(self, seller_id: str) -> ListingState:
@@ -118,6 +120,7 @@ class ListingService:
             check_segment_list([version.header for version in versions])
         except LatticeError:
             raise RefusedError(RefusalCode.INVALID_REQUEST) from None
+        await self._check_schema(versions)
         copied_ids = await self._find_copied_ids([version.segment_id for version in versions])
         credited = [version for version in versions if version.segment_id not in copied_ids]
         if not (row_count := sum(version.credited_row_count for version in credited)):
@@ -138,11 +141,26 @@ class ListingService:
             ),
         )
 
+    async def _check_schema(self, versions: Sequence[SegmentVersion]) -> None:
+        """Refuse segments of several schemas, and one whose schema is not in the evidence log."""
+        if len({version.header.schema_hash for version in versions}) > 1:
+            raise RefusedError(RefusalCode.INVALID_REQUEST)
+        schema = await self.schemas.resolve_hash(versions[0].header.schema_hash)
+
+        def is_logged() -> bool:
+            get_version = self.evidence.get_schema_version
+            return all(get_version(version.segment_id) == schema.version for version in versions)
+
+        if not is_logged():
+            await self.evidence.refresh_index()
+        if not is_logged():
+            raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
+
     async def _find_copied_ids(self, segment_ids: Sequence[str]) -> tuple[str, ...]:
         if (table := self.evidence.find_commitment(derive_table_id(segment_ids))) is not None:
             return table.copied_segment_ids
         sketches = await asyncio.gather(*map(self.evidence.get_segment_sketch, segment_ids))
-        context_file = await self.market_cache.get_context_file()
+        context_file = await self.market_caches.get_context_file(segment_ids[0])
         indices = await self.workers.run_job(market_jobs.find_copies, context_file, sketches)
         return tuple(segment_ids[index] for index in indices)
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.audits.challenges import Challenger
 from lattice_exchange.exchange.audits.reports import list_seller_reports
 from lattice_exchange.exchange.enrollment.checkpoints import CheckpointWriter, get_checkpoint
@@ -19,6 +20,7 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import EntryKind, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.message_types import Message
+from lattice_exchange.protocol.schema_versions import decode_schema_version, encode_schema_version
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.store.base import Store
 
@@ -42,7 +44,6 @@ class SellerRequestHandler:
     consents: ConsentFeed
 
     def __post_init__(self) -> None:
-        self._schema_hash: str | None = None
         self._checkpoints = CheckpointWriter(self.store)
         self._welcome_slots = asyncio.Semaphore(_MAX_CONCURRENT_WELCOME_COUNT)
 
@@ -62,8 +63,7 @@ class SellerRequestHandler:
             case messages.ApplyPolicy():
                 await self.consents.store_consent(seller_id)
             case messages.ManifestOffer():
-                schema_hash = await self._wait_for_schema_hash()
-                await self.enrollments.accept_offer(session, request, schema_hash)
+                await self.enrollments.accept_offer(session, request)
             case messages.SegmentUpdate():
                 await self.listings.accept_update(seller_id, request.update)
             case messages.PublishListing():
@@ -75,16 +75,19 @@ class SellerRequestHandler:
                 raise RefusedError(messages.RefusalCode.INVALID_REQUEST)
         return messages.Acknowledgement()
 
-    async def _wait_for_schema_hash(self) -> str:
-        if self._schema_hash is None:
-            self._schema_hash = (await self.schemas.wait_for_schema()).hash
-        return self._schema_hash
+    async def _select_schema(self, hello: messages.Hello) -> Schema:
+        """Return the schema that the seller has or requests, or the first if that is unknown."""
+        if hello.schema_hash is not None:
+            return await self.schemas.resolve_hash(hello.schema_hash)
+        first = await self.schemas.wait_for_schema()
+        return await self.schemas.find_schema(decode_schema_version(hello.schema_version)) or first
 
     async def _build_welcome(
         self, session: SellerSession, hello: messages.Hello
     ) -> messages.Welcome:
         seller_id = session.seller_id
-        schema_hash = await self._wait_for_schema_hash()
+        schema = await self._select_schema(hello)
+        schema_hash = self.schemas.get_hash(schema)
         is_schema_known = hello.schema_hash == schema_hash
         listing = await self.listings.get_listing_state(seller_id)
         await self.challenger.refresh_overdue_flag(session)
@@ -92,15 +95,16 @@ class SellerRequestHandler:
         session.supports_mixtures |= hello.supports_mixtures
         return messages.Welcome(
             schema_hash=schema_hash,
-            schema=None if is_schema_known else msgspec.msgpack.encode(self.schemas.get_schema()),
+            schema=None if is_schema_known else msgspec.msgpack.encode(schema),
             commitment_id=listing.commitment_id,
             segments=listing.segments,
             delisted_id=None if listing.commitment_id else await self._get_delisted_id(seller_id),
             checkpoint=await get_checkpoint(self.store, seller_id),
             heartbeat_interval_seconds=self.config.heartbeat_interval_seconds,
             sequence_number=await self.consents.get_sequence_number(seller_id, session.key_hash),
-            reference_class_counts=await self.schemas.count_reference_classes(),
+            reference_class_counts=await self.schemas.count_reference_classes(schema.version),
             stored_counts=listing.stored_counts,
+            schema_version=encode_schema_version(schema.version),
         )
 
     async def _get_delisted_id(self, seller_id: str) -> str:

@@ -5,7 +5,13 @@ from typing import Annotated
 from litestar.params import Parameter
 
 from lattice_exchange import __version__
-from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor, PageSize, implement_route
+from lattice_exchange.exchange.http.endpoints import (
+    ApiCall,
+    Cursor,
+    PageSize,
+    SchemaVersionParameter,
+    implement_route,
+)
 from lattice_exchange.exchange.http.readiness import require_readiness
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.market.schemas import describe_schema
@@ -27,6 +33,7 @@ from lattice_exchange.protocol.api import (
 )
 from lattice_exchange.protocol.api_events import EventPage
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.protocol.signatures import compute_key_id
 
 
@@ -57,9 +64,11 @@ async def get_identity(call: ApiCall) -> Identity:
 
 
 @implement_route(api_routes.GET_SCHEMA)
-async def get_schema(call: ApiCall) -> SchemaInfo:
-    """Return the market's encoder, classes and input width."""
-    return describe_schema(await call.services.schemas.require_schema())
+async def get_schema(
+    call: ApiCall, schema_version: SchemaVersionParameter = FIRST_SCHEMA_VERSION
+) -> SchemaInfo:
+    """Return a schema's encoder, classes and input width."""
+    return describe_schema(await call.services.schemas.require_schema(schema_version))
 
 
 @implement_route(api_routes.GET_SCHEMA_FILE, media_type="application/octet-stream")
@@ -110,7 +119,8 @@ async def list_events(call: ApiCall, cursor: Cursor = None, limit: PageSize = 10
 def _describe_listing(
     services: ApiServices, listing: Listing, buyer_id: str | None
 ) -> CatalogueEntry:
-    snapshot = services.market_cache.snapshot
+    cache = services.market_caches.get_commitment_cache(listing.commitment_id)
+    snapshot = cache.snapshot
     profile = snapshot.profiles.get(listing.seller_id) if snapshot else None
     party = services.directory.get_party(listing.seller_id)
     class_indices = profile.class_indices if profile else ()
@@ -119,9 +129,13 @@ def _describe_listing(
         display_name=party.display_name if party else listing.seller_id,
         commitment_id=listing.commitment_id,
         row_count=int(float(f"{services.evidence.get_row_count(listing.commitment_id):.2g}")),
-        class_names=[services.schemas.get_schema().class_names[index] for index in class_indices],
+        class_names=[
+            services.schemas.get_schema(cache.schema_version).class_names[index]
+            for index in class_indices
+        ],
         pilot_count=len(services.evidence.get_solo_pilot_ids(listing.commitment_id)),
         unavailable_reason=services.selector.get_unavailable_reason(listing, snapshot, buyer_id),
+        schema_version=cache.schema_version,
     )
 
 

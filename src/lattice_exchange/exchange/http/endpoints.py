@@ -11,6 +11,7 @@ from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.parties.api_keys import encode_secret, generate_secret
 from lattice_exchange.protocol.api import MAX_PAGE_SIZE, Identity
 from lattice_exchange.protocol.api_routes import Route
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, MAX_SCHEMA_VERSION
 
 Handler = Callable[..., Awaitable[Any]]
 BodyT = TypeVar("BodyT")
@@ -19,6 +20,7 @@ Upload = Annotated[BodyT, Body(media_type=RequestEncodingType.MESSAGEPACK)]
 Cursor = Annotated[
     str | None, Parameter(max_length=200, description="`next_cursor` of the previous page.")
 ]
+SchemaVersionParameter = Annotated[int, Parameter(ge=FIRST_SCHEMA_VERSION, le=MAX_SCHEMA_VERSION)]
 PageSize = Annotated[int, Parameter(ge=1, le=MAX_PAGE_SIZE)]
 RequestId = Annotated[
     str | None,

@@ -12,6 +12,7 @@ from lattice_exchange.exchange.http.endpoints import (
     Cursor,
     PageSize,
     RequestId,
+    SchemaVersionParameter,
     Upload,
     implement_route,
 )
@@ -44,6 +45,7 @@ from lattice_exchange.protocol.api_operator import (
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 
 Precondition = Annotated[
     int | None,
@@ -52,14 +54,18 @@ Precondition = Annotated[
 
 
 @implement_route(api_routes.UPLOAD_SCHEMA_CHUNK)
-async def upload_schema_chunk(call: ApiCall, data: Upload[Chunk]) -> StoredChunk:
+async def upload_schema_chunk(
+    call: ApiCall,
+    data: Upload[Chunk],
+    schema_version: SchemaVersionParameter = FIRST_SCHEMA_VERSION,
+) -> StoredChunk:
     """Store a chunk of an encoder or probe file. It has no effect until a schema names it."""
-    return StoredChunk(await call.services.schemas.store_chunk(data.content))
+    return StoredChunk(await call.services.schemas.store_chunk(data.content, schema_version))
 
 
 @implement_route(api_routes.PUBLISH_SCHEMA)
 async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaInfo:
-    """Fit the public transform on a reference set, and publish the market's schema."""
+    """Fit the public transform on a reference set, and publish it as a schema."""
     schema = await call.services.schemas.publish_schema(
         data,
         lambda fitted: [

@@ -22,7 +22,7 @@ async def require_readiness(services: ApiServices) -> None:
         require_writable_disk("store.path", Path(services.config.store.path))
     if await services.schemas.find_schema():
         services.selector.require_readiness()
-    if services.market_cache.has_lost_files:
+    if any(cache.has_lost_files for cache in services.market_caches.list_caches()):
         raise LatticeError(ErrorCode.UNAVAILABLE, "the node is rebuilding lost cache files")
 
 

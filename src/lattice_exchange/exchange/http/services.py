@@ -8,7 +8,7 @@ from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
@@ -53,7 +53,7 @@ class ApiServices:
     evidence: EvidenceStore
     workers: WorkerPool
     schemas: SchemaRegistry
-    market_cache: MarketCache
+    market_caches: MarketCaches
     tasks: TaskService
     nodes: NodeRegistry
     selector: SellerSelector

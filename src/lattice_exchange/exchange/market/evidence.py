@@ -24,6 +24,11 @@ from lattice_exchange.audit.segment import SegmentVersion, build_enrolled_versio
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.schema_versions import (
+    FIRST_SCHEMA_VERSION,
+    OptionalSchemaVersion,
+    encode_schema_version,
+)
 from lattice_exchange.protocol.seller_messages import (
     SegmentReference,
     StoredCounts,
@@ -61,6 +66,7 @@ class SketchEntry(msgspec.Struct, frozen=True, tag="sketch"):
     row_count: int
     format_version: int = 1
     sequence: int | None = None
+    schema_version: OptionalSchemaVersion = msgspec.UNSET
 
 
 class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
@@ -185,6 +191,7 @@ class EvidenceStore:
         version: The number of log records read. It rises whenever any result changes.
         piloted_segment_ids: The first segment of each usable solo pilot, in the order of the log.
         stalled_seller_ids: The sellers that have ever left an outcome pilot unanswered.
+        later_schema_versions: Those of all segments, without the first.
     """
 
     def __init__(self, store: Store) -> None:
@@ -194,6 +201,9 @@ class EvidenceStore:
         self._commitments: dict[str, CommitmentEntry] = {}
         self._segment_sequences: dict[str, int] = {}
         self._next_sequence = 0
+        # By segment ID. The first schema's segments have no entry.
+        self._schema_versions: dict[str, int] = {}
+        self.later_schema_versions: set[int] = set()
         self._missing_log_key: str | None = None
         self._pilots: dict[str, PilotEntry] = {}
         # By kind and first segment ID: (pilot ID, table ID).
@@ -222,6 +232,12 @@ class EvidenceStore:
         """Return the segments of a commitment, oldest first. An unknown ID is its own segment."""
         commitment = self.find_commitment(commitment_id)
         return commitment.segment_ids if commitment else [commitment_id]
+
+    def get_schema_version(self, commitment_id: str) -> int:
+        """Return the schema of a commitment's segments, or the first if it is not known yet."""
+        commitment = self.find_commitment(commitment_id) if self._schema_versions else None
+        segment_id = commitment.segments[0].segment_id if commitment else commitment_id
+        return self._schema_versions.get(segment_id, FIRST_SCHEMA_VERSION)
 
     def get_table_id(self, commitment_id: str) -> str:
         """Return the ID that pilots name. Erasures and reissues do not change it."""
@@ -433,7 +449,11 @@ class EvidenceStore:
         return [documents[key].decode(PilotResult) for key in keys]
 
     async def record_segment(
-        self, manifest: bytes, sketch: Sketch, sequence: int | None = None
+        self,
+        manifest: bytes,
+        sketch: Sketch,
+        sequence: int | None = None,
+        schema_version: int = FIRST_SCHEMA_VERSION,
     ) -> None:
         """Store a segment's manifest and audited sketch, with its earlier rank if it had one."""
         for kind, data in (("manifest", manifest), ("sketch", msgspec.msgpack.encode(sketch))):
@@ -443,7 +463,12 @@ class EvidenceStore:
             sequence = max(int(self._store.read_time() * 1e6), self._next_sequence)
         row_count = sketch.header.credited_row_count
         await self._appends.submit_request(
-            SketchEntry(sketch.commitment_id, row_count, sequence=sequence)
+            SketchEntry(
+                sketch.commitment_id,
+                row_count,
+                sequence=sequence,
+                schema_version=encode_schema_version(schema_version),
+            )
         )
 
     async def record_version(self, version: SegmentVersion) -> None:
@@ -579,6 +604,9 @@ class EvidenceStore:
                 sequence = self._next_sequence if entry.sequence is None else entry.sequence
                 sequence = self._segment_sequences.setdefault(segment_id, sequence)
                 self._next_sequence = max(self._next_sequence, sequence + 1)
+                if entry.schema_version is not msgspec.UNSET:
+                    self._schema_versions[segment_id] = entry.schema_version
+                    self.later_schema_versions.add(entry.schema_version)
                 segments = (SegmentReference(segment_id, segment_id),)
                 self._commitments[segment_id] = CommitmentEntry(
                     segment_id, segments, entry.row_count

@@ -1,4 +1,4 @@
-"""Follows the listings and their evidence, and turns them into snapshots for the workers.
+"""Follows one schema's listings and their evidence, and turns them into snapshots for workers.
 
 The cache may lag behind the ledger. It never decides which commitment is current: a quote compares
 each cached commitment with a fresh read of the catalogue.
@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import math
 import time
-from collections.abc import Sequence, Set
+from collections.abc import Sequence
 
 import msgspec
 
@@ -20,7 +20,6 @@ from lattice_exchange.exchange.market.market_index import IndexBuilder, IndexedP
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, build_snapshot
 from lattice_exchange.exchange.market.peer_queries import (
     EntryRequest,
-    PeerAnswers,
     PeerRequest,
     ProfileRequest,
 )
@@ -35,6 +34,7 @@ from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
 
@@ -73,7 +73,10 @@ class MarketCache:
         directory: CacheDirectory,
         profile_cache: ProfileCache,
         pilot_offers: PilotOffers,
+        schema_version: int,
     ) -> None:
+        self.schema_version = schema_version
+        self._key_suffix = "" if schema_version == FIRST_SCHEMA_VERSION else f"/{schema_version}"
         self._store = store
         self._ledger = ledger
         self._evidence = evidence
@@ -97,7 +100,6 @@ class MarketCache:
         # An owner answers with its next index, which must not wait for other owners' copy tests.
         self._refresh_index = CoalescedCall(self._rebuild_index)
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
-        self.peer_answers = PeerAnswers(self._answer_request)
         self.prefetcher = ProfilePrefetcher(profile_cache, lambda: self.snapshot)
         self.snapshot: MarketSnapshot | None = None
         self.has_lost_files = False
@@ -110,11 +112,16 @@ class MarketCache:
         """Return the file of the market's context, building it on first use."""
         async with self._context_lock:
             if self._context_file is None or not self._context_file.exists():
-                reference = await self._schemas.get_reference_set()
-                schema, file = self._schemas.get_schema(), self._directory.allocate_file("context")
+                reference = await self._schemas.get_reference_set(self.schema_version)
+                schema = self._schemas.get_schema(self.schema_version)
+                file = self._directory.allocate_file("context")
                 await self._workers.run_job(market_jobs.write_context, schema, reference, file)
                 self._context_file = file
             return self._context_file
+
+    def count_cached_bytes(self) -> int:
+        """Return the size of the retained profiles."""
+        return self._profile_cache.retained.size_bytes
 
     def is_up_to_date(self, listing: Listing) -> bool:
         """Return whether the snapshot has all known evidence about the commitment of `listing`."""
@@ -135,10 +142,6 @@ class MarketCache:
             self._pilot_offers.are_pilots_withheld(listings[key]) for key in self._withheld_ids
         )
 
-    def get_stalled_seller_ids(self) -> Set[str]:
-        """Return a superset of the sellers for which `find_stall_reason` has a reason."""
-        return self._evidence.stalled_seller_ids
-
     def find_stall_reason(self, listing: Listing, profile: IndexedProfile) -> str | None:
         """Return a reason to omit `listing`, if a stalled audit keeps pilots from `profile`."""
         has_pilots = bool(profile.inputs.solo_pilot_ids)
@@ -156,7 +159,6 @@ class MarketCache:
 
     async def close(self) -> None:
         """Cancel the running builds."""
-        await self.peer_answers.close()
         await self.prefetcher.close()
         await self._shared_rebuild.close()
         await self._refresh_index.close()
@@ -164,7 +166,8 @@ class MarketCache:
         await self.index_builder.close()
         await self._profile_cache.close()
 
-    async def _answer_request(self, request: PeerRequest) -> bytes | None:
+    async def answer_request(self, request: PeerRequest) -> bytes | None:
+        """Return what another node's cache asks for, or None if that node must compute it."""
         if (prior := self._prior) is None:
             return None
         match request:
@@ -172,7 +175,7 @@ class MarketCache:
                 return await self._profile_cache.answer_request(request, prior)
             case EntryRequest():
                 if request.query.inputs.prior_sample_id != prior.sample_id:
-                    prior = await self._update_prior(await self._ledger.get_catalogue())
+                    prior = await self._update_prior(await self._read_catalogue())
                 return await self.index_builder.answer_request(request, prior)
         return await self.copy_tester.answer_request(request, self._index, self._refresh_index)
 
@@ -218,9 +221,22 @@ class MarketCache:
         cache.peers.announce_cache()
         return snapshot
 
-    async def _rebuild_index(self) -> MarketIndex:
+    async def _read_catalogue(self) -> Catalogue:
+        """Return this schema's part of the catalogue, once the evidence index covers it."""
         catalogue = await self._ledger.get_catalogue()
-        evidence_version = await self._evidence.refresh_index()
+        await self._evidence.refresh_index()
+        if self.schema_version == FIRST_SCHEMA_VERSION and not self._evidence.later_schema_versions:
+            return catalogue
+        listings = {
+            seller_id: listing
+            for seller_id, listing in catalogue.listings.items()
+            if self._evidence.get_schema_version(listing.commitment_id) == self.schema_version
+        }
+        return Catalogue(catalogue.version, listings)
+
+    async def _rebuild_index(self) -> MarketIndex:
+        catalogue = await self._read_catalogue()
+        evidence_version = self._evidence.version
         piloted_ids = self._evidence.piloted_segment_ids[self._piloted_segment_count :]
         withheld = filter(self._pilot_offers.are_pilots_withheld, catalogue.listings.values())
         withheld_ids, previous = {listing.seller_id for listing in withheld}, self._index
@@ -250,7 +266,7 @@ class MarketCache:
 
     async def _update_prior(self, catalogue: Catalogue) -> LazyPrior:
         commitment_ids = (await self._select_prior_sample(catalogue)).commitment_ids
-        sample_id = hashlib.sha256(repr(commitment_ids).encode()).hexdigest()
+        sample_id = hashlib.sha256(f"{commitment_ids!r}{self._key_suffix}".encode()).hexdigest()
         if self._prior is None or self._prior.sample_id != sample_id:
             self._prior = self._create_prior(sample_id, commitment_ids)
         return self._prior
@@ -314,7 +330,8 @@ class MarketCache:
                 return stored
             return _PriorSample(kept_ids, catalogue_version=catalogue.version)
 
-        stored = await self._store.get_object(_PRIOR_SAMPLE_KEY, _PriorSample)
+        key = _PRIOR_SAMPLE_KEY + self._key_suffix
+        stored = await self._store.get_object(key, _PriorSample)
         if stored is not None and choose_sample(stored) is stored:
             return stored
-        return await self._store.update_object(_PRIOR_SAMPLE_KEY, _PriorSample, choose_sample)
+        return await self._store.update_object(key, _PriorSample, choose_sample)

@@ -52,7 +52,6 @@ class ProfileCache:
         self._fetch_slots = asyncio.Semaphore(_MAX_CONCURRENT_FETCH_COUNT)
         self._loads: KeyedTasks[CacheFile] = KeyedTasks("load_profile")
         self._builds: KeyedTasks[tuple[CacheFile, IndexEntry]] = KeyedTasks("build_profile")
-        metrics.profile_cache_bytes.set_function(lambda: self.retained.size_bytes)
         for name in os.listdir(self._directory):
             file = self._get_file(name)
             if name.startswith(compute_code_fingerprint()):

@@ -1,4 +1,4 @@
-"""The market's schema and public reference set, which are published once and never change."""
+"""The market's schemas and public reference sets. Each is published once and never changes."""
 
 import asyncio
 import hashlib
@@ -15,74 +15,100 @@ from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Dataset, SchemaFileInfo, SchemaInfo
 from lattice_exchange.protocol.api_operator import SchemaRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, decode_schema_version
 from lattice_exchange.store.base import Put, Store
 from lattice_exchange.store.blobs import get_blob, put_blob
 
-SCHEMA_KEY = "schema/current"
+SCHEMA_KEY = "schema/current"  # That of the first schema.
+LATER_SCHEMA_PREFIX = "schema/version/"
 _POLL_INTERVAL_SECONDS = 0.25
 
 
 class SchemaRegistry:
-    """Publishes the schema, and keeps it in memory once any node has published it."""
+    """Publishes schemas, and keeps each in memory once it has been read."""
 
     def __init__(self, store: Store, workers: WorkerPool) -> None:
         self._store = store
         self._workers = workers
-        self._schema: Schema | None = None
-        self._class_counts: tuple[int, ...] = ()
+        self._schemas: dict[int, Schema] = {}
+        self._hashes: dict[int, str] = {}
+        self._class_counts: dict[int, tuple[int, ...]] = {}
         self._class_count_lock = asyncio.Lock()
 
-    def get_schema(self) -> Schema:
-        """Return the schema that this node has loaded, or raise `unavailable`."""
-        if self._schema is None:
+    def get_schema(self, version: int = FIRST_SCHEMA_VERSION) -> Schema:
+        """Return a schema that this node has loaded, or raise `unavailable`."""
+        if version not in self._schemas:
             raise LatticeError(ErrorCode.UNAVAILABLE, "this node has not loaded a schema")
-        return self._schema
+        return self._schemas[version]
 
-    async def find_schema(self) -> Schema | None:
-        """Return the schema, or None if the operator has not published one."""
-        if self._schema is None:
-            self._schema = await self._store.get_object(SCHEMA_KEY, Schema) or self._schema
-        return self._schema
+    def get_hash(self, schema: Schema) -> str:
+        """Return `Schema.hash` of a loaded schema, without computing it again."""
+        return self._hashes[schema.version]
 
-    async def require_schema(self) -> Schema:
-        """Return the schema, or raise `not_found`."""
-        if (schema := await self.find_schema()) is None:
-            raise LatticeError(ErrorCode.NOT_FOUND, "the operator has not published a schema")
+    async def find_schema(self, version: int = FIRST_SCHEMA_VERSION) -> Schema | None:
+        """Return a schema, or None if the operator has not published it."""
+        if version not in self._schemas and (
+            schema := await self._store.get_object(build_schema_key(version), Schema)
+        ):
+            self._schemas[version], self._hashes[version] = schema, schema.hash
+        return self._schemas.get(version)
+
+    async def require_schema(self, version: int = FIRST_SCHEMA_VERSION) -> Schema:
+        """Return a schema, or raise `not_found`."""
+        if (schema := await self.find_schema(version)) is None:
+            suffix = "" if version == FIRST_SCHEMA_VERSION else f" with schema_version={version}"
+            message = f"the operator has not published a schema{suffix}"
+            raise LatticeError(ErrorCode.NOT_FOUND, message)
         return schema
 
-    async def wait_for_schema(self) -> Schema:
-        """Return the schema once the node's periodic refresh has loaded it."""
-        while self._schema is None:  # noqa: ASYNC110
+    async def wait_for_schema(self, version: int = FIRST_SCHEMA_VERSION) -> Schema:
+        """Return a schema once the node's periodic refresh has loaded the first one."""
+        while FIRST_SCHEMA_VERSION not in self._schemas:  # noqa: ASYNC110
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        return self._schema
+        return await self.require_schema(version)
+
+    async def search_schemas(self, is_match: Callable[[Schema], bool]) -> Schema | None:
+        """Load the schemas in order, up to the first match. Without one, all are loaded."""
+        version = FIRST_SCHEMA_VERSION
+        while (schema := await self.find_schema(version)) and not is_match(schema):
+            version += 1
+        return schema
+
+    async def resolve_hash(self, schema_hash: str) -> Schema:
+        """Return the schema with `schema_hash`, or the first schema if none has it."""
+        first = await self.wait_for_schema()
+        return await self.search_schemas(lambda x: self.get_hash(x) == schema_hash) or first
 
     async def publish_schema(
         self, request: SchemaRequest, build_puts: Callable[[Schema], list[Put]] = lambda _: []
     ) -> Schema:
-        """Fit and store the schema, or raise `idempotency_conflict` if another one exists.
+        """Fit and store a schema, or raise `idempotency_conflict` if another has its version.
 
         The write that stores it also stores the result of `build_puts`.
         """
+        version = decode_schema_version(request.schema_version)
+        await self._require_predecessor(version)
         schema = msgspec.structs.replace(
             await self._workers.run_job(fit_schema, request),
             encoder_file=await schema_files.assemble_file(self._store, request.encoder_chunks),
             probe_file=await schema_files.assemble_file(self._store, request.probe_chunks),
         )
-        if await self.find_schema() is None:
-            reference = msgspec.msgpack.encode(request.reference)
+        if await self.find_schema(version) is None:
+            reference, key = msgspec.msgpack.encode(request.reference), build_schema_key(version)
             await put_blob(self._store, _build_reference_key(schema), reference)
-            puts = [Put(SCHEMA_KEY, msgspec.msgpack.encode(schema)), *build_puts(schema)]
-            await self._store.write_documents(puts, expected_revisions={SCHEMA_KEY: None})
-        published = await self.require_schema()
+            puts = [Put(key, msgspec.msgpack.encode(schema)), *build_puts(schema)]
+            await self._store.write_documents(puts, expected_revisions={key: None})
+        published = await self.require_schema(version)
         # Release 0.1.0 fitted the same schema without column scales.
         if published not in (schema, msgspec.structs.replace(schema, column_scale_bytes=b"")):
             raise _build_conflict_error(published)
         return published
 
-    async def store_chunk(self, content: bytes) -> str:
+    async def store_chunk(self, content: bytes, version: int = FIRST_SCHEMA_VERSION) -> str:
         """Store a chunk and return its hash. After publication, it must be one of the schema's."""
+        await self._require_predecessor(version)
         chunk_hash = hashlib.sha256(content).hexdigest()
-        published = await self.find_schema()
+        published = await self.find_schema(version)
         if published and not any(chunk_hash in file.chunk_hashes for file in published.files):
             raise _build_conflict_error(published)
         await self._store.put_document(schema_files.build_chunk_key(chunk_hash), content)
@@ -90,26 +116,36 @@ class SchemaRegistry:
 
     async def read_chunk(self, sha256: str, chunk_index: int) -> bytes:
         """Return a chunk of the published file with the hash `sha256`, or raise `not_found`."""
-        for file in (await self.require_schema()).files:
+        schema = await self.search_schemas(lambda x: any(y.sha256 == sha256 for y in x.files))
+        for file in schema.files if schema else ():
             if file.sha256 == sha256:
                 return await schema_files.read_chunk(self._store, file, chunk_index)
         raise LatticeError(ErrorCode.NOT_FOUND, f"the schema has no file with {sha256=}")
 
-    async def get_reference_set(self) -> Dataset:
-        """Return the reference set on which the schema was fitted."""
-        encoded = await get_blob(self._store, _build_reference_key(await self.require_schema()))
-        if encoded is None:
+    async def get_reference_set(self, version: int = FIRST_SCHEMA_VERSION) -> Dataset:
+        """Return the reference set on which a schema was fitted."""
+        key = _build_reference_key(await self.require_schema(version))
+        if (encoded := await get_blob(self._store, key)) is None:
             raise LatticeError(ErrorCode.INTERNAL_ERROR, "the store has lost the reference set")
         return msgspec.msgpack.decode(encoded, type=Dataset)
 
-    async def count_reference_classes(self) -> tuple[int, ...]:
-        """Return the reference set's number of rows in each class."""
+    async def count_reference_classes(self, version: int) -> tuple[int, ...]:
+        """Return the number of rows in each class of a schema's reference set."""
         async with self._class_count_lock:
-            if not self._class_counts:
-                reference, names = await self.get_reference_set(), self.get_schema().class_names
+            if version not in self._class_counts:
+                reference = await self.get_reference_set(version)
+                names = self.get_schema(version).class_names
                 labels = encode_labels(np.array(reference.labels), names)
-                self._class_counts = tuple(np.bincount(labels, minlength=len(names)).tolist())
-        return self._class_counts
+                counts = np.bincount(labels, minlength=len(names))
+                self._class_counts[version] = tuple(counts.tolist())
+        return self._class_counts[version]
+
+    async def _require_predecessor(self, version: int) -> None:
+        if version > FIRST_SCHEMA_VERSION and await self.find_schema(version - 1) is None:
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"schema_version={version} needs a published schema with version {version - 1}",
+            )
 
 
 def fit_schema(request: SchemaRequest) -> Schema:
@@ -123,6 +159,7 @@ def fit_schema(request: SchemaRequest) -> Schema:
         feature_names=request.feature_names,
         encoder=request.encoder,
         encoder_version=request.encoder_version,
+        version=decode_schema_version(request.schema_version),
         max_dimension=request.max_dimension,
     )
 
@@ -139,6 +176,7 @@ def describe_schema(schema: Schema) -> SchemaInfo:
         feature_names=list(schema.feature_names),
         encoder_file=_describe_file(schema.encoder_file),
         probe_file=_describe_file(schema.probe_file),
+        schema_version=schema.version,
     )
 
 
@@ -149,8 +187,13 @@ def _describe_file(file: SchemaFile | None) -> SchemaFileInfo | None:
 def _build_conflict_error(published: Schema) -> LatticeError:
     return LatticeError(
         ErrorCode.IDEMPOTENCY_CONFLICT,
-        f"schema {published.hash} is already published, and commitments depend on it",
+        f"schema {published.hash} is already published as version {published.version}, and "
+        "commitments depend on it; publish another schema with the next schema_version",
     )
+
+
+def build_schema_key(version: int) -> str:
+    return SCHEMA_KEY if version == FIRST_SCHEMA_VERSION else f"{LATER_SCHEMA_PREFIX}{version}"
 
 
 def _build_reference_key(schema: Schema) -> str:

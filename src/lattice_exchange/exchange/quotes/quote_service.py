@@ -93,6 +93,7 @@ class QuoteService:
                     request.seller_ids,
                     request.excluded_seller_ids,
                     require_all=request.require_all,
+                    schema_version=cached.task.get_schema_version(),
                 ),
                 self.ledger.get_credit(buyer_id),
             )
@@ -113,7 +114,12 @@ class QuoteService:
         """Find the best delivered score at each budget."""
         cached = await self.tasks.load_task(buyer_id, request.task_id)
         selection, credit = await asyncio.gather(
-            self.selector.select_sellers(buyer_id, request.seller_ids, request.excluded_seller_ids),
+            self.selector.select_sellers(
+                buyer_id,
+                request.seller_ids,
+                request.excluded_seller_ids,
+                schema_version=cached.task.get_schema_version(),
+            ),
             self.ledger.get_credit(buyer_id),
         )
         valuation, points = await self._search_targets(
@@ -143,7 +149,9 @@ class QuoteService:
         """Value each available seller alone."""
         cached = await self.tasks.load_task(buyer_id, request.task_id)
         selection, credit = await asyncio.gather(
-            self.selector.select_sellers(buyer_id, request.seller_ids),
+            self.selector.select_sellers(
+                buyer_id, request.seller_ids, schema_version=cached.task.get_schema_version()
+            ),
             self.ledger.get_credit(buyer_id),
         )
         sellers, first = await RankingBuilder(self.workers, cached, selection).build_entries(
@@ -181,7 +189,9 @@ class QuoteService:
                 _validate_min_gains(request, cached.task, valuation)
                 return valuation
             if not request.is_search:
-                feature_count = self.schemas.get_schema().transform.input_width
+                feature_count = self.schemas.get_schema(
+                    cached.task.get_schema_version()
+                ).input_width
                 await prepare_mix(self.workers, cached, selection, feature_count)
             run_job = partial(
                 self.workers.run_for_buyer,
@@ -249,7 +259,8 @@ class QuoteService:
     ) -> Quote:
         issued_at, unavailable = self.clock(), selection.omitted
         expires_at = issued_at + self.directory.settings.quote_lifetime_seconds
-        class_names = task.get_label_names(self.schemas.get_schema().class_names)
+        schema = self.schemas.get_schema(task.get_schema_version())
+        class_names = task.get_label_names(schema.class_names)
         quote_id = generate_quote_id(issued_at)
         named_count = _MAX_NAMED_UNAVAILABLE_COUNT if request.seller_ids is None else None
         return Quote(
@@ -314,6 +325,7 @@ class QuoteService:
             unchecked_classes=tuple(class_names[x] for x in valuation.unchecked_classes),
             unchecked_groups=tuple(task.group_names[x] for x in valuation.unchecked_groups),
             best_score=valuation.best_score,
+            schema_version=task.schema_version,
         )
 
 

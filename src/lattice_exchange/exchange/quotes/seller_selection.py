@@ -1,14 +1,18 @@
 """Which sellers a buyer can be offered now, and why each of the others cannot."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Sequence, Set
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from functools import partial
 from itertools import filterfalse
 
 from lattice_exchange.exchange.errors import UnconfirmedSellerError
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
+from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
@@ -16,8 +20,12 @@ from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.api_quotes import OmittedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.omission_reasons import UNCONFIRMED_REASONS
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 
 _EVIDENCE_PENDING = "evidence_pending"
+_OTHER_SCHEMA = "other_schema"
+# A search does not report these. A revoked seller cannot retire, and is never available again.
+_UNSEARCHED_REASONS = ("revoked", _OTHER_SCHEMA)
 _EVIDENCE_TIMEOUT_SECONDS = 5.0
 _MAX_REPORTED_SELLER_COUNT = 10
 
@@ -55,6 +63,20 @@ class SellerSelection:
         )
 
 
+@dataclass
+class _SearchIndex:
+    """The listed sellers of one schema, and those that are unavailable to some buyer.
+
+    Attributes:
+        changed_ids: The sellers whose presence has changed since the last update.
+    """
+
+    versions: tuple[int, int, int] | None = None
+    listed_ids: list[str] = field(default_factory=list)
+    conditional_ids: set[str] = field(default_factory=set)
+    changed_ids: set[str] = field(default_factory=set)
+
+
 class SellerSelector:
     """Combines the ledger's catalogue, the operator's actions, presence and the market cache."""
 
@@ -63,16 +85,16 @@ class SellerSelector:
         ledger: Ledger,
         directory: Directory,
         presence_feed: PresenceFeed,
-        market_cache: MarketCache,
+        evidence: EvidenceStore,
+        market_caches: MarketCaches,
     ) -> None:
         self._ledger = ledger
         self._directory = directory
         self._presence_feed = presence_feed
         self._presence = presence_feed.view
-        self._market_cache = market_cache
-        self._listed_ids: list[str] = []
-        self._conditional_ids: set[str] = set()
-        self._indexed_versions: tuple[int, int, int] | None = None
+        self._evidence = evidence
+        self._caches = market_caches
+        self._indexes = defaultdict[int, _SearchIndex](_SearchIndex)
 
     async def select_sellers(
         self,
@@ -81,8 +103,9 @@ class SellerSelector:
         excluded_ids: Set[str] = frozenset(),
         *,
         require_all: bool = False,
+        schema_version: int = FIRST_SCHEMA_VERSION,
     ) -> SellerSelection:
-        """Split `seller_ids`, or all listed sellers if None, into available and omitted ones.
+        """Split `seller_ids`, or all sellers of the schema if None, into available and omitted.
 
         The catalogue read is linearizable, so a node on a minority side raises `unavailable`.
         It waits for no seller and no election, only for this node to cache a new commitment.
@@ -91,14 +114,18 @@ class SellerSelector:
             LatticeError: `unknown_seller`; `seller_unavailable` if none is available; `unavailable`
                 if the node cannot know yet whether a seller is connected.
         """
-        snapshot = self._market_cache.snapshot or await self._market_cache.refresh_snapshot()
-        selection = await self._split_sellers(buyer_id, seller_ids, excluded_ids, snapshot)
+        cache = self._caches.get_cache(schema_version)
+        split_sellers = partial(
+            self._split_sellers, buyer_id, seller_ids, excluded_ids, schema_version
+        )
+        snapshot = cache.snapshot or await cache.refresh_snapshot()
+        selection = await split_sellers(snapshot)
         is_pending = any(seller.reason == _EVIDENCE_PENDING for seller in selection.omitted)
         if is_pending and (seller_ids is not None or not selection.available_ids):
             with suppress(TimeoutError):
                 async with asyncio.timeout(_EVIDENCE_TIMEOUT_SECONDS):
-                    snapshot = await self._market_cache.refresh_snapshot()
-            selection = await self._split_sellers(buyer_id, seller_ids, excluded_ids, snapshot)
+                    snapshot = await cache.refresh_snapshot()
+            selection = await split_sellers(snapshot)
         if not selection.available_ids:
             raise selection.build_refusal(require_all=require_all)
         return selection
@@ -111,12 +138,16 @@ class SellerSelector:
         Only their sketches were valued, so `no_gain` and `not_selected` may be false for them.
         """
         listings, profiles = selection.snapshot.listings, selection.snapshot.profiles
-        if not (stalled_ids := self._market_cache.get_stalled_seller_ids() - exempt_ids):
+        if not (stalled_ids := self._evidence.stalled_seller_ids - exempt_ids):
             return None
         reasons = {
             key: reason
             for key in filter(stalled_ids.__contains__, selection.available_ids)
-            if (reason := self._market_cache.find_stall_reason(listings[key], profiles[key]))
+            if (
+                reason := self._get_cache(listings[key]).find_stall_reason(
+                    listings[key], profiles[key]
+                )
+            )
         }
         if not reasons:
             return None
@@ -132,14 +163,16 @@ class SellerSelector:
 
     def require_readiness(self) -> None:
         """Raise `unavailable` unless this node can select among all listed sellers."""
-        if (snapshot := self._market_cache.snapshot) is None:
+        if (snapshot := self._caches.get_cache().snapshot) is None:
             raise LatticeError(ErrorCode.UNAVAILABLE, "the node is building its market cache")
         self._presence_feed.require_known(snapshot.profiles)
 
     async def prepare_reasons(self, seller_ids: Sequence[str]) -> None:
         """Make `get_unavailable_reason` true for these listed sellers, or raise `unavailable`."""
-        if seller_ids and self._market_cache.snapshot is None:
-            await self._market_cache.refresh_snapshot()
+        versions = (FIRST_SCHEMA_VERSION, *self._evidence.later_schema_versions)
+        for cache in map(self._caches.get_cache, versions):
+            if seller_ids and cache.snapshot is None:
+                await cache.refresh_snapshot()
         await self.refresh_presence()
         self._presence_feed.require_known(seller_ids)
 
@@ -149,10 +182,11 @@ class SellerSelector:
 
     def is_quotable(self, listing: Listing) -> bool:
         """Return whether this node can offer `listing` with all of its stored evidence."""
+        cache = self._get_cache(listing)
         return (
             listing.is_listed
-            and self._market_cache.is_up_to_date(listing)
-            and not self.get_unavailable_reason(listing, self._market_cache.snapshot, None)
+            and cache.is_up_to_date(listing)
+            and not self.get_unavailable_reason(listing, cache.snapshot, None)
         )
 
     def get_unavailable_reason(
@@ -169,21 +203,35 @@ class SellerSelector:
         ):
             return reason
         profile = snapshot.find_profile(listing) if snapshot else None
-        if profile is None or self._market_cache.has_withheld_pilots(listing, profile):
+        if profile is None or self._get_cache(listing).has_withheld_pilots(listing, profile):
             return _EVIDENCE_PENDING
         return None if profile.is_valid else "evidence_invalid"
+
+    def _get_cache(self, listing: Listing) -> MarketCache:
+        return self._caches.get_commitment_cache(listing.commitment_id)
+
+    def _has_other_schema(self, listing: Listing, schema_version: int) -> bool:
+        """A commitment that this node does not know yet may belong to any schema."""
+        return (
+            self._evidence.get_schema_version(listing.commitment_id) != schema_version
+            and self._evidence.find_commitment(listing.commitment_id) is not None
+        )
 
     async def _split_sellers(
         self,
         buyer_id: str,
         seller_ids: Sequence[str] | None,
         excluded_ids: Set[str],
+        schema_version: int,
         snapshot: MarketSnapshot,
     ) -> SellerSelection:
         catalogue, changing_ids = await self._ledger.get_partial_catalogue()
         await self.refresh_presence()  # The catalogue read may have waited for a partition to heal.
 
         def find_reason(seller_id: str) -> str | None:
+            listing = catalogue.listings.get(seller_id)
+            if listing and self._has_other_schema(listing, schema_version):
+                return _OTHER_SCHEMA
             if seller_id in changing_ids:
                 return "commitment_changing"
             return self._find_reason(seller_id, buyer_id, catalogue, snapshot)
@@ -192,9 +240,9 @@ class SellerSelector:
             if seller_id not in catalogue.listings:
                 find_reason(seller_id)  # Refuses a misspelled ID, which would exclude nobody.
         if seller_ids is None:
-            self._update_index(catalogue, snapshot)
-            candidate_ids = self._listed_ids
-            checked_ids = sorted(self._conditional_ids | changing_ids)
+            index = self._update_index(catalogue, schema_version, snapshot)
+            candidate_ids = index.listed_ids
+            checked_ids = sorted(index.conditional_ids | changing_ids)
         else:
             candidate_ids = checked_ids = sorted(set(seller_ids))
         omitted = [
@@ -205,12 +253,11 @@ class SellerSelector:
         self._presence_feed.require_known(
             seller.seller_id
             for seller in omitted
-            if seller.seller_id in catalogue.listings and seller.reason != "revoked"
+            if seller.seller_id in catalogue.listings and seller.reason not in _UNSEARCHED_REASONS
         )
         skipped_ids = {*excluded_ids, *(seller.seller_id for seller in omitted)}
         if seller_ids is None:
-            # A revoked seller cannot retire its listing, and will never be available again.
-            omitted = [seller for seller in omitted if seller.reason != "revoked"]
+            omitted = [seller for seller in omitted if seller.reason not in _UNSEARCHED_REASONS]
         available_ids = tuple(filterfalse(skipped_ids.__contains__, candidate_ids))
         return SellerSelection(snapshot, available_ids, omitted)
 
@@ -223,18 +270,30 @@ class SellerSelector:
             return "not_listed"
         raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"there is no seller {seller_id!r}")
 
-    def _update_index(self, catalogue: Catalogue, snapshot: MarketSnapshot) -> None:
+    def _update_index(
+        self, catalogue: Catalogue, schema_version: int, snapshot: MarketSnapshot
+    ) -> _SearchIndex:
         """Track the listed sellers that are unavailable to some buyer. A search checks only those.
 
         Presence changes many times a second in a large market, so it is followed seller by seller.
         """
-        changed_ids = self._presence.pop_changed_ids()
+        index, popped_ids = self._indexes[schema_version], self._presence.pop_changed_ids()
+        for other_index in self._indexes.values():
+            other_index.changed_ids.update(popped_ids)
+        changed_ids, index.changed_ids = index.changed_ids, set()
         versions = (catalogue.version, self._directory.version, snapshot.version)
-        if versions != self._indexed_versions:
-            self._indexed_versions, self._listed_ids = versions, sorted(catalogue.listings)
-            self._conditional_ids, changed_ids = set(), set(self._listed_ids)
-        self._conditional_ids -= changed_ids
-        self._conditional_ids.update(
+        if versions != index.versions:
+            index.versions, index.listed_ids = (
+                versions,
+                sorted(
+                    seller_id
+                    for seller_id, listing in catalogue.listings.items()
+                    if not self._has_other_schema(listing, schema_version)
+                ),
+            )
+            index.conditional_ids, changed_ids = set(), set(index.listed_ids)
+        index.conditional_ids -= changed_ids
+        index.conditional_ids.update(
             seller_id
             for seller_id in changed_ids
             if (listing := catalogue.listings.get(seller_id))
@@ -243,3 +302,4 @@ class SellerSelector:
                 or self._presence.has_buyer_restrictions(seller_id)
             )
         )
+        return index

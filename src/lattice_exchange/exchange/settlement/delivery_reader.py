@@ -60,12 +60,16 @@ class DeliveryReader:
 
     async def get_provenance(self, payment: Payment) -> Provenance:
         """Describe the delivered model, or raise `not_found`."""
-        await self.schemas.wait_for_schema()
         purchase = await self._purchases.get_purchase(_require_delivery(payment).payment_id)
+        await self.load_schema(purchase)
         return self.build_provenance(payment, purchase)
 
+    async def load_schema(self, purchase: Purchase) -> None:
+        """Load the schema that `build_provenance` needs for `purchase`."""
+        await self.schemas.wait_for_schema(purchase.decode_quote().get_schema_version())
+
     def build_provenance(self, payment: Payment, purchase: Purchase) -> Provenance:
-        """Like `get_provenance`, for a purchase that was read after the schema."""
+        """Like `get_provenance`, after `load_schema`."""
         if purchase.is_failed:
             message = f"the model of {payment.payment_id} could not be built and is refunded"
             raise LatticeError(ErrorCode.NOT_FOUND, message)
@@ -79,6 +83,7 @@ class DeliveryReader:
             )
             raise LatticeError(ErrorCode.NOT_FOUND, message)
         quote, source = purchase.decode_quote(), purchase.result.model_source
+        schema = self.schemas.get_schema(quote.get_schema_version())
         sellers = [
             AuditedSeller(x.seller_id, x.commitment_id, purchase.audit_ids[x.seller_id])
             for x in quote.lines
@@ -91,8 +96,8 @@ class DeliveryReader:
             delivered_at=payment.updated_at,
             model_sha256=purchase.model_sha256,
             model_source=source,
-            encoder=self.schemas.get_schema().encoder,
-            encoder_version=self.schemas.get_schema().encoder_version,
+            encoder=schema.encoder,
+            encoder_version=schema.encoder_version,
             sellers=[] if source == "free_alternative" else sellers,
             journal_hash=payment.receipt.journal_hash,
         )

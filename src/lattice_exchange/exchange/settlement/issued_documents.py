@@ -59,8 +59,6 @@ class IssuedDocuments:
         The ledger decides what is listed, so it also covers a document that a restore has lost.
         """
         page = await self.ledger.list_payments(cursor=cursor, limit=limit)
-        if page.items:
-            await self.delivery_reader.schemas.wait_for_schema()
         digests = await asyncio.gather(*map(self._list_payment_digests, page.items))
         return Page([digest for items in digests for digest in items], page.next_cursor)
 
@@ -72,6 +70,7 @@ class IssuedDocuments:
         async with self._call_slots:
             if purchase := await self._purchases.find_purchase(payment.payment_id):
                 digests.add(hash_payload(Quote, purchase.signed_quote.payload))
+                await self.delivery_reader.load_schema(purchase)
                 with suppress(LatticeError):  # It has no provenance.
                     documents.append(self.delivery_reader.build_provenance(payment, purchase))
             stored = await self.store.get_many(map(self._build_key, documents))

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market.sold_evidence import (
     ProfileFiles,
@@ -40,7 +40,7 @@ class ModelBuilder:
 
     evidence: EvidenceStore
     workers: WorkerPool
-    market_cache: MarketCache
+    market_caches: MarketCaches
     tasks: TaskService
     jobs: TrainingJobService
     schemas: SchemaRegistry
@@ -49,14 +49,14 @@ class ModelBuilder:
         """Return the result and the model file."""
         quote = purchase.decode_quote()
         task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
-        schema = await self.schemas.wait_for_schema()
+        schema = await self.schemas.wait_for_schema(task.get_schema_version())
         sellers = purchase.evidence or await list_line_evidence(self.evidence, quote)
         encoded_request = await self.tasks.get_request(task)
         source, gain, layers, (class_gains, group_gains) = await self.workers.run_job(
             select_model,
             await self.tasks.get_task_file(task.buyer_id, task.task_id),
             await self.tasks.load_upload(task),
-            await self._load_profiles(sellers),
+            await self._load_profiles(sellers, schema.version),
             Requirements.from_message(quote),
             await self.evidence.get_pilot_results(await self._list_job_ids(quote, sellers)),
         )
@@ -80,9 +80,11 @@ class ModelBuilder:
         )
         return result, model_file
 
-    async def _load_profiles(self, sellers: Sequence[SoldEvidence]) -> ProfileFiles:
-        snapshot = await self.market_cache.refresh_snapshot()
-        files = await self.market_cache.load_profile_files(sellers, snapshot)
+    async def _load_profiles(
+        self, sellers: Sequence[SoldEvidence], schema_version: int
+    ) -> ProfileFiles:
+        cache = self.market_caches.get_cache(schema_version)
+        files = await cache.load_profile_files(sellers, await cache.refresh_snapshot())
         if seller_ids := [x.seller_id for x in sellers if x.seller_id not in files]:
             message = f"the evidence of {seller_ids=} gives no finite model"
             raise LatticeError(ErrorCode.NUMERICAL_FAILURE, message)

@@ -9,7 +9,11 @@ from collections.abc import Iterator, Mapping
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import evidence, mixture_store
 from lattice_exchange.exchange.market.schema_files import build_chunk_key
-from lattice_exchange.exchange.market.schemas import SCHEMA_KEY
+from lattice_exchange.exchange.market.schemas import (
+    LATER_SCHEMA_PREFIX,
+    SCHEMA_KEY,
+    build_schema_key,
+)
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.settlement.purchases import Purchase
 from lattice_exchange.exchange.settlement.sold_documents import list_sold_keys
@@ -18,6 +22,7 @@ from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, StoredTask, 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.types import Listing, Payment, PaymentStatus
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, decode_schema_version
 from lattice_exchange.store.archive.snapshot import describe_store
 from lattice_exchange.store.base import TRANSACTION_PREFIX, Document, Store
 from lattice_exchange.store.blobs import (
@@ -162,8 +167,10 @@ def _iterate_references(document: Document) -> Iterator[str]:
     elif key.startswith(mixture_store.KEY_PREFIX):
         if content_hash := document.decode(mixture_store.MixtureRecord).content_hash:
             yield MANIFEST_PREFIX + mixture_store.KEY_PREFIX + content_hash
-    elif key == SCHEMA_KEY:
+    elif key == SCHEMA_KEY or key.startswith(LATER_SCHEMA_PREFIX):
         schema = document.decode(Schema)
+        if schema.version > FIRST_SCHEMA_VERSION:
+            yield build_schema_key(schema.version - 1)
         yield f"{MANIFEST_PREFIX}schema/reference/{schema.hash}"
         for file in schema.files:
             yield from map(build_chunk_key, file.chunk_hashes)
@@ -180,6 +187,7 @@ def _iterate_evidence_references(document: Document) -> Iterator[str]:
     yield SCHEMA_KEY
     for entry in _decode_evidence_entries(document):
         if isinstance(entry, evidence.SketchEntry):
+            yield build_schema_key(decode_schema_version(entry.schema_version))
             for kind in ("manifest", "sketch"):
                 yield f"{MANIFEST_PREFIX}evidence/{kind}/{entry.commitment_id}"
         elif isinstance(entry, evidence.CommitmentEntry):

@@ -53,7 +53,7 @@ class TrainingJobService:
             return None
         if not (lines := [line for line in quote.lines if line.amount_cents]):
             return None
-        schema = self.schemas.get_schema()
+        schema = await self.schemas.require_schema(quote.get_schema_version())
         hidden_units = await self.get_job_width(quote)
         commitment_ids = tuple(line.commitment_id for line in lines)
         can_repeat = all(self._can_train(line.seller_id, quote.buyer_id) for line in lines)

@@ -8,7 +8,7 @@ from typing import Self
 
 import msgspec
 
-from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
 from lattice_exchange.exchange.tasks.task_jobs import TaskUpload
@@ -46,7 +46,9 @@ class SplitRequest:
         """Split and hash `request`, which takes too long for an event loop."""
         request, inline_chunks = split_request(request)
         model = request.model.get_nearest_fast_model()
-        training = msgspec.msgpack.encode([request.train, request.label_groups, model])
+        training = msgspec.msgpack.encode(
+            [request.train, request.label_groups, model, request.get_schema_version()]
+        )
         encoded_request = encode_task_request(request)
         hashes = (hashlib.sha256(content).hexdigest() for content in (encoded_request, training))
         return cls(request, inline_chunks, encoded_request, *hashes)
@@ -67,13 +69,14 @@ class UploadLoader:
     """Writes a request's files, and fetches the chunks that this node lacks."""
 
     schemas: SchemaRegistry
-    market_cache: MarketCache
+    market_caches: MarketCaches
     chunks: ChunkCache
     cache_directory: CacheDirectory
 
     async def load_upload(self, buyer_id: str, split: SplitRequest) -> TaskUpload:
         """Return the files of `split`, or raise `not_found` if the buyer lacks a chunk."""
-        context_file = await self.market_cache.get_context_file()
+        schema = await self.schemas.require_schema(split.request.get_schema_version())
+        context_file = await self.market_caches.get_cache(schema.version).get_context_file()
         files: dict[str, CacheFile] = {}
         for chunk_hash, content in split.inline_chunks.items():
             _, files[chunk_hash] = await self.chunks.cache_chunk(buyer_id, content, chunk_hash)
@@ -81,7 +84,6 @@ class UploadLoader:
         files |= await self.chunks.load_files(buyer_id, other_hashes)
         request_file = self.cache_directory.allocate_file("request")
         await asyncio.to_thread(save_object, PickleBuffer(split.encoded_request), request_file)
-        schema = self.schemas.get_schema()
         return TaskUpload(request_file, files, context_file, schema.input_width, schema.class_names)
 
     async def convert_chunks(

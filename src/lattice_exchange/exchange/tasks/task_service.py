@@ -13,7 +13,7 @@ from lattice_exchange.datasets.limits import require_at_most
 from lattice_exchange.exchange.background import start_subtask
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
@@ -80,7 +80,7 @@ class TaskService:
         quota: TaskQuota,
         directory: Directory,
         schemas: SchemaRegistry,
-        market_cache: MarketCache,
+        market_caches: MarketCaches,
         workers: WorkerPool,
         cache_directory: CacheDirectory,
         chunk_replicator: ChunkReplicator,
@@ -102,7 +102,7 @@ class TaskService:
         self.chunks = ChunkCache(
             chunk_replicator, self._storage_quota, cache_directory, retention_seconds, clock
         )
-        self._loader = UploadLoader(schemas, market_cache, self.chunks, cache_directory)
+        self._loader = UploadLoader(schemas, market_caches, self.chunks, cache_directory)
         self._owners = owners
         self._preparer = TaskPreparer(
             workers, cache_directory, NetworkStore(owners.peers, cache_directory)
@@ -271,6 +271,7 @@ class TaskService:
             label_groups=await self._resolve_label_groups(request),
             positive_label=None if request.positive_label is None else str(request.positive_label),
             specificity=request.specificity,
+            schema_version=request.schema_version,
         )
 
     def _acquire_slot(
@@ -289,8 +290,8 @@ class TaskService:
     async def _resolve_label_groups(self, request: TaskRequest) -> dict[str, list[str]] | None:
         if request.label_groups is None:
             return None
-        await self._schemas.require_schema()
-        return resolve_label_groups(request.label_groups, self._schemas.get_schema().class_names)
+        schema = await self._schemas.require_schema(request.get_schema_version())
+        return resolve_label_groups(request.label_groups, schema.class_names)
 
     async def _load_prepared_task(self, buyer_id: str, task_id: str) -> CachedTask:
         key = build_task_key(buyer_id, task_id)

@@ -70,9 +70,11 @@ class MixtureCollector:
     async def _store_answer(
         self, session: SellerSession, request: MixtureRequest, fence: Fence
     ) -> None:
+        version = self.mixtures.evidence.get_schema_version(request.table_id)
+        schema = await self.schemas.require_schema(version)
         answer = await send_request(session.channel, request, MixtureAnswer, _TIMEOUT_SECONDS)
         try:
-            payload = await asyncio.to_thread(_validate_answer, answer, self.schemas.get_schema())
+            payload = await asyncio.to_thread(_validate_answer, answer, schema)
         except (LatticeError, ValueError, msgspec.DecodeError, RecursionError) as error:
             _logger.warning("mixture_invalid", seller_id=session.seller_id, error=str(error)[:200])
             payload = None

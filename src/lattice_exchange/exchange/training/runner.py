@@ -22,7 +22,7 @@ from lattice_exchange.exchange.market.evidence import (
     PilotEntry,
     PilotKind,
 )
-from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.training.initialization import initialize_pilot
 from lattice_exchange.exchange.training.pilot_credit import credit_pilot
@@ -87,7 +87,7 @@ class PilotRunner:
     evidence: EvidenceStore
     presence: PresenceView
     workers: WorkerPool
-    market_cache: MarketCache
+    market_caches: MarketCaches
     router: SellerRouter
 
     def build_candidate(
@@ -219,7 +219,7 @@ class PilotRunner:
             earlier_results = await self.evidence.get_pilot_results(pilot_ids)
         if len(plan.participants) == 1:
             sketch = await self._get_sketch(job)
-        context_file = await self.market_cache.get_context_file()
+        context_file = await self.market_caches.get_context_file(plan.participants[0].commitment_id)
         return await self.workers.run_job(
             initialize_pilot, context_file, plan, sketch, earlier_results
         )

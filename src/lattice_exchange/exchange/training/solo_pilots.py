@@ -93,7 +93,7 @@ class SoloPilotScheduler:
     async def _submit_jobs(self, seller_id: str, commitment_id: str) -> Sequence[PilotPlan]:
         """Store a job for each pilot that is due, and return all that the seller can afford."""
         await self.evidence.refresh_index()
-        schema = self.schemas.get_schema()
+        schema = await self.schemas.require_schema(self.evidence.get_schema_version(commitment_id))
         candidate = self.runner.build_candidate(seller_id, commitment_id, "pilot")
         architecture = build_architecture(schema.transform, schema.class_count)
         # All plans are stored before the first is charged, because each is sized by the budget.

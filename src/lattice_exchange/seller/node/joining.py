@@ -22,6 +22,7 @@ from lattice_exchange.protocol.seller_messages import (
     IssuedCertificate,
     Join,
     RefusalCode,
+    Welcome,
 )
 from lattice_exchange.protocol.tls import create_anonymous_context, create_client_context
 from lattice_exchange.seller.config import (
@@ -31,7 +32,7 @@ from lattice_exchange.seller.config import (
     write_config,
 )
 from lattice_exchange.seller.node.diagnosis import explain_dial_failure
-from lattice_exchange.seller.node.membership import start_session
+from lattice_exchange.seller.node.membership import request_schema, start_session
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS, open_outbox
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Segment
@@ -75,6 +76,18 @@ async def join_market(
                 if isinstance(error, RefusedError) and error.code not in TRANSIENT_REFUSALS:
                     raise _build_token_error(error.code) from None
                 problems.append(f"{url}: {explain_dial_failure(config, url, error)}")
+    raise LatticeError(ErrorCode.UNAVAILABLE, "\n".join(problems))
+
+
+async def download_schema(config: SellerConfig, state: SellerState, schema_version: int) -> Welcome:
+    """Ask the first reachable gateway for a schema. This would end a running node's session."""
+    context, problems = create_client_context(config.tls), []
+    for url in config.gateway_urls:
+        try:
+            async with _connect_to_gateway(config, state, url, context) as channel:
+                return await request_schema(channel, schema_version)
+        except (OSError, WebSocketException, RefusedError) as error:
+            problems.append(f"{url}: {explain_dial_failure(config, url, error)}")
     raise LatticeError(ErrorCode.UNAVAILABLE, "\n".join(problems))
 
 

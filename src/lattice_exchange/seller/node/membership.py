@@ -9,6 +9,7 @@ from pathlib import Path
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.schema_versions import decode_schema_version, encode_schema_version
 from lattice_exchange.protocol.seller_channel import Channel
 from lattice_exchange.protocol.seller_messages import (
     MAX_STATEMENT_ENTRY_COUNT,
@@ -32,7 +33,7 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
     """Greet the gateway and store the schema that it publishes.
 
     Raises:
-        LatticeError: The node has another schema. It accepts only one, because a series of
+        LatticeError: The node has another schema. Only the clinic changes it, because a series of
             schemas would probe a file: each one shows whether the file has a label that it lacks.
     """
     schema_hash = state.get_settings().schema_hash
@@ -50,6 +51,17 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
     if welcome.reference_class_counts and not state.get_settings().reference_class_counts:
         with state.edit_settings() as settings:
             settings.reference_class_counts = welcome.reference_class_counts
+    return welcome
+
+
+async def request_schema(channel: Channel, schema_version: int) -> Welcome:
+    """Return the `Welcome` that carries a published schema, without storing anything."""
+    hello = Hello(None, next(_session_numbers), True, encode_schema_version(schema_version))
+    welcome = await channel.send_request(hello, Welcome, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
+    if decode_schema_version(welcome.schema_version) != schema_version:
+        raise LatticeError(
+            ErrorCode.NOT_FOUND, f"the operator has not published a schema with {schema_version=}"
+        )
     return welcome
 
 

@@ -11,7 +11,7 @@ from lattice_exchange.protocol.message_types import Purpose
 from lattice_exchange.seller.records import extreme_rows
 from lattice_exchange.seller.records.delisting import DelistingReporter
 from lattice_exchange.seller.records.matching import FileMatch
-from lattice_exchange.seller.records.record_index import NO_BUDGET, NO_PATIENT
+from lattice_exchange.seller.records.record_index import NO_BUDGET, NO_PATIENT, RecordIndex
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.similarity import (
     SimilarityOptions,
@@ -88,7 +88,7 @@ def replace_features(
         conflicts = [find_similar_features(match, is_replaced)]
         require_no_conflicts(match, conflicts, options, partial(source.read_ids, store.schema))
         rows = match.row_indices[is_replaced]
-        batches = [] if clips_extreme_rows else _measure_batches(match, source, is_replaced)
+        batches = [] if clips_extreme_rows else measure_batches(match, source, is_replaced)
         reporter = DelistingReporter(store, index.metadata["label"])
         ended_numbers = _select_ended_segments(reporter, rows, withdraws_evidence)
         if len(rows) and not is_dry_run:
@@ -100,12 +100,7 @@ def replace_features(
                     state.put_document(batch, batch.batch_id)
                 for number in ended_numbers:
                     end_segment(state, number)
-    delisting, budget = reporter.build_report(), Accountant(state).get_budget()
-    budget_ids = set(np.unique(index.metadata["budget_batch_id"][rows]).tolist()) - {NO_BUDGET}
-
-    def compute_least_rho(purpose: Purpose) -> float | None:
-        return min((budget.compute_remaining_rho(key, purpose) for key in budget_ids), default=None)
-
+    delisting = reporter.build_report()
     return ReplacementReport(
         replaced_count=len(rows),
         unchanged_count=int(match.is_stored.sum()) - len(rows),
@@ -114,10 +109,19 @@ def replace_features(
         ended_segments=delisting.ended_segments,
         relistable_count=delisting.relistable_count,
         sketch_rho=delisting.sketch_rho,
-        pilot_rho=compute_least_rho("pilot"),
-        training_rho=compute_least_rho("training"),
+        pilot_rho=compute_least_rho(state, index, rows, "pilot"),
+        training_rho=compute_least_rho(state, index, rows, "training"),
         warnings=delisting.warnings,
     )
+
+
+def compute_least_rho(
+    state: SellerState, index: RecordIndex, rows: IntArray, purpose: Purpose
+) -> float | None:
+    """Return the least that any of `rows` has left for `purpose`, or None if none has a budget."""
+    budget = Accountant(state).get_budget()
+    budget_ids = set(np.unique(index.metadata["budget_batch_id"][rows]).tolist()) - {NO_BUDGET}
+    return min((budget.compute_remaining_rho(key, purpose) for key in budget_ids), default=None)
 
 
 def _find_replaced_rows(match: FileMatch) -> BoolArray:
@@ -133,7 +137,7 @@ def _find_replaced_rows(match: FileMatch) -> BoolArray:
     return is_replaced
 
 
-def _measure_batches(match: FileMatch, source: SourceFile, is_replaced: BoolArray) -> list[Batch]:
+def measure_batches(match: FileMatch, source: SourceFile, is_replaced: BoolArray) -> list[Batch]:
     """Refuse extreme rows. Return the batches that the file holds whole, with their new scale."""
     sizes = measure_row_sizes(
         source, match.store.schema, match.records, match.index.token_scalings[:0]

@@ -19,6 +19,7 @@ from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import sync_path
 from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.seller.records.record_index import NO_LABEL, Entries, RecordIndex
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch
@@ -45,9 +46,11 @@ def load_schema(state: SellerState) -> Schema:
         raise LatticeError(
             ErrorCode.UNAVAILABLE, "the node has no schema yet; start it with `lattice seller run`"
         )
-    schema = decode_record(state.schema_file.read_bytes(), Schema)
+    path = state.get_schema_file(schema_hash)
+    path = path if path.exists() else state.schema_file
+    schema = decode_record(path.read_bytes(), Schema)
     if schema.hash != schema_hash:
-        raise LatticeError(ErrorCode.INVALID_FILE, f"{state.schema_file} is not {schema_hash}")
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{path} is not {schema_hash}")
     return schema
 
 
@@ -125,11 +128,18 @@ class RecordStore:
             sync_path(directory)
         return generation
 
+    def create_row_files(self) -> None:
+        """Durably create this schema's files, with a row of zeros for each stored row."""
+        for name in self._layouts:
+            self._get_path(name).touch(mode=0o600)
+            self.write_rows(name, self.count_rows(), ())
+        sync_path(self.directory)
+
     def write_rows(
         self, name: str, row_count: int, blocks: Iterable[tuple[IntArray, NDArray[Any]]]
     ) -> None:
         """Extend the file `name` to `row_count` rows, and durably store `(indices, rows)` pairs."""
-        path, row_bytes = self.directory / name, self._measure_file(name, 1)
+        path, row_bytes = self._get_path(name), self._measure_file(name, 1)
         os.truncate(path, row_count * row_bytes)
         with path.open("r+b") as file:  # On a full disk, a write to a mapping would be SIGBUS.
             for indices, rows in blocks:
@@ -176,18 +186,23 @@ class RecordStore:
             for start in range(0, len(erased_indices), _OVERWRITE_BLOCK_ROW_COUNT):
                 indices = erased_indices[start : start + _OVERWRITE_BLOCK_ROW_COUNT]
                 rows[indices[rows[indices].any(axis=1)]] = 0
-            sync_path(self.directory / name)
+            sync_path(self._get_path(name))
 
     def discard_uncommitted_data(self) -> None:
-        """Destroy rows after the last batch, other generations and unused replacements."""
+        """Destroy rows after the last batch or of another schema, and the other unused files."""
         row_count = self.count_rows()
         for name in self._layouts:
-            path, size_bytes = self.directory / name, self._measure_file(name, row_count)
+            path, size_bytes = self._get_path(name), self._measure_file(name, row_count)
             path.touch(mode=0o600)
             if name == ROWS_FILE and path.stat().st_size < size_bytes:
                 raise LatticeError(ErrorCode.INVALID_FILE, f"{path} has under {row_count} rows")
             if path.stat().st_size != size_bytes:
                 destroy_tail(path, size_bytes)
+        row_files = {path for name in self._layouts for path in self.directory.glob(f"*{name}")}
+        for path in row_files - set(map(self._get_path, self._layouts)):
+            destroy_tail(path, 0)
+            path.unlink()
+            sync_path(self.directory)
         current = self._get_index_directory(self.state.get_store_version().generation)
         for directory in set(self.directory.glob("index-*")) - {current}:
             shutil.rmtree(directory)
@@ -197,6 +212,11 @@ class RecordStore:
             destroy_tail(path, 0)
             path.unlink()
             sync_path(self.directory)
+
+    def _get_path(self, name: str) -> Path:
+        version = self.schema.version
+        prefix = "" if version == FIRST_SCHEMA_VERSION else f"schema-{version}-"
+        return self.directory / f"{prefix}{name}"
 
     def _get_index_directory(self, generation: int) -> Path:
         return self.directory / f"index-{generation}"
@@ -213,7 +233,7 @@ class RecordStore:
         dtype, width = self._layouts[name]
         if row_count * width == 0:
             return np.empty((row_count, width), dtype)
-        return np.asarray(np.memmap(self.directory / name, dtype, mode, shape=(row_count, width)))
+        return np.asarray(np.memmap(self._get_path(name), dtype, mode, shape=(row_count, width)))
 
 
 def _write_array(path: Path, array: NDArray[Any]) -> None:

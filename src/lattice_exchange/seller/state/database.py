@@ -61,6 +61,10 @@ class SellerState:
         self._write_count = 0
         self._initialize_database(format_version)
 
+    def get_schema_file(self, schema_hash: str) -> Path:
+        """Return the file of a schema that the node adopts after the one in `schema_file`."""
+        return self.directory / f"schema-{schema_hash}.msgpack"
+
     def close(self) -> None:
         """Close the database."""
         self._database.close()
