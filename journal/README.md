@@ -105,5 +105,6 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Review of uploads, solvers, searches and image embedding](buyer-review.md)
 - [Keys that can be replaced](keys.md)
 - [Named keys, approvals, events and alerts](teams.md)
+- [Several schemas](schemas.md)
 - [Upgrades without a stop](rolling-upgrades.md)
 - [Review of keys, approvals and events](access-review.md)

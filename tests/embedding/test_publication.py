@@ -156,3 +156,22 @@ def test_backup_restores_the_encoder_and_verification_finds_a_lost_chunk(cluster
     process = run_lattice("ledger", "verify", *options, check=False)
     assert process.returncode != 0
     assert "lacks schema/chunk/" in process.stdout + process.stderr
+
+
+def test_further_schema_has_its_own_encoder_and_probes(cluster, client):
+    reference = read_table(cluster.market.reference_path)
+    onnx.save(build_encoder_model(width=3), "narrow.onnx")
+    with cluster.create_operator_client() as operator:
+        operator.publish_schema(
+            (reference.features[:, -3:], reference.labels),
+            encoder_file="narrow.onnx",
+            schema_version=2,
+        )
+
+    call_lattice("encoder", "download", "copy.onnx", "--schema-version", 2)
+    call_lattice("encoder", "download-probes", "probes", "--schema-version", 2)
+    call_lattice("embed", "probes", "--output", "probes.parquet", "--schema-version", 2)
+
+    assert Path("copy.onnx").read_bytes() == Path("narrow.onnx").read_bytes()
+    assert len(pd.read_parquet("probes.parquet").features[0]) == 3
+    assert client.fetch_encoder().width == reference.features.shape[1]

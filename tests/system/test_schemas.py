@@ -1,5 +1,6 @@
 """A market moves from one encoder to another while a buyer requests quotes."""
 
+import asyncio
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,9 @@ import numpy as np
 import pytest
 
 from lattice_exchange import LatticeError
+from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.exchange.market.schemas import build_schema_key
+from lattice_exchange.store.config import load_store_config, open_store
 from testing.cli import call_lattice
 from testing.clusters import create_buyer_task, create_test_cluster, get_seller_status
 from testing.markets import WIDTH
@@ -114,14 +118,15 @@ def move(cluster, client, tmp_path_factory):
         load = executor.submit(request_quotes, cluster, load_task, is_stopped)
         try:
             config_file = cluster.state.get_process(MOVED_ID).config_file
-            command = ("seller", "change-schema", 2, new_export, "--config", config_file)
+            options = ("--schema-version", 2, "--config", config_file)
+            command = ("seller", "change-schema", new_export, *options)
             seen.running_error = call_lattice(*command).stderr
             cluster.stop_process(MOVED_ID)
             seen.unpublished_error = call_lattice(*command).stderr
             with cluster.create_operator_client() as operator:
                 reference = encode_again(market.reference_path)
                 seen.schema = operator.publish_schema(reference, schema_version=2, **SCHEMA_OPTIONS)
-            (seen.first_budget,) = call_seller(cluster, "budget")["batches"]
+            (seen.first_budget,) = call_seller(cluster, "budget")
             seen.report = call_json(*command)
             cluster.start_process(MOVED_ID)
             wait_until(lambda: call_seller(cluster, "status")["is_running"], "the node runs")
@@ -184,7 +189,7 @@ def test_quotes_of_the_first_schema_continue_and_never_have_the_second_listing(m
 
 
 def test_both_listings_spend_one_budget(cluster, move):
-    (budget,) = call_seller(cluster, "budget")["batches"]
+    (budget,) = call_seller(cluster, "budget")
 
     assert move.first_budget["spent_epsilon"] < budget["spent_epsilon"] <= 10
     assert 0 <= budget["sketch_rho"] < move.first_budget["sketch_rho"] - move.report["sketch_rho"]
@@ -217,9 +222,23 @@ def test_erasure_reaches_the_second_listing(cluster, client, move):
     assert [line.commitment_id for line in quote.lines] == [commitment_id]
 
 
-def test_backup_has_both_schemas(cluster, move, tmp_path):
-    config_file = cluster.state.get_process("node-0").config_file
-
+def test_restore_has_both_schemas_and_verification_finds_a_lost_one(cluster, move, tmp_path):
+    config_file = next(x.config_file for x in cluster.state.processes if x.role == "exchange")
+    restored_file = tmp_path / "restored/nodes/new/config.toml"
     call_json("ledger", "backup", "--config", config_file, "--output", tmp_path / "backup")
+    call_lattice(
+        "exchange", "init", "new", "--directory", tmp_path / "restored", "--host", "localhost"
+    )
+    call_json("ledger", "restore", tmp_path / "backup", "--config", restored_file)
 
-    assert call_json("ledger", "verify-backup", tmp_path / "backup")["problems"] == []
+    async def read_and_delete_schema():
+        store = await open_store(load_store_config(restored_file))
+        schema = await store.get_object(build_schema_key(2), Schema)
+        await store.write_documents(deletes=[build_schema_key(2)])
+        await store.close()
+        return schema
+
+    assert asyncio.run(read_and_delete_schema()).hash == move.schema.schema_hash
+    process = call_lattice("ledger", "verify", "--config", restored_file)
+    assert process.returncode != 0
+    assert "lacks schema/version/2" in process.stdout + process.stderr
