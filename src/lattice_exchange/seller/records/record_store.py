@@ -61,6 +61,8 @@ class RecordStore:
         self.state = state
         self.schema = schema
         self.directory = state.directory / "records"
+        is_first = schema.version == FIRST_SCHEMA_VERSION
+        self.file_prefix = "" if is_first else f"schema-{schema.hash}-"
         full_width = schema.input_width if schema.transform.has_dropped_columns else 0
         self._layouts: dict[str, tuple[np.dtype[Any], int]] = {
             ROWS_FILE: (np.dtype("i1"), schema.dimension),
@@ -198,7 +200,8 @@ class RecordStore:
                 raise LatticeError(ErrorCode.INVALID_FILE, f"{path} has under {row_count} rows")
             if path.stat().st_size != size_bytes:
                 destroy_tail(path, size_bytes)
-        row_files = {path for name in self._layouts for path in self.directory.glob(f"*{name}")}
+        patterns = (*self._layouts, "schema-*.bin")
+        row_files = {path for pattern in patterns for path in self.directory.glob(pattern)}
         for path in row_files - set(map(self._get_path, self._layouts)):
             destroy_tail(path, 0)
             path.unlink()
@@ -214,9 +217,7 @@ class RecordStore:
             sync_path(self.directory)
 
     def _get_path(self, name: str) -> Path:
-        version = self.schema.version
-        prefix = "" if version == FIRST_SCHEMA_VERSION else f"schema-{version}-"
-        return self.directory / f"{prefix}{name}"
+        return self.directory / f"{self.file_prefix}{name}"
 
     def _get_index_directory(self, generation: int) -> Path:
         return self.directory / f"index-{generation}"

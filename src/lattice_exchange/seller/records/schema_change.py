@@ -75,9 +75,10 @@ def change_schema(
     """
     schema = _decode_schema(welcome)
     with open_store_for_writing(state) as old_store:
-        if schema.version == old_store.schema.version:
-            raise _build_refusal(f"the node already has schema_version={schema.version}")
         store, index = RecordStore(state, schema), old_store.map_index()
+        # A restored exchange may have published another schema under the same later version.
+        if store.file_prefix == old_store.file_prefix:
+            raise _build_refusal(f"the node already has schema_version={schema.version}")
         _convert_index(index, old_store.schema, schema)
         match = _match_file(store, index, source)
         rows = np.flatnonzero(index.is_stored)
