@@ -92,7 +92,7 @@ def test_estimator_that_cannot_predict_the_rows_is_refused():
 
 
 def test_estimator_without_feature_names_needs_columns_in_the_order_of_the_schema(tmp_path):
-    client = Mock(get_schema=lambda: SCHEMA)
+    client = Mock(get_schema=lambda _schema_version: SCHEMA)
     model, frame = LogisticRegression().fit(FEATURES, LABELS), FRAME.assign(label=LABELS)
     frame[["f1", "f0", "label", "f2"]].to_csv(path := tmp_path / "validation.csv")
 

@@ -30,18 +30,20 @@ ChangeKind = Literal["append", "decision", "update"]
 def open_store_for_writing(state: SellerState) -> Iterator[RecordStore]:
     """Hold the writer lock, and complete the pending steps before and after the block."""
     with get_writer_lock(state.directory):
-        store = _complete_steps(state)
+        # `_complete_steps` destroys the rows of other schemas, so it needs the current one.
+        store = RecordStore(state, load_schema(state))
+        _complete_steps(store)
         try:
             yield store
         finally:
-            _complete_steps(state)
+            _complete_steps(RecordStore(state, load_schema(state)))
 
 
 def recover_store(state: SellerState) -> None:
     """Complete an interrupted change, or wait for a running one."""
     if state.get_store_version().pending_step is not None:
         with get_writer_lock(state.directory):
-            _complete_steps(state)
+            _complete_steps(RecordStore(state, load_schema(state)))
 
 
 @contextmanager
@@ -67,9 +69,8 @@ def commit_index(store: RecordStore, index: RecordIndex, kind: ChangeKind) -> It
                 state.put_document(batch, batch.batch_id)
 
 
-def _complete_steps(state: SellerState) -> RecordStore:
-    """Read the schema under the writer lock, because the rows of any other one are destroyed."""
-    store = RecordStore(state, load_schema(state))
+def _complete_steps(store: RecordStore) -> None:
+    state = store.state
     store.discard_uncommitted_data()
     if state.get_store_version().pending_step == "prove":
         update_segments(store)
@@ -79,4 +80,3 @@ def _complete_steps(state: SellerState) -> RecordStore:
         destroy_unused_files(state)
         state.put_document(StoreVersion(version.generation))
         store.discard_uncommitted_data()
-    return store
