@@ -29,12 +29,23 @@ was not written yet, which would have counted for the first schema and broken it
 `change-schema` does not repeat the similarity test of `replace-features`: that compares table rows, and the old rows have another
 dimension. Each record passed it under the old encoder, and IDs, labels and patients must all match.
 
+## Budgets
+
+On the cluster of `tests/system/test_schemas.py`, with 8,000 records and the default ceiling, one run gave:
+
+| After | Sketch's rho | `spent_epsilon` | Rho left for sketches | For pilots |
+| --- | --- | --- | --- | --- |
+| The first listing, with pilots and a purchase | 0.25 | 7.47 | 0.045 | 0.33 |
+| The second | 0.03 | 8.54 | 0.011 | 0.13 |
+
+Reserving budget needed no setting. The ceiling already caps every purpose, so a ceiling of 7 that is later raised to 10 gives two
+sketches of rho 0.125. A separate reserve would have been a second limit for the accountant to enforce.
+
 ## Not built
 
 | Goal | What it needs |
 | --- | --- |
 | A schema that only adds a class keeps the evidence | The same transform, and old class indices as a prefix. Sketches name their `class_ids`, so they would fit. Pilot checkpoints, mixtures and stored counts have `class_count` in their shapes and need padding. Outcome audits must repeat a pilot in its old shape, and `SegmentVersion` headers would have two schema hashes in one listing |
 | A clinic under two schemas at once | Two commitments in the ledger, heartbeats and possession audits; two row files under one index; erasure proofs for both. `SketchAccountant` charges the maximum over a record's releases because a record is in one live segment, so a second live sketch must add instead. That is the part to review first |
-| Reserving budget | A cap on the first sketch's rho and on the pilot share, in `Settings`. Without it, the first sketch takes 0.28 of the 0.33 rho for sketches |
 
 Nothing measures yet how much the second listing's noise costs in accuracy or price.

@@ -10,6 +10,7 @@ from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode, Welcome
+from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.records.commit_plan import request_commit
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
@@ -172,6 +173,7 @@ def test_second_listing_pays_from_what_the_first_has_left(node, gateway, commitm
     gateway.enroll_node(2)
     first, second = (decode_manifest(gateway.wait_for_manifest(x)).header for x in (1, 2))
     assert (second.schema_hash, second.rho) == (NEW_SCHEMA.hash, plan.sketch_rho)
+    assert (first.rho, second.rho) == (0.25, 0.03)
     assert gateway.audit_possession() is True
     assert isinstance(gateway.send_request(build_open_request(commitment_id)), RefusalCode)
     with closing(SellerState(node.data_directory)) as state:
@@ -179,3 +181,23 @@ def test_second_listing_pays_from_what_the_first_has_left(node, gateway, commitm
     remaining_rhos = [x.compute_remaining_rho(batch_id, "sketch") for x in (first_budget, budget)]
     assert 0 < remaining_rhos[1] < remaining_rhos[0] - second.rho
     assert first.rho + second.rho < budget.get_share_rho(batch_id, "sketch")
+
+
+def test_lower_first_ceiling_reserves_an_equal_second_sketch(node, gateway):
+    with closing(Clinic(node.config)) as clinic:
+        clinic.set_ceiling(7.0)
+        node.start()
+        gateway.enroll_node()
+        node.kill()
+        clinic.set_ceiling(10.0)
+
+        report = move_selection(clinic.state, ALL_ROWS)
+
+        clinic.request_commit()
+        gateway.schema = NEW_SCHEMA
+        node.start()
+        gateway.enroll_node(2)
+        (budget,) = clinic.list_budgets()
+    rhos = [decode_manifest(gateway.wait_for_manifest(x)).header.rho for x in (1, 2)]
+    assert rhos == [0.125, report.sketch_rho] == [0.125, 0.125]
+    assert budget.sketch_rho > 0
