@@ -64,3 +64,24 @@ Each encoder of an image set now has the weight of a source. More such markets a
 Both fits ran by the repository's commands, from caches that were filled over several commits whose estimates agree up to rounding or seed noise. The simulated one ran with
 `--cached-only`, on 435 markets. Of those, 151 have samples from before the generator's speed-up, and none has the earlier pilots. Rows of `true_scores.csv` that were trained again for
 the new metrics were replaced. On real images their accuracy moved by 0.15 on average, probably because the embeddings were computed again.
+
+## The mixture as a classifier: no gain
+
+The simulated estimate is 0.8 better on wide MLP mixes, and reads the private mixture. So I scored each seller's components as a classifier of the validation rows, which is one small matrix
+product. Its accuracy, and that of its blend with the surrogate, were regressed on the left-out errors, again leaving out each source. On 128 requests of 32 `wide_short` markets the MAE went
+from 2.91 to between 2.92 and 3.04, and on 162 real ones from 1.87 to between 1.90 and 2.01. That classifier is 13 to 15 points below the surrogate. It was not kept.
+
+## The price cap stays
+
+Mean earnings on the paired trials of [the cheats' last measurement](cheats-remeasured.md), with new privacy noise, which moves a figure by about 5. A pair is `dermatology` / `teacher`.
+
+| Share of the margin, and of the prediction | Honest twin | `copies-4` | `jitter-0.3` | `forged-updates` | `borrowed-updates` |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.3.0 | 128 / 17 | 185 / 25 | 204 / 22 | 147 / 19 | 57 / 35 |
+| 0.6 and 0.45 (kept) | 115 / 21 | 185 / 26 | 202 / 24 | 138 / 18 | 62 / 38 |
+| 0.45 and 0.45 | 124 / 21 | 201 / 27 | 217 / 24 | 148 / 18 | 66 / 39 |
+| 0.6 and 0.55 | 125 / 22 | 192 / 27 | 207 / 25 | 147 / 18 | 66 / 41 |
+| 0.6 and 0.7 | 138 / 23 | 212 / 29 | 226 / 27 | 164 / 20 | 74 / 43 |
+
+Cheats already earn what they did in 0.3.0, and each looser cap raises their earnings. So honest `dermatology` sellers still earn 10% less. The 95th percentile of
+`borrowed-updates`' excess on `teacher` is 1.13, for 1.08 in 0.3.0. `calibration.price_cap` and the other cheats were not run.

@@ -119,6 +119,7 @@ def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market, 
     assert np.mean(errors) < 1.5
     assert np.mean(errors, where=is_large) < 1.5
     assert 2 * np.mean(half_widths) <= max_width
+    assert metrics == SPARSE_METRICS or 2 * np.mean(half_widths) <= 6 * np.mean(errors)
 
 
 def test_full_width_pilots_recover_the_gain_that_the_projection_hides(market):

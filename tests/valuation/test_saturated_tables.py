@@ -56,7 +56,7 @@ def test_saturation_widens_the_interval_but_keeps_the_price():
         for scale in (1, 10)
     )
 
-    assert np.ptp(ordinary.gain_interval) < 6
+    assert np.ptp(ordinary.gain_interval) < 4
     assert np.ptp(scaled.gain_interval) > 30
     assert scaled.price_cents == pytest.approx(ordinary.price_cents, rel=0.1)
 
@@ -87,4 +87,4 @@ def test_table_on_the_scale_of_the_buyers_rows_keeps_its_interval():
     )
 
     assert MARKET.snapshot.profiles["clinic"].saturated_share > 0.9
-    assert np.ptp(quote.gain_interval) < 7
+    assert np.ptp(quote.gain_interval) < 4.5
