@@ -126,3 +126,79 @@ No history was run twice. The checker raised four alarms:
 
 Not checked: partitions (the machine had no nftables), wrong clocks, partial refunds, failed builds, failed outcome audits, simulated trees and
 deeper MLPs, price curves, tasks of over 20,000 rows, and the error of approximate gains. Repair and import ran without load.
+
+## A third check: chunks on nodes, placement, the index, keys and events
+
+A reviewer who wrote none of the features since `6c2271ff` repeated the check for them. Three replicas, an archiver, three nodes, 8 sellers and 3 buyers
+ran in one network namespace, on three cores of a saturated machine, for 150 to 220 s a history. One node's `time.time` was an hour behind, another's
+40 days ahead, and a seller's two hours behind. `store_upload_bytes_per_second=1024` sent every large chunk to the nodes. `profile_cache_bytes` held
+about four of the eight profiles, and none with seed 701. One seller was an exact copy of another, and both changed their tables under load.
+
+Overlapping faults killed, paused and partitioned (nftables) replicas, nodes and sellers, and killed and paused workers and the archiver. One node and one replica
+restarted with empty and old disks. Seed 704 only paused the primary and paused or killed nodes, under 6 deposits a second through each node. Seed 705 had only
+faults of nodes and sellers. After each history, a second node lost its disk and the others their caches, and every task was valued. Then all nodes lost their disks.
+
+The checker imports nothing from this repository. It reports each of 21 deliberate corruptions of seed 703's history.
+
+| Promise | Check |
+| --- | --- |
+| [Chunks](../docs/task-storage.md) | Every confirmed task has the same baseline after the loss of a second disk, and every sold one after the loss of all |
+| [Placement](../docs/scaling.md#placement) | A quote is its caller's, equal requests get equal estimates from all nodes, and another buyer's task is `not_found`. No SDK quote fails while one server is down |
+| [Index](../docs/market-index.md) | Quoted commitments were current during the call. An available copy is always a `duplicate`, and its original never |
+| [Signing keys](../docs/keys.md) | No quote is signed by a key after its rotation or revocation returned. Each receipt and provenance verifies with the final ring, and is the same on every node |
+| [Named keys](../docs/access.md) | With concurrent payments by a key and its child through three nodes, no journal position exceeds the limit. Each refusal is true. A revoked key fails on every node |
+| Approvals | Concurrent approvals and rejections have one result, never by the requester. Unapproved withdrawals stay within the threshold |
+| [Events](../docs/events.md) | Small pages from random nodes, and the SDK's follower, give a prefix of the final events. Those match the statements in order. A last page has every confirmed payment |
+| Earlier promises | As in the first two checks, without the archive's restore and the privacy charges |
+
+| Seed | 701 | 702 | 703 | 704 | 705 | 706 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Commit | `dc9f92c6` | `dc9f92c6` | `c9826243` | `15192bc4` | `332a966b` | `332a966b` |
+| Faults | 23 | 33 | 28 | 48 | 17 | 29 |
+| Partitions; empty or old disks | 6; 4 | 3; 4 | 4; 7 | 0; 0 | 9; 0 | 5; 6 |
+| Calls | 4,259 | 5,954 | 6,729 | 7,775 | 5,452 | 5,964 |
+| Quotes | 825 | 1,041 | 1,409 | 859 | 1,221 | 1,263 |
+| Payments; by named keys | 47; 7 | 97; 11 | 95; 22 | 95; 28 | 110; 22 | 122; 25 |
+| `spending_limit_exceeded` | 7 | 14 | 39 | 15 | 23 | 37 |
+| Tasks; sold | 23; 14 | 34; 25 | 36; 20 | 33; 26 | 46; 26 | 44; 30 |
+| Revoked signing keys | 8 | 19 | 16 | 13 | 14 | 14 |
+| Decided approvals | 8 | 17 | 25 | 10 | 12 | 25 |
+| Changes of tables | 13 | 17 | 29 | 20 | 26 | 28 |
+| SDK quotes that failed for a fault or overload | 5 | 0 | 0 | 0 | 0 | 0 |
+| Lost or repeated payments, tasks or events | 0 | 0 | 0 | 0 | 0 | 0 |
+| Quotes that valued the copy | Not checked | 122 | 0 | 0 | 0 | 0 |
+
+No history was run twice. Seed 701's five failures were HTTP 429, because each quote built its profiles. With seed 704, waiters aborted five lock holders. In its six pauses of
+the primary, the longest gaps between confirmed deposits were 2.1 to 2.7 s.
+
+In directed cases, a sale settled in 1.2 s with one holder down. With both down or empty it stayed held, and settled once they returned or the buyer repeated the upload.
+
+### Findings
+
+- **An original's append freed its copy (fixed).** With seed 702, the original appended as many rows of another site, and every node then offered the copy. The
+  test compared only pooled moments, as it did before the index. Rows of the same site did so too, once the original had grown 3.4-fold. Now the copy is also compared with the
+  original as it was at the copy's enrollment. Keeping an earlier verdict was rejected, because answers would depend on a node's history. Testing every prefix was rejected, because it
+  multiplies the false matches. The index has only the prefixes' means, because their covariances would add 66 KB an append. So a copy with offsets by class is still freed, and
+  a copy of under a third of a table was never detected. The first attempt excluded an honest clinic that had received erased rows: `erased_share` is weighted by the remaining rows,
+  and understated the prefix's erasures by half. The false match rate of the second test was not measured on real tables.
+- **An upload with the other `dtype` did not restore lost chunks (fixed).** It confirmed the task, whose quotes still failed. Found by reading, and reproduced by a test.
+- **A rotation could activate a revoked key (fixed).** An interrupted rotation leaves its candidate in the ring as `retired`. After its revocation, the next rotation destroyed the
+  valid key and stopped the node. Found by reading, and reproduced by a test.
+- A node logged an error when a peer died during a ping (fixed, without a test). The other traceback was that of a worker that was killed while it started.
+- With seed 701, four quotes called a running seller `offline`. Its log shows that it changed gateways after a partition, about 1 s before the last of them began. That is within the 2 s age of presence.
+- The document promised `unavailable` for a task whose two copies are lost. The answer is `not_found` with the advice to upload again, and the document now says so.
+
+Other alarms were errors of the checker: a stored `forbidden`, an empty quote of only a `duplicate`, a ranking without any available seller, and the seller of a plain HTTP refusal.
+
+### The changed tests
+
+| Change since `6c2271ff` | As strict? |
+| --- | --- |
+| `test_transaction_commits_in_time_if_a_node_dies_during_a_failover` becomes `test_waiter_frees_the_lock_of_a_node_that_dies_during_a_failover` | Stricter. The first was an expected failure that could not fail. The second fails with `LockMonitor.start` disabled. No test bounds the time |
+| `test_late_polls_do_not_extend_the_timeout_of_a_node` | Yes. It requires one exact reason at each step, and `offline` after the same time |
+| `test_slot_is_released_once_whether_or_not_it_expires` is removed with its function | Yes. `test_slow_holder_loses_its_slot_once_unless_the_store_is_the_cause` detects a second release, and the other tests of that file a missing one |
+| `test_load_that_follows_the_primary_causes_no_series_of_elections` | Stricter: it now passes with the same bound, and also requires one election |
+| `testing/faults` gives each node a `failure_domain`, and imports have moved | Yes. No limit, timing, workload or seed changed |
+
+Not checked: a wrong clock of a replica or in native code, a change of month, refunds, outcome audits, training jobs, buyer stores, several schemas, `revoke-key --force`, the replacement of a root,
+the later copy of chunks to the store, and a restore. `finalize-upgrade` ran under faults, but had nothing to convert.
