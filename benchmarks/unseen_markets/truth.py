@@ -74,7 +74,7 @@ def measure_scores(market: Path, buyer_id: str, model_kind: str, seller_ids) -> 
         if model_kind == "mlp":
             models = [train_mlp(features, labels, seed) for seed in range(3)]
         else:
-            model = LogisticRegression(C=1 / L2_PENALTIES[model_kind], max_iter=1000, tol=1e-5)
+            model = LogisticRegression(C=1 / L2_PENALTIES[model_kind], max_iter=2000)
             models = [model.fit(features.astype(float), labels)]
     features, labels = load_rows(buyer_directory / "validation.npz")
     inputs = scaler.transform(features).astype(float)
