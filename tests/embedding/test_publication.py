@@ -86,6 +86,30 @@ def test_download_of_other_chunks_is_refused(client, chunk_count, expected_messa
         fetch_file(client._transport, file, "an encoder file")
 
 
+@pytest.mark.parametrize("expected_message", ["custom operator", "external data"])
+def test_graph_that_is_not_self_contained_is_neither_published_nor_downloaded(
+    cluster, client, monkeypatch, expected_message
+):
+    model = build_encoder_model()
+    if expected_message == "custom operator":
+        model.graph.node[-1].domain = "com.microsoft"
+    else:
+        model.graph.initializer[0].data_location = onnx.TensorProto.EXTERNAL
+    Path("invalid.onnx").write_bytes(content := model.SerializeToString())
+    monkeypatch.setattr("lattice_exchange.client.base.fetch_file", lambda *_: content)
+
+    with (
+        cluster.create_operator_client() as operator,
+        pytest.raises(LatticeError, match=expected_message),
+    ):
+        operator.publish_schema(cluster.market.reference_path, encoder_file="invalid.onnx")
+    with pytest.raises(LatticeError, match=expected_message):
+        client.fetch_encoder()
+    with pytest.raises(LatticeError, match=expected_message):
+        client.download_encoder("copy.onnx")
+    assert not Path("copy.onnx").exists()
+
+
 def test_only_an_identical_publication_is_accepted(cluster, client):
     reference, schema = read_table(cluster.market.reference_path), client.get_schema()
     onnx.save(build_encoder_model(width=schema.input_width), "other.onnx")

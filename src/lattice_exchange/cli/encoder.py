@@ -23,7 +23,7 @@ def download_encoder(
     schema_version: SchemaVersionOption = FIRST_SCHEMA_VERSION,
     as_json: JsonOption = False,
 ) -> None:
-    """Write the market's ONNX file, after checking its hash."""
+    """Write the market's ONNX file, after checking its hash and graph. Needs the extra images."""
     with show_progress("Downloading the encoder") as update_progress:
         sha256 = connect_client(context, BaseClient).download_encoder(
             output_file, update_progress, schema_version=schema_version

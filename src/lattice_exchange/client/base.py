@@ -153,8 +153,15 @@ class BaseClient:
         *,
         schema_version: int = FIRST_SCHEMA_VERSION,
     ) -> str:
-        """Write the market's ONNX file to `path`, and return its verified SHA-256 digest."""
+        """Write the market's ONNX file to `path`, and return its verified SHA-256 digest.
+
+        Needs the extra `images`, to refuse a graph with a custom operator or external data.
+        """
+        from lattice_exchange.embedding.graph_checks import require_self_contained_graph
+
         content = self._fetch_encoder_file(report_progress, schema_version)
+        with classify_errors():
+            require_self_contained_graph(content)
         try:
             write_private_file(Path(path).resolve(), content)
         except OSError as error:
