@@ -260,7 +260,7 @@ def test_command_line_says_why_requirements_are_not_met(cluster, buyer_id, task)
     assert f"costs {price}" in run_command("quote", "--target-score", score, "--budget-cents", 1)
 
 
-def test_requirement_that_cannot_be_checked_is_never_ignored(cluster, client, task):
+def test_requirement_that_cannot_be_checked_is_never_ignored(cluster, client, buyer_id, task):
     features, labels = read_rows(cluster.market.get_buyer_path("b0000", "validation"))
     groups = np.where(np.arange(len(labels)) < 30, "small", "large")
     grouped_task = create_buyer_task(cluster, client, validation=(features, labels, groups))
@@ -272,6 +272,10 @@ def test_requirement_that_cannot_be_checked_is_never_ignored(cluster, client, ta
 
     assert (refused.no_sale_reason, sold.no_sale_reason) == ("gain_withheld", None)
     assert all("withheld: subgroup small." in str(quote) for quote in (refused, sold))
+    options = ("--min-group-gain", 0, "--allow-unchecked", "--json")
+    process = run_buyer_command(cluster, buyer_id, "quote", grouped_task.task_id, *options)
+    printed_quote = json.loads(process.stdout)
+    assert (printed_quote["min_group_gain"], printed_quote["no_sale_reason"]) == (0, None)
     with pytest.raises(InputError, match="min_group_gain needs a validation set with subgroups"):
         client.request_quote(task, min_group_gain=0)
     with pytest.raises(InputError, match="target_score"):
