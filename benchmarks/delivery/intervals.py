@@ -15,6 +15,7 @@ from sklearn import metrics
 from sklearn.ensemble import RandomForestClassifier
 
 from benchmarks.delivery.site_market import SiteMarket
+from benchmarks.unseen_markets.truth import score_detection
 from lattice_exchange.exchange.settlement.model_selection import select_task_model
 from lattice_exchange.models.network import apply_layers, compute_softmax
 from lattice_exchange.valuation.tasks.free_alternative import list_task_fits, run_task_fits
@@ -37,12 +38,16 @@ def score_rows(data: TaskData, probabilities: np.ndarray, labels: np.ndarray, ro
         threshold = np.quantile(scores[~is_positive], point.specificity, method="inverted_cdf")
         return 100 * np.mean(scores[rows & is_positive] > threshold)
     probabilities, labels = probabilities[rows], labels[rows]
+    if data.metric in ("partial_auroc", "average_precision"):
+        positive_class = data.operating_point.positive_class
+        scores = probabilities[:, positive_class]
+        return score_detection(labels == positive_class, scores)[data.metric]
     classes = np.unique(labels)
     if data.metric == "auroc":
         return 100 * np.mean(
             [metrics.roc_auc_score(labels == x, probabilities[:, x]) for x in classes]
         )
-    average = "micro" if data.metric == "accuracy" else "macro"
+    average = {"accuracy": "micro", "balanced_accuracy": "macro"}[data.metric]
     predictions = probabilities.argmax(axis=1)
     return 100 * metrics.recall_score(labels, predictions, labels=classes, average=average)
 
