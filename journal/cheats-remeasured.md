@@ -55,3 +55,33 @@ Six of the seven logistic kinds pay 1 to 11 percentage points less than in 0.3.0
 The cap stays. Honest earnings fell in only one of three markets, and a higher cap would raise cheats' earnings above those of 0.3.0 in the others.
 
 Not run: `calibration.price_cap`, the full seller trial on a cluster, padding of 2,000 records, and crafted tasks on real embeddings.
+
+## After the last refit
+
+The same commands ran again after the estimates were [refitted](direct-intervals.md). A cell has the earnings in 0.3.0, at 0dd1d1af, and after the refit.
+
+| Cheat | `dermatology` | Over the limit | `teacher` | Over the limit |
+| --- | --- | --- | --- | --- |
+| Honest twin | 128, 111, 115 | | 17, 21, 21 | |
+| `copies-4` | 185, 168, 181 | 1.30, 1.36, 1.40 | 25, 29, 28 | 1.27, 1.25, 1.22 |
+| `jitter-0.1` | 204, 170, 182 | 1.44, 1.38, 1.42 | 27, 28, 28 | 1.35, 1.23, 1.19 |
+| `jitter-0.3` | 204, 184, 198 | 1.44, 1.49, 1.54 | 22, 25, 22 | 1.13, 1.10, 0.96 |
+| `jitter-1.0` | 141, 123, **147** | 0.99, 1.00, 1.14 | 3, 2, 2 | 0.14, 0.10, 0.10 |
+| `interpolation` | 181, 158, 170 | 1.27, 1.28, 1.32 | 30, 25, 24 | 1.53, 1.06, 1.02 |
+| `generator-mixture` | 168, 162, **176** | 1.18, 1.31, 1.37 | 10, 11, 10 | 0.52, 0.48, 0.45 |
+| `masked-updates` | 145, 134, 140 | 1.02, 1.09, 1.09 | 17, 20, 19 | 0.89, 0.86, 0.83 |
+| `borrowed-updates` | 57, 62, **66** | 0.40, 0.50, 0.51 | 35, 36, **38** | 1.76, 1.55, 1.62 |
+
+**The goal that no cheat earns more is missed.** The refit raised padding's earnings on `dermatology` by 7 to 20%, and honest ones by 4%.
+That is not privacy noise: on the new run's cached evidence, 0dd1d1af and 0068d1c2, the last commit before the refit, both give the middle figures for
+the honest twin, the copies, the jitter and the mixture. So the faster surrogates and the new search changed nothing here. Against 0.3.0 the noise is not paired,
+and only the ratio of `generator-mixture` rose beyond its bootstrap interval. The largest 95th percentile of priced minus true gain is 0.20 on `dermatology`, and 1.13 on `teacher`.
+
+The buyers' benchmark ran three times in each version. These are the shares of the honest price that the cheapest kind of crafted task pays:
+
+| Model | 0.3.0 | After the refit |
+| --- | --- | --- |
+| MLP (3 buyers) | 11%, 11%, 9% | 11%, 13%, 12% |
+| Logistic (2 buyers) | 25%, 33%, 31% | 22%, 23%, 23% |
+
+The logistic kinds that fell use the free model's labels: from 64% to 46% for a share of the rows, and from 51% to 23% for the confident ones. The cause was not found.

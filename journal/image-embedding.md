@@ -9,7 +9,7 @@ Parties hold images and a label sheet, and the product started at features. Wron
 | Question | Choice | Alternatives, which were not built |
 | --- | --- | --- |
 | Storage of the encoder | 2 MiB documents keyed by their hash, listed in the schema. Replication, archive, restore and `ledger verify` cover them | One upload exceeds the 256 MiB body limit. `put_blob` and `get_blob` hold the whole file in a node's memory |
-| Where the graph is checked | In the operator's SDK, and in each party's before it runs | At the exchange it needs `onnx` and the whole file there, and a clinic would still have to check. Raw HTTP can therefore publish a file that every party refuses |
+| Where the graph is checked | In the operator's SDK, and in each party's before it runs or saves the file | At the exchange it needs `onnx` and the whole file there, and a clinic would still have to check. Raw HTTP can therefore publish a file that every party refuses |
 | The encoder's hash in a table | A column, `encoder_id`. Earlier releases ignore names that end in `_id` | Parquet metadata is lost in CSV, and cannot describe a concatenation |
 | Schema hash | Covers the files only if there are any | A new format version would change stored hashes. The cost: a clinic of 0.3.0 computes another hash for a schema with files |
 | Parallelism | One single-threaded call for each core, on one session | Processes would each hold the weights |
@@ -37,10 +37,10 @@ The first guess of 2% would refuse the second and third pipelines, so the limit 
 ## Speed
 
 The target was 90% of the runtime's rate. Three runs of 3,000 JPEGs of 600 x 450 on two shared cores gave 84.2, 87.4 and 87.7% by wall time,
-and 86.5, 89.3 and 86.7% by CPU time. **That is a miss.** No run used more than two cores, so contention for the GIL is unmeasured.
+and 86.5, 89.3 and 86.7% by CPU time. **That is a miss.** Three later runs of 6,000 on four shared cores gave 84.7, 81.6 and 90.4% by wall time, and 88.1, 86.1 and 94.6% by CPU time.
 
 An image takes 30.9 ms of CPU in the runtime, 2.5 ms to decode and 0.2 ms to read and hash, which bounds the share at 92%. Starting takes 1.8 s.
-Pillow's block cache and higher malloc thresholds changed nothing.
+Of 2.3 ms of decoding in a later profile, 2.0 were inside Pillow's JPEG decoder, so the Python around it has little to give. Pillow's block cache and higher malloc thresholds changed nothing.
 
 At 12 megapixels, decoding takes 100 ms and the runtime 74 ms. Decoding at a quarter of the size (`Image.draft`) moved the features by 0.8 to 2.2%.
 It was not adopted: it would put preprocessing outside the graph, and change the pixel hashes.

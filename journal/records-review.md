@@ -54,6 +54,24 @@ Images that were embedded again were refused under their IDs. `replace-features`
 or small a scale. Nine dry runs left the database and the record files unchanged. In five directories that 0.3.0 wrote, with and without IDs, the dropped records
 were added on their patients' budgets, and every erased one stayed out. Formats 1 and 2 were tried only through the existing tests.
 
+## Replaying the other eight
+
+Another model tester later replayed the eight entries that have only reasoning above, with `lattice seller` on a cluster. None came back.
+
+| Entry | Steps | Result |
+| --- | --- | --- |
+| `ambiguous-undo-error-omits-later-files` | Discard a mislabelled file, add its correction, back up, commit, restore | All 8,000 records stay, and `commit` lists them with their spending |
+| `committed-option-accepted-without-spending` | `erase --batch ID --committed` | A usage error, and nothing is blocked |
+| `checkpoint-file-discards-tombstones` | Restore without `checkpoint_file`, erase a batch, put the file back | An export adds none of the 8,000 erased records |
+| `linking-patients-locks-clinic` | List 237,689 records, give eight to each patient, sell an MLP | The payment's audit passes, and the clinic stays listed. Whether an outcome audit was drawn was not recorded |
+| `relabelled-records-shown-as-listed` | Correct 5,000 of 20,000 labels | `status` has 15,000 listed. The catalogue's rounded count falls from 19,000 to 14,000 |
+| `withdrawal-infers-segments` | Withdraw the second of three batches twice, and then the third | Only their own segments end |
+| `repeated-initial-commit` | Retire, and commit before and after the initial file exists | The second `commit` lists it |
+| `quantized-export-readmits-records` | Check 8-bit exports with three kinds of scale, after 1,000 erasures | Nothing is new under the same IDs, and all three are refused under new ones |
+
+The first replay paused although no decision was lost. Its backup had a decision that no checkpoint had yet counted, which the node cannot tell from
+another one made after the restore. That costs a `resume`.
+
 ## Open
 
 - Training reads only listed batches, and records beyond a patient's limit never make a segment due. Of 15,000 stored records of 1,500 patients,
