@@ -44,6 +44,25 @@ They wait for the archiver, which falls behind even when the replicas keep up.
 | How do sold rows reach the archive? | The sale copies them to the store. An offline command makes the location permanent, and the holders copy them later | An archiver that fetches from nodes: a restore would need running nodes |
 | Transport | A second WebSocket to the gateway port | A port with blocking sockets in threads: another setting and firewall rule |
 
+## Sales behind the archiver's backlog
+
+On 11 machines at 85% load, `settle_quote` took 8 s at the median, against 1.0 to 1.5 s idle. A sale's chunks waited in `wait_for_capacity` like uploads,
+for as long as the archive's lag was 1.3 to 5 s. An archiver whose passes take over 1.3 s never leaves that range. Now a sale of up to 16 chunks has its own
+write slots and does not wait. Only those slots limit the rate of such sales.
+
+Three replicas, two nodes and three sellers ran on four cores of a busy machine, with no store budget. Each sale had a new task of 16 MB and 256 features.
+A sleep was added to each pass of the archiver, and old and new alternated on one cluster.
+
+| Added to a pass, s | Old `settle_quote`, s | New |
+| --- | --- | --- |
+| 0.6 | 1.75, 2.45, 2.42 | 2.35, 2.46, 2.39 |
+| 1.0 | 3.27, 3.38, 3.41 | 3.23, 2.26, 2.21 |
+| 1.4 | Still held at the timeout of 15 s | 3.25 |
+
+Load alone did not reproduce the 8 s. With six loops of quotes and tasks, 32 MB/s of offered uploads and the default budget, the old code took 2.0 to 2.4 s: 0.9 to 1.1 for the
+possession audit, and 0.5 to 0.9 to retain the task. The 11 machines' archive lag is not known, so this cause is not confirmed there.
+Wrong guess: the upload budget. A sale never charges it.
+
 ## What remains
 
 - Two copies are 6.6 GB a minute at 55 MB/s. Erasure coding would need three domains or more. Buyers cannot delete a task before it expires:

@@ -66,6 +66,11 @@ A fetch costs 9 to 12 ms of the two nodes' CPU together, after subtracting an es
 With a fixed timeout, a busy owner made the others repeat its builds: 4,722 for 4,000 sellers. An owner now answers "pending" after 0.5 s, and
 fewer entries are requested at once. The two nodes that we read then built 1,326 and 1,344, against a share of 1,333.
 
+On 320 cores with 4,000 wide sellers and the default cache, about 5 fetches a quote saturated the nodes' main processes. Eviction by frequency would gain little.
+In a model with Zipf mixes, one uniform shortlist of 52 for every 40 quotes and room for 1,400 profiles, a quote had 2.19 misses with LRU, and 2.03 and 2.00 with use counts of up to
+3 and 15. The model explains under half of the real misses. A search's hits inside a worker do not call `mark_used`, which may explain more. Untried: a default cache that
+holds the whole market if the disk has room, and workers that report their hits.
+
 ## Shortlists in a large market
 
 `benchmarks.load.shortlist`, 12 tasks. Evidence takes 5 s a seller to simulate, so the large market has **2,400** sellers and not 4,000. The small ones are

@@ -51,6 +51,10 @@ The model's quotes are a third of the work, so refusing new tasks lets it serve 
 The last row misses the floor with the default SDK, which holds up to 60 s of refused quotes and then sends them. Serving the newest first would not empty
 the nodes' queues either, and a shorter wait would refuse the bulk submissions that the SDK promises to finish. Neither was built.
 
+A later trial served each client's backlog newest first (`fixed_tasks_overload`, seed 1, one run). From 30 to 60 s after the overload, the p50 fell from 4.6 to 0.10 s and the p99
+from 34.8 to 4.5 s, but 7% more quotes failed during the overload. It was not kept: it still misses the floor, and new calls can starve the refused ones.
+Using that order only for an old backlog was not tried.
+
 Each part by itself, at load 0.9:
 
 | Without | p99 of quotes, s | Of first answers, s |

@@ -11,7 +11,12 @@ import pytest
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
-from lattice_exchange.exchange.tasks import chunk_cache, chunk_repair, store_budget
+from lattice_exchange.exchange.tasks import (
+    chunk_cache,
+    chunk_repair,
+    chunk_replication,
+    store_budget,
+)
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, ChunkId
 from lattice_exchange.exchange.tasks.chunk_store import LOCATION_PREFIX, TASK_CHUNK_PREFIX
 from lattice_exchange.exchange.tasks.task_store import TaskStore
@@ -241,6 +246,23 @@ async def test_sold_chunk_is_copied_to_the_store(market, is_offline):
     for holder in holders:
         await destroy_node(market, holder)
     assert (await list_stored_expiries(market), await read_chunk(node)) == ([None], CONTENT)
+
+
+@pytest.mark.parametrize(("max_unpaced_count", "expected_wait_count"), [(2, 0), (1, 2)])
+@run_with_market()
+async def test_only_a_large_sale_waits_for_the_archivers_backlog(
+    market, monkeypatch, max_unpaced_count, expected_wait_count
+):
+    await start_holders(market, "east", "west")
+    node = market.nodes[0]
+    chunk_hashes = [await upload_chunk(node, content) for content in (b"first", b"second")]
+    monkeypatch.setattr(chunk_replication, "MAX_UNPACED_CHUNK_COUNT", max_unpaced_count)
+    monkeypatch.setattr(node.chunk_replicator._archive, "wait_for_capacity", wait := AsyncMock())
+
+    await node.chunk_replicator.retain_chunks(BUYER_ID, chunk_hashes)
+
+    assert wait.await_count == expected_wait_count
+    assert await list_stored_expiries(market) == [None, None]
 
 
 @run_with_market()

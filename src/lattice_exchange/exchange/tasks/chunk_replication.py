@@ -21,6 +21,8 @@ from lattice_exchange.protocol.errors import LatticeError
 CONCURRENT_TRANSFER_COUNT = 8
 # Replication is sequential, so each chunk in transit delays the store's small writes.
 _CONCURRENT_STORE_WRITE_COUNT = 2
+# A payment waits for its task's chunks, so up to this many do not wait for the archiver's backlog.
+MAX_UNPACED_CHUNK_COUNT = 16
 
 
 class ChunkReplicator:
@@ -34,6 +36,8 @@ class ChunkReplicator:
         self._store = store
         self._holders = holders
         self._store_slots = FairSlots(_CONCURRENT_STORE_WRITE_COUNT)
+        # A paced write keeps its slot of `_store_slots` while it waits for the archiver.
+        self._unpaced_slots = FairSlots(_CONCURRENT_STORE_WRITE_COUNT)
 
     async def write_chunk(self, chunk: ChunkId, content: bytes, expiry: float) -> None:
         """Return once `content` is durable until `expiry`."""
@@ -102,11 +106,15 @@ class ChunkReplicator:
 
     async def retain_chunks(self, buyer_id: str, chunk_hashes: Sequence[str]) -> None:
         """Copy the chunks to the store permanently, from where they reach the archive."""
-
-        async def retain_chunk(chunk_hash: str) -> None:
-            chunk = ChunkId(buyer_id, chunk_hash)
-            await self.write_to_store(chunk, await self.read_chunk(chunk), math.inf)
-
         records = await self._store.get_records(buyer_id, chunk_hashes)
         unsold_hashes = [key for key, x in records.items() if x.content_expiry < math.inf]
+
+        async def retain_chunk(chunk_hash: str) -> None:
+            content = await self.read_chunk(chunk := ChunkId(buyer_id, chunk_hash))
+            if len(unsold_hashes) > MAX_UNPACED_CHUNK_COUNT:
+                await self.write_to_store(chunk, content, math.inf)
+            else:
+                async with self._unpaced_slots.acquire_slot(buyer_id):
+                    await self._store.write_content(*chunk, content, math.inf)
+
         await map_concurrently(retain_chunk, unsold_hashes, CONCURRENT_TRANSFER_COUNT)
