@@ -49,3 +49,26 @@ sketches of rho 0.125. A separate reserve would have been a second limit for the
 | A clinic under two schemas at once | Two commitments in the ledger, heartbeats and possession audits; two row files under one index; erasure proofs for both. `SketchAccountant` charges the maximum over a record's releases because a record is in one live segment, so a second live sketch must add instead. That is the part to review first |
 
 Nothing measures yet how much the second listing's noise costs in accuracy or price.
+
+## Review
+
+An independent review read the change, and ran each of these once on a local cluster with 8,000 records:
+
+| Case | Result |
+| --- | --- |
+| An erasure and a move on three MongoDB replicas, the loss of every store, and a restore from the archive | The same commitment and budget. Both provenances name their encoder, a new purchase is delivered, and `ledger verify` passes |
+| A move back to the first schema | A third sketch of rho 0.008. `spent_epsilon` is 7.24, 8.47 and 8.87 after the three listings |
+| The clinic restores its directory from before the move | It pauses, with 8.47 spent. `resume` lists the first schema again. A repeated move plans rho 0.008, as a third sketch does |
+| A quote from before the move is paid after it | Voided as `commitment_replaced` |
+| The only clinic moves between a payment and its delivery, and the node loses its profiles | The model of the first schema is delivered |
+
+It found three faults:
+
+- The move discarded the new features of the file's erased records. `add` then accepted such a record under another ID, or without an ID
+  on a node with `uses_feature_hashes`, on a new budget. Their hashes are now kept, as those of the old features are.
+- Without a published encoder file, an export of the old encoder with the same width was accepted, which ends the listing and pays for
+  a sketch of the wrong features. It is now refused if both schemas name an encoder, the names or versions differ, and no stored record's features do.
+- A record that was erased and never had an ID can be added again after the move. This is open, and the report now counts such records.
+  A refusal would block for ever a clinic that has deleted the image, as it should have.
+
+Not run: a move during a running training job or outcome audit.

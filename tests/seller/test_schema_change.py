@@ -1,6 +1,6 @@
 """A node moves its records to another schema, with their budgets, IDs and erasures."""
 
-from contextlib import closing
+from contextlib import closing, suppress
 
 import msgspec
 import numpy as np
@@ -12,10 +12,12 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode, Welcome
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.records.commit_plan import request_commit
+from lattice_exchange.seller.records.id_assignment import assign_ids
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.recovery import open_store_for_writing
 from lattice_exchange.seller.records.schema_change import change_schema
+from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from tests.seller.crash_images import CrashRecorder, restore_image
@@ -37,6 +39,7 @@ from tests.seller.harness import (
 )
 
 ALL_ROWS = np.arange(len(LABELS))
+FEATURE_HASHES = {"uses_feature_hashes": True}
 ENCODER_WEIGHTS = np.random.default_rng(0).normal(size=(WIDTH, 24)).astype(np.float32)
 NEW_FEATURES = np.tanh(FEATURES @ ENCODER_WEIGHTS / 4)
 
@@ -102,6 +105,61 @@ def test_patients_keep_their_budgets_and_erasures(state):
     assert list_budget_numbers(state)[3:] == [1, 2]
     with pytest.raises(LatticeError, match="have the features of"):
         add_selection(state, [2], features=NEW_FEATURES[[2]], record_id=["copy"], patients=["E"])
+
+
+def test_erased_record_of_the_file_stays_blocked_by_its_new_features(state):
+    add_selection(state, ALL_ROWS[:20])
+    erase_selection(state, [3])
+
+    report = move_selection(state, ALL_ROWS[:20])
+
+    assert (report.erased_count, report.warnings) == (1, ())
+    with pytest.raises(LatticeError, match="resembles an erased record"):
+        add_selection(state, [3], features=NEW_FEATURES[[3]], record_id=["copy"])
+    add_selection(state, [3, 20], FEATURE_HASHES, features=NEW_FEATURES[[3, 20]], record_id=None)
+    np.testing.assert_array_equal(open_store(state).map_rows()[20:], NEW_ROWS[[20]])
+
+
+def test_report_counts_the_erased_records_that_have_no_id(state):
+    add_selection(state, ALL_ROWS[:20], FEATURE_HASHES, record_id=None)
+    erase_selection(state, [0])
+    erase_selection(state, sources=[write_selection(state, [1, 2], record_id=None)])
+    assign_ids(state, write_selection(state, ALL_ROWS[3:20]), SimilarityOptions())
+
+    (warning,) = move_selection(state, ALL_ROWS[:20], is_dry_run=True).warnings
+
+    assert warning.startswith("2 erased records have no ID")
+    assign_ids(state, write_selection(state, ALL_ROWS[:20]), SimilarityOptions())
+    report = move_selection(state, ALL_ROWS[:20])
+    assert (report.erased_count, report.warnings) == (3, ())
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only its old features identify it")
+def test_record_that_was_erased_without_an_id_stays_blocked(state):
+    add_selection(state, ALL_ROWS[:20], FEATURE_HASHES, record_id=None)
+    erase_selection(state, sources=[write_selection(state, [0], record_id=None)])
+    assign_ids(state, write_selection(state, ALL_ROWS[1:20]), SimilarityOptions())
+
+    with suppress(LatticeError):
+        move_selection(state, ALL_ROWS[:20])
+        add_selection(state, ALL_ROWS[:20], features=NEW_FEATURES[:20])
+
+    assert NEW_ROWS[0].tobytes() not in read_stored_bytes(state.directory)
+
+
+def test_unchanged_features_are_refused_only_for_another_encoder(state):
+    schemas = [
+        msgspec.structs.replace(NEW_SCHEMA, version=version, encoder=encoder)
+        for version, encoder in ((2, "resnet18"), (3, "clip"), (4, "resnet18"))
+    ]
+    add_selection(state, ALL_ROWS[:20])
+    move_selection(state, ALL_ROWS[:20], schemas[0])
+
+    with pytest.raises(LatticeError, match="unchanged features of encoder 'resnet18'"):
+        move_selection(state, ALL_ROWS[:20], schemas[1])
+
+    assert load_schema(state) == schemas[0]
+    assert move_selection(state, ALL_ROWS[:20], schemas[2]).moved_count == 20
 
 
 @pytest.mark.parametrize(

@@ -19,6 +19,7 @@ from lattice_exchange.seller.records.feature_replacement import (
     measure_batches,
 )
 from lattice_exchange.seller.records.identifiers import describe_rows
+from lattice_exchange.seller.records.keys import find_members
 from lattice_exchange.seller.records.matching import FileMatch
 from lattice_exchange.seller.records.record_index import NO_PATIENT, RecordIndex
 from lattice_exchange.seller.records.record_store import FULL_WIDTH_FILE, ROWS_FILE, RecordStore
@@ -81,6 +82,8 @@ def change_schema(
             raise _build_refusal(f"the node already has schema_version={schema.version}")
         _convert_index(index, old_store.schema, schema)
         match = _match_file(store, index, source)
+        if match:
+            _require_new_features(match, old_store.schema)
         rows = np.flatnonzero(index.is_stored)
         measured = []
         if match and source and not clips_extreme_rows:
@@ -113,7 +116,7 @@ def change_schema(
         sketch_rho=delisting.sketch_rho,
         pilot_rho=compute_least_rho(state, index, rows, "pilot"),
         training_rho=compute_least_rho(state, index, rows, "training"),
-        warnings=delisting.warnings,
+        warnings=(*delisting.warnings, *_describe_unnamed_erasures(index)),
     )
 
 
@@ -160,6 +163,35 @@ def _match_file(
     return match
 
 
+def _require_new_features(match: FileMatch, old_schema: Schema) -> None:
+    """Refuse exactly the stored features, if the two schemas name different encoders."""
+    schema = match.store.schema
+    encoders = {(x.encoder, x.encoder_version) for x in (old_schema, schema)}
+    if len(encoders) == 1 or "unspecified" in (old_schema.encoder, schema.encoder):
+        return
+    stored = match.index.identities["fingerprint"][match.row_indices[match.is_stored]]
+    if len(stored) and (stored == match.records.identities["fingerprint"][match.is_stored]).all():
+        raise _build_refusal(
+            f"the file has the unchanged features of encoder {old_schema.encoder!r}, version "
+            f"{old_schema.encoder_version!r}. Embed the images with {schema.encoder!r}, version "
+            f"{schema.encoder_version!r}"
+        )
+
+
+def _describe_unnamed_erasures(index: RecordIndex) -> list[str]:
+    """Return a warning about the erased records that only their old features identify."""
+    erased = index.erased_records
+    is_unnamed = index.find_unnamed_records(erased["record"])
+    is_unnamed &= ~find_members(erased["patient"], index.erased_patients)
+    if not is_unnamed.any():
+        return []
+    return [
+        f"{is_unnamed.sum()} erased records have no ID, so `add` cannot recognize them under "
+        "another encoder. Run `assign-ids` on a file with their old features before the change, or "
+        "`erase` their record IDs"
+    ]
+
+
 def _predict_delisting(old_store: RecordStore) -> Delisting:
     reporter = DelistingReporter(old_store, old_store.map_metadata()["label"])
     for number in reporter.remaining_rows:
@@ -178,7 +210,11 @@ def _write_features(match: FileMatch, source: SourceFile) -> None:
         store.write_rows(name, row_count, ((match.row_indices[i], x) for i, x in rows))
     stored, shown = index.identities[match.row_indices[indices]], records.identities[indices]
     is_former = stored["fingerprint"] != shown["fingerprint"]
-    index.former_identities = np.concatenate([index.former_identities, stored[is_former]])
+    # The new features of an erased record must block it too, under another ID or without one.
+    is_erased = match.is_erased & find_members(match.record_keys, index.erased_records["record"])
+    index.former_identities = np.concatenate(
+        [index.former_identities, stored[is_former], records.identities[is_erased]]
+    )
     for name in ("fingerprint", "tokens"):
         index.identities[name][match.row_indices[indices]] = shown[name]
 
