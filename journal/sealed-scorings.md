@@ -378,3 +378,209 @@ They cover 95 to 100%, and still 11 and 14 of 192 combinations of market, model 
 | imaging-tall0 | Logistic | sensitivity | 4 | 1.0 | -0.6 | 75% | 2.9 |
 | imaging-tall0 | MLP | balanced_accuracy | 4 | 3.4 | -3.4 | 75% | 10.0 |
 | imaging-tall0 | MLP | auroc | 4 | 1.2 | -1.2 | 75% | 4.1 |
+
+## Third scoring: estimator `9-23a2598a`
+
+The clusters and the privacy noise of the second scoring, at `332a966b`. No request failed. The second scoring had been read before this fit was made, and the fit's new
+family `bimodal` resembles the sealed `folded`, which is not among these markets. The two new metrics were not scored.
+
+Errors are about those of method 8. Intervals are a little narrower, at 7.2 and 6.9 times the MAE, and **still miss the floor of 6**. More combinations fall under 85%.
+MLP intervals hold 98 to 100%, so they are the wasteful ones.
+
+### Third, fast: quotes
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| All | accuracy | 124 / 124 | 0.9 / 1.7 | -0.1 / +0.5 | 97% / 99% | 6.5 / 13.2 |
+| All | balanced_accuracy | 124 / 124 | 1.0 / 1.7 | -0.1 / -0.2 | 99% / 100% | 7.0 / 14.1 |
+| All | auroc | 124 / 124 | 0.7 / 1.2 | +0.0 / +0.3 | 95% / 99% | 4.5 / 9.4 |
+| All | sensitivity | 124 / 124 | 2.0 / 2.7 | -0.3 / +0.0 | 94% / 100% | 10.1 / 20.4 |
+
+### Third, fast: quotes by source
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ham10000` | accuracy | 12 / 12 | 1.1 / 3.3 | -0.0 / +2.9 | 100% / 92% | 8.0 / 18.1 |
+| `ham10000` | balanced_accuracy | 12 / 12 | 1.8 / 1.9 | +1.0 / -0.9 | 100% / 100% | 11.0 / 15.3 |
+| `ham10000` | auroc | 12 / 12 | 1.5 / 2.8 | +0.4 / +2.1 | 100% / 92% | 7.4 / 12.6 |
+| `ham10000` | sensitivity | 12 / 12 | 2.6 / 3.6 | -0.7 / +1.3 | 100% / 100% | 14.2 / 19.6 |
+| `faces` | accuracy | 12 / 10 | 2.5 / 2.5 | -0.3 / +0.3 | 75% / 100% | 6.2 / 11.8 |
+| `faces` | balanced_accuracy | 12 / 10 | 1.4 / 1.8 | -0.7 / -0.5 | 100% / 100% | 7.0 / 11.6 |
+| `faces` | auroc | 12 / 10 | 1.3 / 1.8 | +1.1 / +0.8 | 75% / 100% | 5.3 / 12.0 |
+| `faces` | sensitivity | 12 / 10 | 2.4 / 2.3 | +1.1 / +0.7 | 75% / 100% | 6.3 / 16.4 |
+| `malaria` | accuracy | 10 / 12 | 0.4 / 0.9 | +0.1 / +0.4 | 100% / 100% | 5.9 / 9.5 |
+| `malaria` | balanced_accuracy | 10 / 12 | 0.5 / 1.2 | +0.1 / +0.8 | 100% / 100% | 6.5 / 10.4 |
+| `malaria` | auroc | 10 / 12 | 0.5 / 1.1 | -0.5 / +0.8 | 100% / 100% | 3.3 / 7.0 |
+| `malaria` | sensitivity | 10 / 12 | 3.6 / 2.5 | -3.3 / +1.9 | 80% / 100% | 12.2 / 22.0 |
+| `scenes` | accuracy | 12 / 12 | 0.3 / 1.0 | -0.2 / +0.5 | 100% / 100% | 4.4 / 9.0 |
+| `scenes` | balanced_accuracy | 12 / 12 | 0.4 / 1.2 | -0.2 / +0.6 | 100% / 100% | 5.4 / 9.4 |
+| `scenes` | auroc | 12 / 12 | 0.2 / 0.5 | -0.0 / +0.4 | 100% / 100% | 1.9 / 5.4 |
+| `scenes` | sensitivity | 12 / 12 | 3.5 / 2.9 | -1.5 / +2.3 | 100% / 100% | 14.5 / 14.6 |
+| `flows` | accuracy | 16 / 16 | 0.9 / 1.3 | -0.3 / +0.7 | 100% / 100% | 7.1 / 9.1 |
+| `flows` | balanced_accuracy | 16 / 16 | 0.8 / 1.7 | -0.4 / +1.1 | 100% / 100% | 6.1 / 12.1 |
+| `flows` | auroc | 16 / 16 | 0.5 / 1.7 | +0.2 / +1.1 | 100% / 100% | 5.4 / 10.4 |
+| `flows` | sensitivity | 16 / 16 | 1.5 / 1.8 | +0.4 / +0.9 | 100% / 100% | 9.4 / 17.2 |
+| `imaging` | accuracy | 14 / 14 | 0.4 / 2.9 | -0.2 / +0.7 | 100% / 100% | 3.6 / 16.1 |
+| `imaging` | balanced_accuracy | 14 / 14 | 0.9 / 2.1 | -0.1 / -1.1 | 93% / 100% | 4.8 / 16.9 |
+| `imaging` | auroc | 14 / 14 | 0.7 / 1.2 | -0.1 / -0.3 | 93% / 100% | 2.7 / 8.1 |
+| `imaging` | sensitivity | 14 / 14 | 1.4 / 3.4 | -1.2 / -2.6 | 93% / 100% | 5.7 / 22.0 |
+| `stages` | accuracy | 12 / 12 | 0.8 / 0.9 | -0.3 / +0.5 | 100% / 100% | 8.3 / 15.8 |
+| `stages` | balanced_accuracy | 12 / 12 | 0.6 / 0.5 | +0.1 / -0.1 | 100% / 100% | 7.8 / 16.6 |
+| `stages` | auroc | 12 / 12 | 0.5 / 0.6 | -0.3 / +0.1 | 100% / 100% | 6.2 / 14.5 |
+| `stages` | sensitivity | 12 / 12 | 0.8 / 1.7 | +0.2 / -0.9 | 100% / 100% | 8.0 / 24.7 |
+| `styles` | accuracy | 14 / 14 | 1.1 / 1.0 | +0.7 / +0.4 | 93% / 100% | 9.1 / 13.6 |
+| `styles` | balanced_accuracy | 14 / 14 | 1.6 / 1.7 | +0.4 / +1.1 | 100% / 100% | 9.1 / 15.5 |
+| `styles` | auroc | 14 / 14 | 0.5 / 0.2 | +0.3 / +0.1 | 100% / 100% | 4.5 / 4.7 |
+| `styles` | sensitivity | 14 / 14 | 1.9 / 1.9 | +1.4 / +1.4 | 100% / 100% | 13.3 / 15.1 |
+| `topics` | accuracy | 12 / 14 | 0.5 / 1.5 | -0.1 / -0.5 | 100% / 100% | 3.6 / 11.8 |
+| `topics` | balanced_accuracy | 12 / 14 | 0.4 / 1.9 | -0.1 / -1.2 | 100% / 100% | 4.0 / 12.8 |
+| `topics` | auroc | 12 / 14 | 0.8 / 0.9 | -0.7 / -0.9 | 83% / 100% | 3.1 / 9.2 |
+| `topics` | sensitivity | 12 / 14 | 1.1 / 2.6 | +0.3 / -1.4 | 92% / 100% | 7.0 / 22.0 |
+| `translations` | accuracy | 10 / 8 | 0.7 / 1.3 | -0.3 / -1.0 | 100% / 100% | 9.6 / 20.2 |
+| `translations` | balanced_accuracy | 10 / 8 | 1.1 / 3.1 | -0.7 / -3.0 | 100% / 100% | 9.2 / 23.4 |
+| `translations` | auroc | 10 / 8 | 0.5 / 1.3 | -0.0 / -1.3 | 100% / 100% | 5.7 / 12.1 |
+| `translations` | sensitivity | 10 / 8 | 1.8 / 4.9 | -0.7 / -4.7 | 100% / 100% | 11.6 / 36.2 |
+
+### Third, fast: quotes by mix size
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| Up to 20,000 rows | accuracy | 4 / 4 | 0.4 / 1.1 | +0.2 / +1.1 | 100% / 100% | 6.1 / 9.9 |
+| Up to 20,000 rows | balanced_accuracy | 4 / 4 | 0.9 / 0.9 | -0.2 / -0.6 | 100% / 100% | 9.9 / 13.9 |
+| Up to 20,000 rows | auroc | 4 / 4 | 0.9 / 2.2 | +0.2 / +2.1 | 100% / 100% | 6.5 / 12.4 |
+| Up to 20,000 rows | sensitivity | 4 / 4 | 2.5 / 2.9 | +0.4 / +2.9 | 100% / 100% | 13.5 / 17.1 |
+| Up to 100,000 rows | accuracy | 102 / 99 | 0.9 / 1.7 | -0.1 / +0.7 | 97% / 99% | 6.8 / 13.1 |
+| Up to 100,000 rows | balanced_accuracy | 102 / 99 | 0.9 / 1.5 | -0.1 / -0.1 | 100% / 100% | 7.0 / 13.6 |
+| Up to 100,000 rows | auroc | 102 / 99 | 0.7 / 1.1 | +0.1 / +0.4 | 96% / 99% | 4.5 / 9.4 |
+| Up to 100,000 rows | sensitivity | 102 / 99 | 2.0 / 2.5 | -0.5 / +0.1 | 94% / 100% | 9.9 / 19.7 |
+| Up to 500,000 rows | accuracy | 14 / 18 | 0.8 / 1.8 | +0.1 / -0.1 | 93% / 100% | 5.2 / 14.4 |
+| Up to 500,000 rows | balanced_accuracy | 14 / 18 | 0.6 / 2.3 | +0.1 / +0.2 | 100% / 100% | 6.1 / 16.0 |
+| Up to 500,000 rows | auroc | 14 / 18 | 0.9 / 1.2 | -0.4 / -0.0 | 86% / 100% | 4.5 / 9.1 |
+| Up to 500,000 rows | sensitivity | 14 / 18 | 1.9 / 3.4 | +0.9 / -0.6 | 93% / 100% | 11.5 / 25.6 |
+| Up to 5,000,000 rows | accuracy | 4 / 3 | 0.2 / 1.9 | -0.1 / -1.9 | 100% / 100% | 5.8 / 13.5 |
+| Up to 5,000,000 rows | balanced_accuracy | 4 / 3 | 2.7 / 5.1 | -0.2 / -4.7 | 75% / 100% | 7.5 / 21.1 |
+| Up to 5,000,000 rows | auroc | 4 / 3 | 0.4 / 1.7 | -0.2 / -1.7 | 100% / 100% | 3.0 / 7.4 |
+| Up to 5,000,000 rows | sensitivity | 4 / 3 | 1.2 / 3.3 | -1.2 / -1.6 | 100% / 100% | 8.0 / 16.1 |
+
+### Third, fast: markets under 85%
+
+16 of 192 combinations of a market, model and metric.
+
+| Market | Model | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ham10000-resnet18-cameras0 | MLP | auroc | 6 | 4.3 | +4.3 | 83% | 12.2 |
+| ham10000-dinov2-cameras0 | MLP | accuracy | 6 | 4.8 | +4.0 | 83% | 25.6 |
+| faces-resnet18-cameras0 | Logistic | accuracy | 6 | 2.1 | +2.1 | 67% | 4.5 |
+| faces-resnet18-cameras0 | Logistic | auroc | 6 | 1.5 | +1.4 | 67% | 5.1 |
+| faces-resnet18-cameras0 | Logistic | sensitivity | 6 | 3.3 | +2.2 | 67% | 6.9 |
+| malaria-resnet18-cameras0 | Logistic | sensitivity | 4 | 5.2 | -5.2 | 75% | 10.7 |
+| faces-resnet18-cameras1 | Logistic | accuracy | 6 | 2.9 | -2.6 | 83% | 8.0 |
+| faces-resnet18-cameras1 | Logistic | auroc | 6 | 1.0 | +0.9 | 83% | 5.5 |
+| faces-resnet18-cameras1 | Logistic | sensitivity | 6 | 1.6 | -0.0 | 83% | 5.8 |
+| malaria-resnet18-cameras1 | Logistic | sensitivity | 6 | 2.5 | -2.0 | 83% | 13.1 |
+| imaging-cameras0 | Logistic | auroc | 6 | 1.1 | +0.1 | 83% | 3.2 |
+| imaging-cameras0 | Logistic | sensitivity | 6 | 1.6 | -1.4 | 83% | 6.2 |
+| styles-cameras0 | Logistic | accuracy | 6 | 0.6 | +0.3 | 83% | 2.2 |
+| topics-wide0 | Logistic | auroc | 4 | 1.9 | -1.9 | 50% | 4.6 |
+| topics-wide0 | Logistic | sensitivity | 4 | 1.4 | +1.4 | 75% | 8.8 |
+| imaging-tall0 | Logistic | balanced_accuracy | 4 | 1.3 | +1.2 | 75% | 4.5 |
+
+### Third, simulated: quotes
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| All | accuracy | 124 / 124 | 0.7 / 1.2 | -0.1 / +0.0 | 95% / 99% | 5.0 / 8.8 |
+| All | balanced_accuracy | 124 / 124 | 0.8 / 1.5 | -0.2 / -0.6 | 100% / 98% | 5.6 / 10.0 |
+| All | auroc | 124 / 124 | 0.6 / 0.8 | -0.1 / -0.2 | 96% / 100% | 3.5 / 7.1 |
+| All | sensitivity | 124 / 124 | 1.6 / 2.2 | -0.7 / -0.8 | 94% / 100% | 8.6 / 16.0 |
+
+### Third, simulated: quotes by source
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ham10000` | accuracy | 12 / 12 | 1.2 / 2.3 | +0.1 / +2.0 | 100% / 92% | 6.2 / 11.2 |
+| `ham10000` | balanced_accuracy | 12 / 12 | 1.9 / 2.7 | -0.7 / -2.4 | 100% / 92% | 10.6 / 11.4 |
+| `ham10000` | auroc | 12 / 12 | 1.2 / 1.7 | -0.1 / -0.6 | 92% / 100% | 6.4 / 11.9 |
+| `ham10000` | sensitivity | 12 / 12 | 3.5 / 2.0 | -1.2 / +0.2 | 92% / 100% | 14.0 / 15.9 |
+| `faces` | accuracy | 12 / 10 | 1.3 / 1.1 | +0.9 / +0.5 | 75% / 100% | 6.2 / 9.0 |
+| `faces` | balanced_accuracy | 12 / 10 | 0.8 / 1.6 | +0.0 / -0.4 | 100% / 100% | 6.3 / 8.9 |
+| `faces` | auroc | 12 / 10 | 1.2 / 1.0 | +1.2 / -0.0 | 83% / 100% | 4.9 / 9.3 |
+| `faces` | sensitivity | 12 / 10 | 1.7 / 1.3 | +0.8 / +0.1 | 92% / 100% | 7.3 / 13.7 |
+| `malaria` | accuracy | 10 / 12 | 0.5 / 1.0 | +0.0 / -0.8 | 100% / 100% | 4.5 / 7.5 |
+| `malaria` | balanced_accuracy | 10 / 12 | 0.3 / 1.0 | -0.1 / -0.9 | 100% / 100% | 5.0 / 8.8 |
+| `malaria` | auroc | 10 / 12 | 0.5 / 0.8 | -0.4 / -0.6 | 100% / 100% | 2.8 / 6.9 |
+| `malaria` | sensitivity | 10 / 12 | 2.6 / 3.0 | -2.6 / -2.3 | 90% / 100% | 10.6 / 20.9 |
+| `scenes` | accuracy | 12 / 12 | 0.5 / 0.8 | -0.3 / +0.3 | 92% / 100% | 3.5 / 6.1 |
+| `scenes` | balanced_accuracy | 12 / 12 | 0.5 / 0.9 | -0.3 / +0.4 | 100% / 100% | 4.3 / 7.0 |
+| `scenes` | auroc | 12 / 12 | 0.2 / 0.5 | +0.0 / +0.2 | 100% / 100% | 1.5 / 3.8 |
+| `scenes` | sensitivity | 12 / 12 | 3.0 / 1.8 | -1.6 / +0.3 | 92% / 100% | 11.3 / 12.7 |
+| `flows` | accuracy | 16 / 16 | 0.9 / 0.6 | -0.7 / +0.1 | 94% / 100% | 5.4 / 6.7 |
+| `flows` | balanced_accuracy | 16 / 16 | 0.7 / 0.8 | -0.2 / +0.4 | 100% / 100% | 5.3 / 8.9 |
+| `flows` | auroc | 16 / 16 | 0.5 / 0.9 | -0.3 / +0.7 | 100% / 100% | 4.0 / 8.1 |
+| `flows` | sensitivity | 16 / 16 | 1.2 / 1.2 | -0.2 / +0.7 | 100% / 100% | 8.1 / 13.4 |
+| `imaging` | accuracy | 14 / 14 | 0.4 / 2.0 | -0.2 / -1.0 | 100% / 100% | 2.7 / 10.7 |
+| `imaging` | balanced_accuracy | 14 / 14 | 0.8 / 2.5 | -0.1 / -1.9 | 100% / 93% | 3.5 / 11.5 |
+| `imaging` | auroc | 14 / 14 | 0.5 / 1.0 | -0.4 / -0.8 | 93% / 100% | 2.2 / 6.4 |
+| `imaging` | sensitivity | 14 / 14 | 1.4 / 4.2 | -1.3 / -4.0 | 79% / 100% | 4.5 / 17.3 |
+| `stages` | accuracy | 12 / 12 | 0.6 / 0.9 | +0.3 / +0.6 | 100% / 100% | 6.0 / 9.6 |
+| `stages` | balanced_accuracy | 12 / 12 | 0.4 / 1.0 | +0.1 / +0.6 | 100% / 100% | 5.2 / 10.3 |
+| `stages` | auroc | 12 / 12 | 0.3 / 0.7 | -0.0 / +0.5 | 100% / 100% | 3.7 / 8.6 |
+| `stages` | sensitivity | 12 / 12 | 0.5 / 1.5 | -0.0 / +0.7 | 100% / 100% | 5.9 / 16.4 |
+| `styles` | accuracy | 14 / 14 | 1.0 / 0.9 | -0.3 / -0.1 | 93% / 100% | 6.6 / 8.8 |
+| `styles` | balanced_accuracy | 14 / 14 | 1.2 / 1.0 | -0.3 / +0.2 | 100% / 100% | 6.6 / 11.0 |
+| `styles` | auroc | 14 / 14 | 0.4 / 0.2 | -0.3 / +0.1 | 100% / 100% | 3.5 / 3.1 |
+| `styles` | sensitivity | 14 / 14 | 0.7 / 0.9 | -0.0 / +0.1 | 100% / 100% | 10.9 / 12.0 |
+| `topics` | accuracy | 12 / 14 | 0.5 / 1.0 | -0.3 / -0.3 | 100% / 100% | 2.7 / 7.8 |
+| `topics` | balanced_accuracy | 12 / 14 | 0.5 / 1.1 | -0.3 / -0.2 | 100% / 100% | 2.8 / 8.7 |
+| `topics` | auroc | 12 / 14 | 0.7 / 0.6 | -0.6 / -0.5 | 92% / 100% | 2.3 / 5.9 |
+| `topics` | sensitivity | 12 / 14 | 0.9 / 1.8 | -0.5 / -0.2 | 92% / 100% | 5.8 / 15.9 |
+| `translations` | accuracy | 10 / 8 | 0.6 / 1.4 | +0.2 / -1.4 | 100% / 100% | 6.2 / 12.5 |
+| `translations` | balanced_accuracy | 10 / 8 | 0.5 / 3.1 | -0.1 / -3.1 | 100% / 100% | 6.2 / 14.8 |
+| `translations` | auroc | 10 / 8 | 0.3 / 1.4 | -0.2 / -1.4 | 100% / 100% | 3.6 / 8.2 |
+| `translations` | sensitivity | 10 / 8 | 1.1 / 5.1 | -0.7 / -5.1 | 100% / 100% | 8.7 / 26.6 |
+
+### Third, simulated: quotes by mix size
+
+| Group | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- |
+| Up to 20,000 rows | accuracy | 4 / 4 | 0.9 / 0.4 | -0.7 / +0.1 | 100% / 100% | 5.5 / 7.8 |
+| Up to 20,000 rows | balanced_accuracy | 4 / 4 | 2.0 / 1.3 | -2.0 / -1.3 | 100% / 100% | 9.8 / 10.5 |
+| Up to 20,000 rows | auroc | 4 / 4 | 0.8 / 1.2 | -0.8 / -1.0 | 100% / 100% | 6.2 / 12.5 |
+| Up to 20,000 rows | sensitivity | 4 / 4 | 4.0 / 0.8 | -1.8 / +0.8 | 100% / 100% | 14.6 / 16.1 |
+| Up to 100,000 rows | accuracy | 102 / 99 | 0.8 / 1.2 | -0.0 / +0.2 | 95% / 99% | 5.2 / 8.8 |
+| Up to 100,000 rows | balanced_accuracy | 102 / 99 | 0.7 / 1.4 | -0.1 / -0.5 | 100% / 99% | 5.6 / 9.6 |
+| Up to 100,000 rows | auroc | 102 / 99 | 0.6 / 0.8 | -0.0 / -0.1 | 96% / 100% | 3.5 / 7.0 |
+| Up to 100,000 rows | sensitivity | 102 / 99 | 1.6 / 2.0 | -0.7 / -0.7 | 94% / 100% | 8.4 / 15.6 |
+| Up to 500,000 rows | accuracy | 14 / 18 | 0.5 / 1.1 | -0.0 / -0.5 | 93% / 100% | 3.9 / 9.1 |
+| Up to 500,000 rows | balanced_accuracy | 14 / 18 | 0.5 / 1.6 | -0.2 / -0.6 | 100% / 100% | 4.4 / 11.4 |
+| Up to 500,000 rows | auroc | 14 / 18 | 0.6 / 0.9 | -0.4 / -0.1 | 93% / 100% | 3.3 / 6.6 |
+| Up to 500,000 rows | sensitivity | 14 / 18 | 1.1 / 2.6 | -0.0 / -0.8 | 93% / 100% | 9.4 / 18.2 |
+| Up to 5,000,000 rows | accuracy | 4 / 3 | 0.6 / 2.5 | -0.6 / -2.5 | 100% / 100% | 4.5 / 9.1 |
+| Up to 5,000,000 rows | balanced_accuracy | 4 / 3 | 1.8 / 4.0 | -0.4 / -3.5 | 100% / 67% | 5.0 / 12.4 |
+| Up to 5,000,000 rows | auroc | 4 / 3 | 0.4 / 1.5 | -0.4 / -1.4 | 100% / 100% | 2.2 / 5.5 |
+| Up to 5,000,000 rows | sensitivity | 4 / 3 | 1.1 / 5.8 | -1.1 / -5.2 | 75% / 100% | 5.7 / 16.8 |
+
+### Third, simulated: markets under 85%
+
+18 of 192 combinations of a market, model and metric.
+
+| Market | Model | Metric | Quotes | MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ham10000-dinov2-cameras0 | Logistic | auroc | 6 | 1.6 | -0.2 | 83% | 6.6 |
+| ham10000-dinov2-cameras0 | Logistic | sensitivity | 6 | 4.5 | -2.5 | 83% | 14.2 |
+| ham10000-dinov2-cameras0 | MLP | accuracy | 6 | 3.5 | +3.2 | 83% | 14.2 |
+| ham10000-dinov2-cameras0 | MLP | balanced_accuracy | 6 | 3.5 | -2.9 | 83% | 11.1 |
+| faces-resnet18-cameras0 | Logistic | accuracy | 6 | 2.1 | +2.1 | 50% | 4.2 |
+| faces-resnet18-cameras0 | Logistic | auroc | 6 | 1.9 | +1.9 | 67% | 4.9 |
+| faces-resnet18-cameras0 | Logistic | sensitivity | 6 | 2.6 | +1.9 | 83% | 8.6 |
+| malaria-resnet18-cameras0 | Logistic | sensitivity | 4 | 3.3 | -3.3 | 75% | 10.2 |
+| scenes-dinov2-cameras0 | Logistic | accuracy | 6 | 0.8 | -0.4 | 83% | 5.0 |
+| scenes-dinov2-cameras1 | Logistic | sensitivity | 6 | 5.5 | -3.3 | 83% | 17.1 |
+| flows-cameras0 | Logistic | accuracy | 6 | 1.7 | -1.7 | 83% | 8.3 |
+| imaging-cameras0 | Logistic | sensitivity | 6 | 1.4 | -1.2 | 67% | 4.6 |
+| imaging-cameras1 | Logistic | auroc | 4 | 0.7 | -0.7 | 75% | 2.0 |
+| styles-cameras0 | Logistic | accuracy | 6 | 0.6 | +0.1 | 83% | 1.9 |
+| topics-cameras0 | Logistic | sensitivity | 2 | 1.5 | -1.5 | 50% | 4.6 |
+| topics-wide0 | Logistic | auroc | 4 | 1.5 | -1.5 | 75% | 3.7 |
+| imaging-tall0 | Logistic | sensitivity | 4 | 0.9 | -0.8 | 75% | 3.1 |
+| imaging-tall0 | MLP | balanced_accuracy | 4 | 4.3 | -4.3 | 75% | 11.0 |
