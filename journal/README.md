@@ -94,6 +94,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Making the default market hard](synthetic-markets.md)
 - [Targets, minimum gains and price curves](targets.md)
 - [Quote throughput](throughput.md)
+- [Load runs of 0.4.0 on one machine](single-machine-runs.md)
 - [Uploading and preparing a task](uploads.md)
 - [Taking tasks' rows off the replicas](chunk-storage.md)
 - [The cost of a valuation](valuation-cost.md)
