@@ -180,6 +180,11 @@ def test_stolen_key_signs_nothing_after_its_revocation(
     for signed in (stolen_signer.sign_document(forged_quote), *refused_quotes, other_quote.signed):
         with pytest.raises(LatticeError, match="revoked key"):
             client.settle_quote(signed)
+    with (
+        cluster.create_client("b0000") as other_client,
+        pytest.raises(LatticeError, match="forbidden"),
+    ):
+        other_client.submit_payment(open_quote.signed, "foreign-key")
     assert client.settle_quote(replace(open_quote.signed, certificate=None)).status == "settled"
 
     forged_receipt = replace(decode_document(payment.receipt, Receipt), payment_id="forged")

@@ -96,8 +96,6 @@ class PaymentService:
             LatticeError: A refusal, or `outcome_unknown`: repeat the request with the same key.
         """
         quote = await self._verify_quote(buyer_id, request.quote)
-        if quote.buyer_id != buyer_id:
-            raise LatticeError(ErrorCode.FORBIDDEN, f"quote {quote.quote_id} is another buyer's")
         if not quote.lines:
             message = f"quote {quote.quote_id} sells nothing. {describe_no_sale(quote)}"
             raise LatticeError(ErrorCode.INVALID_REQUEST, message)
@@ -191,9 +189,11 @@ class PaymentService:
         await self._settlements.close()
 
     async def _verify_quote(self, buyer_id: str, signed: SignedDocument) -> Quote:
-        """Accept the quote of a revoked key only if the store has it too."""
+        """Accept only a quote for `buyer_id`, and one of a revoked key only if it is stored."""
         await self.signer.refresh_ring()
         quote = await self.signer.verify_signature(signed, Quote)
+        if quote.buyer_id != buyer_id:
+            raise LatticeError(ErrorCode.FORBIDDEN, f"quote {quote.quote_id} is another buyer's")
         if signed.key_id in self.signer.key_ring.revocations:
             stored = await self._find_stored_quote(buyer_id, quote.quote_id)
             if stored is None or stored.payload != signed.payload:
