@@ -1,4 +1,4 @@
-"""Time and peak memory of streaming a table from each file format. See docs/files.md."""
+"""Time and peak memory of streaming a table from each file format. See docs/reference/files.md."""
 
 import multiprocessing
 import re

@@ -90,4 +90,4 @@ The last row's latency says nothing, but its history of 30,822 calls and 267 pay
 
 - **A secondary that chooses a silent source** waits inside `mongod`. Only closing its socket from outside would end that, which needs `ptrace` or `CAP_NET_ADMIN`.
 - **Health checks among many addresses** have the same rate and the same history as the other clients in the test, so no order of the queue favours them.
-- The others each protect a guarantee. `docs/guarantees.md` gives the reasons.
+- The others each protect a guarantee. `docs/concepts/guarantees.md` gives the reasons.

@@ -1,6 +1,6 @@
 # Measuring and closing cheats
 
-Current figures are in docs/cheating.md. `dermatology` seeds 1 and 101 were used to find and fix
+Current figures are in docs/measurements/cheating.md. `dermatology` seeds 1 and 101 were used to find and fix
 problems, and seeds 102 to 104 only to report.
 
 ## The benchmark

@@ -1,7 +1,7 @@
 # Measuring the cheats after the score model
 
 The pilots, the fusion, the shortlist and the estimator changed after 0.3.0 (7890896). No cheat should earn more than it did there.
-Each cell has 0.3.0, then 0dd1d1af. The commands are in [the manual](../docs/cheating.md).
+Each cell has 0.3.0, then 0dd1d1af. The commands are in [the manual](../docs/measurements/cheating.md).
 
 ## Pairing
 

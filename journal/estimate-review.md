@@ -26,7 +26,7 @@ For two MLP mixes, the truth is within 0.4 points of `simulation.ground_truth` f
 
 ## Errors
 
-Pairs are logistic / MLP, and bold figures miss a target. [The manual](../docs/accuracy.md#markets-outside-the-corpus) has each metric. For accuracy, with 8 quotes a figure:
+Pairs are logistic / MLP, and bold figures miss a target. [The manual](../docs/measurements/accuracy.md#markets-outside-the-corpus) has each metric. For accuracy, with 8 quotes a figure:
 
 | Market | Fast: MAE | Bias | Coverage | Width | Simulated: MAE | Bias | Coverage | Width |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -61,7 +61,7 @@ The largest misses:
 | `spectra` | Logistic, partial AUROC, one seller | Fast | 7.7 | -1.8 | -10.3 to 4.9 |
 | `phases` | MLP, accuracy, one seller | Fast | 24.2 | 15.1 | 8.8 to 21.4 |
 
-On the [market of ISIC 2024's shape](../docs/pilots.md#rare-classes), an MLP's average precision was quoted 5.7 and 9.1, for a true 48.1 and 45.2.
+On the [market of ISIC 2024's shape](../docs/concepts/pilots.md#rare-classes), an MLP's average precision was quoted 5.7 and 9.1, for a true 48.1 and 45.2.
 That prediction follows the fused model, and only linear pilots replace the free models' logits for such a class. This is the suspected cause, and was not tested.
 
 ## Invariants

@@ -154,7 +154,7 @@ pilots.
 ## Do the named tests hold their promises?
 
 72 mutants each broke one promise in the source, such as a skipped check or an omitted write, and ran
-against the tests that `docs/guarantees.md` named for it, or would name.
+against the tests that `docs/concepts/guarantees.md` named for it, or would name.
 
 | Result | Mutants | Action |
 | --- | --- | --- |
@@ -189,7 +189,7 @@ before the final reads, so nothing was checked. Only the logs remain:
 ## At 80% of the peak
 
 The recorder now writes as it goes, and the injector applies network faults itself through a TUN device,
-because their target is whichever replica leads. `docs/guarantees.md` has the method.
+because their target is whichever replica leads. `docs/concepts/guarantees.md` has the method.
 
 | Finding | How it showed | Change |
 | --- | --- | --- |

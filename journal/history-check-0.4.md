@@ -18,7 +18,7 @@ The checker is outside this repository and imports nothing from it. It reports e
 | --- | --- |
 | No payment is lost or repeated, and debits equal credits | Statements replay, match each answer and receipt, and are linearizable. A minority answers nothing |
 | Commitments and audits | No quote, hold or settlement follows a replacement. Each payout follows an audit that began after its hold |
-| Credit | Each price and split follows [the formula](../docs/payments.md#credit). Each stated credit and `quote_outdated` fits a journal position within its call |
+| Credit | Each price and split follows [the formula](../docs/concepts/payments.md#credit). Each stated credit and `quote_outdated` fits a journal position within its call |
 | Minimum prices and consent | No line is below its minimum. Nothing settles against a confirmed `approve` |
 | Omissions, refusals and voids | Each reason has a recorded cause |
 | One clock | Quotes, payments, jobs and transfers are dated within 1 s of their calls |
@@ -68,7 +68,7 @@ One node also logged a traceback when its shutdown cancelled a task's creation. 
 | `test_process_faults.py` accepts `presence_unconfirmed` | Yes: it still requires a definite reason after the retries |
 | Second-node tests expect `policy_unconfirmed` | Yes: the sale is still refused, with one exact reason |
 | Two expected failures in `test_seller_connections.py` now pass | Their goal is weaker. They required that the seller stay offered, and now allow an omission as unconfirmed |
-| A wrong clock at a SQLite node's start may void a hold | Weaker, and [documented](../docs/guarantees.md#what-is-not-promised). The void returns the escrow |
+| A wrong clock at a SQLite node's start may void a hold | Weaker, and [documented](../docs/concepts/guarantees.md#what-is-not-promised). The void returns the escrow |
 | No tolerance for clock skew; `timestamps.py`; wrong clocks in the replica test | Stricter |
 | Snapshot and backup tests become change-log and archive tests | Yes. The test that a restore adds no checksum for release 0.2.0 has no successor |
 | `test_payments.py`, the restore drill, and the ledger's stateful, service and key tests | Yes, or stricter |
@@ -142,13 +142,13 @@ The checker imports nothing from this repository. It reports each of 21 delibera
 
 | Promise | Check |
 | --- | --- |
-| [Chunks](../docs/task-storage.md) | Every confirmed task has the same baseline after the loss of a second disk, and every sold one after the loss of all |
-| [Placement](../docs/scaling.md#placement) | A quote is its caller's, equal requests get equal estimates from all nodes, and another buyer's task is `not_found`. No SDK quote fails while one server is down |
-| [Index](../docs/market-index.md) | Quoted commitments were current during the call. An available copy is always a `duplicate`, and its original never |
-| [Signing keys](../docs/keys.md) | No quote is signed by a key after its rotation or revocation returned. Each receipt and provenance verifies with the final ring, and is the same on every node |
-| [Named keys](../docs/access.md) | With concurrent payments by a key and its child through three nodes, no journal position exceeds the limit. Each refusal is true. A revoked key fails on every node |
+| [Chunks](../docs/operating/task-storage.md) | Every confirmed task has the same baseline after the loss of a second disk, and every sold one after the loss of all |
+| [Placement](../docs/measurements/scaling.md#placement) | A quote is its caller's, equal requests get equal estimates from all nodes, and another buyer's task is `not_found`. No SDK quote fails while one server is down |
+| [Index](../docs/measurements/market-index.md) | Quoted commitments were current during the call. An available copy is always a `duplicate`, and its original never |
+| [Signing keys](../docs/operating/keys.md) | No quote is signed by a key after its rotation or revocation returned. Each receipt and provenance verifies with the final ring, and is the same on every node |
+| [Named keys](../docs/guides/access.md) | With concurrent payments by a key and its child through three nodes, no journal position exceeds the limit. Each refusal is true. A revoked key fails on every node |
 | Approvals | Concurrent approvals and rejections have one result, never by the requester. Unapproved withdrawals stay within the threshold |
-| [Events](../docs/events.md) | Small pages from random nodes, and the SDK's follower, give a prefix of the final events. Those match the statements in order. A last page has every confirmed payment |
+| [Events](../docs/guides/events.md) | Small pages from random nodes, and the SDK's follower, give a prefix of the final events. Those match the statements in order. A last page has every confirmed payment |
 | Earlier promises | As in the first two checks, without the archive's restore and the privacy charges |
 
 | Seed | 701 | 702 | 703 | 704 | 705 | 706 |

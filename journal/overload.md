@@ -1,6 +1,6 @@
 # Floods, bursts and overload
 
-Current figures are in `docs/performance.md`.
+Current figures are in `docs/measurements/performance.md`.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Pricing and search
 
-Current figures are in docs/cheating.md and docs/accuracy.md. Unless stated, the figures here are in
+Current figures are in docs/measurements/cheating.md and docs/measurements/accuracy.md. Unless stated, the figures here are in
 process, on the tuning markets (seeds 1 and 2), in accuracy points. "Net gain" is the gain beyond
 the public reference set's.
 

@@ -141,7 +141,7 @@ failed. The [duplicate verdict](duplicate-verdict.md) and the
 ## A third review: mixtures, stored counts and later batches
 
 A model that had not written the code derived each sensitivity of the mixture and the stored counts
-again. All agree with `docs/privacy.md`. The new pilot budgets change only what the exchange asks
+again. All agree with `docs/concepts/privacy.md`. The new pilot budgets change only what the exchange asks
 for, and the node charges what it is sent. Each test below failed before its fix.
 
 | Fault | Evidence | Fix |
@@ -161,7 +161,7 @@ The membership benchmark had been failing with a `ValueError` since training row
 It now also scores the mixture. In a first run the separations were 0.22 for the label shifts
 (limit 0.25), 0.17 for the covariance (0.19) and 0.11 for the centers (0.29), whose starting values
 are not released. With equal weights a second run gave 0.21, and 0.83 for all releases. The centers
-then got a weight of 0.25, and `docs/cheating.md` has a third run: the same tables, with new noise.
+then got a weight of 0.25, and `docs/measurements/cheating.md` has a third run: the same tables, with new noise.
 Label counts gave 0.20 and 0.23, each ± 0.03, against a limit of 0.19.
 
 A simulated quote has a fixed seed and the fast estimate's rounding, which a test now asserts.

@@ -1,6 +1,6 @@
 # Scaling out to 4,000 sellers
 
-Current figures and their method are in `docs/scaling.md`.
+Current figures and their method are in `docs/measurements/scaling.md`.
 
 ## The problem
 
@@ -208,7 +208,7 @@ counts only the quotes that arrived within the period, which ends with a burst.
 | Large | 300 | 6.98 | **3.15** | **119** |
 
 An earlier five-minute run at that rate was aborted because its drivers started late; its logs show the same first symptoms.
-The later runs are in `docs/scaling.md`.
+The later runs are in `docs/measurements/scaling.md`.
 
 **Short runs misled us.** From 30 s periods we chose 7.0 million as sustainable. On one node that we inspected, task preparations
 rose from 0.6 to 3 a second within 40 s, so clients were moving tasks to cold nodes. After 110 s its reads of task requests began

@@ -1,6 +1,6 @@
 # Scorings of the sealed sources
 
-No constant or design may be chosen by these results, so each scoring is recorded here. [Accuracy](../docs/accuracy.md#sealed-sources) has the command.
+No constant or design may be chosen by these results, so each scoring is recorded here. [Accuracy](../docs/measurements/accuracy.md#sealed-sources) has the command.
 Pairs are logistic regression / MLP. Errors and widths are in points.
 
 ## First scoring: estimator `7-4637584d`

@@ -1,6 +1,6 @@
 # The nodes place tasks
 
-The design is in `docs/scaling.md`. It replaces the [routing by reported delay](client-routing.md#routing-by-reported-delay).
+The design is in `docs/measurements/scaling.md`. It replaces the [routing by reported delay](client-routing.md#routing-by-reported-delay).
 
 ## Problem
 

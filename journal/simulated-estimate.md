@@ -1,6 +1,6 @@
 # The simulated estimate
 
-Pairs are logistic regression / MLP, in points. MAE is the mean absolute error of the accuracy gain. [The manual](../docs/simulation.md) has the final figures.
+Pairs are logistic regression / MLP, in points. MAE is the mean absolute error of the accuracy gain. [The manual](../docs/concepts/simulation.md) has the final figures.
 
 ## Problem
 

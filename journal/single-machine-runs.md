@@ -1,6 +1,6 @@
 # Load runs of 0.4.0 on one machine
 
-`docs/performance.md` has the workloads and the commands. Each series had a fresh machine of 32 AMD EPYC vCPUs (family 25; model 1 where recorded) and 128 GiB.
+`docs/measurements/performance.md` has the workloads and the commands. Each series had a fresh machine of 32 AMD EPYC vCPUs (family 25; model 1 where recorded) and 128 GiB.
 Release 0.3.0 is `7890896`; it ran under the newer commit's driver, with its own SDK. Every run that offered load reported no violation.
 Latencies are count/p50/p99 in ms. Job times are elapsed times, so they grow when all vCPUs are busy.
 
@@ -154,7 +154,7 @@ offered 62k, served 62k, p99 with misses 632 ms, 16.7 GiB, misses {}
 
 ## Release 0.2.0
 
-These are the figures that `docs/performance.md` gave until now, in which "Now" is `8821e44`. The workload was the narrow one, also on 100 sellers of 768 features, without the SDK's retries.
+These are the figures that `docs/measurements/performance.md` gave until now, in which "Now" is `8821e44`. The workload was the narrow one, also on 100 sellers of 768 features, without the SDK's retries.
 
 All processes shared 32 AMD Zen 3 vCPUs, with `OPENBLAS_CORETYPE=Haswell`. Release 0.1.0 and `8821e44` ran alternately,
 twice: a steady period of 30 or 60 s, then 20 s beyond capacity.

@@ -1,6 +1,6 @@
 # Quote throughput
 
-Current figures and their method are in `docs/performance.md`.
+Current figures and their method are in `docs/measurements/performance.md`.
 
 ## First figures
 

@@ -63,7 +63,7 @@ def test_promtool_accepts_the_configuration_and_every_rule(tmp_path):
 
 
 def test_guide_explains_every_alert():
-    guide = (REPOSITORY_DIRECTORY / "docs" / "monitoring.md").read_text()
+    guide = (REPOSITORY_DIRECTORY / "docs" / "operating/monitoring.md").read_text()
 
     assert sorted(re.findall(r"^\| `(Lattice\w+)`", guide, re.MULTILINE)) == sorted(
         list_alert_names()

@@ -6,7 +6,7 @@ import pytest
 
 from testing.guides import REPOSITORY_DIRECTORY
 
-PAGE_PATTERNS = ("*.md", "docs/*.md", "testing/*/*.md")
+PAGE_PATTERNS = ("*.md", "docs/**/*.md", "testing/*/*.md")
 PAGES = sorted(page for pattern in PAGE_PATTERNS for page in REPOSITORY_DIRECTORY.glob(pattern))
 parametrize_by_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 

@@ -1,1 +1,1 @@
-"""Quotes from a running cluster against ground truth. See docs/accuracy.md."""
+"""Quotes from a running cluster against ground truth. See docs/measurements/accuracy.md."""

@@ -1,4 +1,4 @@
-"""Compare a cluster's quotes with the corpus's ground truth. See docs/accuracy.md."""
+"""Compare a cluster's quotes with the corpus's ground truth. See docs/measurements/accuracy.md."""
 
 import functools
 import sys

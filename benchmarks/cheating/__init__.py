@@ -1,1 +1,1 @@
-"""What dishonest sellers and buyers gain on a running cluster. See docs/cheating.md."""
+"""What dishonest sellers and buyers gain on a cluster. See docs/measurements/cheating.md."""

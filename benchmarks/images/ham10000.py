@@ -1,4 +1,4 @@
-"""Splits HAM10000 by lesion into the directories of docs/tutorial.md."""
+"""Splits HAM10000 by lesion into the directories of docs/guides/tutorial.md."""
 
 import argparse
 import shutil

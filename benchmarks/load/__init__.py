@@ -1,1 +1,1 @@
-"""Open-loop load on a running cluster through the public API. See docs/performance.md."""
+"""Open-loop load on a cluster through the public API. See docs/measurements/performance.md."""

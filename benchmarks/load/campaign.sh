@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The single-machine scenarios of docs/performance.md: campaign.sh STEP DIRECTORY [ARGUMENTS...]
+# The single-machine scenarios of docs/measurements/performance.md: campaign.sh STEP DIRECTORY [ARGUMENTS...]
 #
 #   prepare [market options]  Enroll DIRECTORY/market, which market.py generates if it is missing.
 #   periods [driver options]  Any periods.

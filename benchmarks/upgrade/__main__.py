@@ -1,4 +1,4 @@
-"""Upgrade a loaded cluster by the steps of docs/deployment.md, and check what it keeps."""
+"""Upgrade a loaded cluster by docs/operating/upgrades.md, and check what it keeps."""
 
 import asyncio
 import json

@@ -8,8 +8,8 @@ It was relaxed to accept that void once the seller has started an erasure.
 **Why the first check cannot hold.** An erasure applies at once, so the seller overwrites the old version before the exchange
 has verified and listed the new one. In between, it cannot prove the listed version, and refuses with `superseded`
 (`seller/node/listing.py`). The payment cannot settle. `audit_failed` would delist an honest clinic, and holding the funds until
-the listing changes would only delay the same void. `docs/audits.md` already promised this void in 0.2.0.
-The table in `docs/payments.md` omitted the case, and now has it.
+the listing changes would only delay the same void. `docs/concepts/audits.md` already promised this void in 0.2.0.
+The table in `docs/concepts/payments.md` omitted the case, and now has it.
 
 **The exception is no wider than that promise.** `may_be_erased` requires all of these:
 

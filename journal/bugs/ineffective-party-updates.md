@@ -14,6 +14,6 @@
 
 **Cost.** These updates read the directory once more.
 
-**Related leads.** A payment's `rate_limited` is not stored for its key, as `docs/ledger.md` specifies: the SDK retries it
+**Related leads.** A payment's `rate_limited` is not stored for its key, as `docs/internals/ledger.md` specifies: the SDK retries it
 with that key. Two NPZ files of 65 KB that decode to 508 MiB are refused since the console
 [limits decoded values](forms-fill-memory.md). A process that parsed them peaked at 797 MiB, and at 545 MiB for the largest accepted pair.

@@ -15,7 +15,7 @@ matched. It now rises to 0.4 for small tables. In 18 settings (12 to 300 rows; t
 one dominant factor), the closest of 89,100 pairs of independent tables was 0.49 apart. At 20 rows or fewer, one row can still start a lineage.
 
 **`ignore_purchases`.** A seller that was first bought with it is sold again. That is intended: the API defines such a model
-as separate, and a buyer who wants two independent models pays for both. `docs/payments.md` now says so.
+as separate, and a buyer who wants two independent models pays for both. `docs/concepts/payments.md` now says so.
 
 **Tests.** `test_seller_is_not_sold_again_for_a_training_set_with_one_row_more_or_less`,
 `test_summary_ignores_a_few_added_or_removed_rows`. Tests and the fault workload that dropped or repeated rows to

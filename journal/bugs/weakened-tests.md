@@ -14,7 +14,7 @@
 | The fault workload | One lineage for each task | One buyer's tasks form a long lineage |
 | The fault schedule | Longer gaps | Unchanged. They apply to runs on separate machines. CI's histories wait one second after the nodes are ready |
 
-The promises that had left `docs/guarantees.md` are back, each with a test. Of the pages' 13 contradictions, one was a bug:
+The promises that had left `docs/concepts/guarantees.md` are back, each with a test. Of the pages' 13 contradictions, one was a bug:
 the Wasserstein distance did not enter the estimate. Audits still do not catch padding, which is a known issue. The
 others were a page that omitted another's condition, and now state it.
 

@@ -17,8 +17,8 @@ from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.ledger.service import Ledger
 
-# The steps of docs/payments.md. `confirm` records that the audits have passed, and `deliver`
-# stores the model, which leaves the release of the credits.
+# The steps of docs/concepts/payments.md. `confirm` records that the audits have passed, and
+# `deliver` stores the model, which leaves the release of the credits.
 STEP_METHODS = {
     "verify": (PurchaseStore, "create_purchase"),
     "hold": (Ledger, "hold_payment"),

@@ -1,8 +1,8 @@
 """An exchange node of an imagined next release, which changes a stored format and the protocol.
 
 Run it as `python -m testing.faults.next_release_node CONFIG`. It follows "Changing a format" in
-docs/formats.md. Format 2 of a purchase has `quote` instead of `signed_quote`, and this release
-refuses it. Every write adds the field `written_by`, which this release does not know.
+docs/reference/formats.md. Format 2 of a purchase has `quote` instead of `signed_quote`, and
+this release refuses it. Every write adds the field `written_by`, which this release does not know.
 """
 
 import runpy

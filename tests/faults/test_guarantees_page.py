@@ -1,4 +1,4 @@
-"""docs/guarantees.md names every promise that the checker knows."""
+"""docs/concepts/guarantees.md names every promise that the checker knows."""
 
 import re
 from typing import get_args
@@ -6,7 +6,7 @@ from typing import get_args
 from testing.faults.checker.violations import Promise
 from testing.faults.local_run import REPOSITORY_ROOT
 
-PAGE = (REPOSITORY_ROOT / "docs" / "guarantees.md").read_text()
+PAGE = (REPOSITORY_ROOT / "docs" / "concepts/guarantees.md").read_text()
 
 
 def test_last_column_has_exactly_the_promises_of_the_checker():

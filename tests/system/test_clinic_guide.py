@@ -1,4 +1,4 @@
-"""A new clinic follows docs/clinic.md on a running cluster, and a buyer sees each effect."""
+"""A new clinic follows docs/guides/clinic.md on a running cluster, and a buyer sees each effect."""
 
 import json
 import subprocess
@@ -32,7 +32,7 @@ class GuideRunner:
 
     def __init__(self, directory, variables):
         self.directory, self.environment = directory, build_environment(variables)
-        self.blocks = read_code_blocks("clinic.md", "sh")
+        self.blocks = read_code_blocks("guides/clinic.md", "sh")
 
     def run_next_block(self, expected_command):
         block = self.blocks.pop(0)

@@ -26,7 +26,12 @@ def test_each_role_starts_from_its_own_configuration(tmp_path):
     # The guide uses fixed ports, so concurrent runs need different addresses.
     subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
     hosts = {name: f"{subnet}.{index}" for index, name in enumerate(HOST_VARIABLES, start=1)}
-    pages = ("deployment.md", "operator.md", "keys.md", "upgrades.md")
+    pages = (
+        "operating/deployment.md",
+        "operating/operator.md",
+        "operating/keys.md",
+        "operating/upgrades.md",
+    )
     blocks = [block for page in pages for block in read_code_blocks(page, "sh")]
     paths = {"STATE": str(tmp_path / "state"), "ARCHIVE": str(tmp_path / "archive")}
     environment = build_environment(hosts | paths)

@@ -55,14 +55,14 @@ def test_readme_example_pays_for_a_quote(cluster, environment):
 
 
 def test_python_blocks(tmp_path, environment):
-    output = run_guide("buyer.md", "python", tmp_path, environment)
+    output = run_guide("guides/buyer.md", "python", tmp_path, environment)
 
     assert "Model you receive" in output
     assert {"deposit", "settlement"} <= read_statement_kinds(tmp_path)
 
 
 def test_shell_blocks(tmp_path, environment):
-    output = run_guide("buyer.md", "sh", tmp_path, environment)
+    output = run_guide("guides/buyer.md", "sh", tmp_path, environment)
 
     assert output.count(json.loads((tmp_path / "quote.json").read_text())["quote_id"]) >= 2
     assert load_estimator(tmp_path / "model.npz").n_features_in_ == 32

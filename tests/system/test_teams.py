@@ -325,7 +325,7 @@ def test_followers_get_a_purchase_and_a_replaced_listing(cluster):
 def test_command_resumes_from_its_cursor_file(cluster, operator, tmp_path):
     buyer_id = admit_new_buyer(cluster)
     environment = build_buyer_environment(cluster, buyer_id)
-    assert "listing.created" in run_guide("events.md", "sh", tmp_path, environment)
+    assert "listing.created" in run_guide("guides/events.md", "sh", tmp_path, environment)
     command = ["lattice", "events", "--follow", "--json", "--cursor-file", "cursor.txt"]
 
     with subprocess.Popen(
@@ -353,7 +353,7 @@ def test_command_keeps_the_latest_cursor_between_runs(cluster, operator, tmp_pat
 def test_guide_creates_and_revokes_a_key(cluster, tmp_path):
     environment = build_buyer_environment(cluster, admit_new_buyer(cluster))
 
-    output = run_guide("access.md", "sh", tmp_path, environment)
+    output = run_guide("guides/access.md", "sh", tmp_path, environment)
 
     assert re.search(r"alice +read, quote, pay +active", output)
     assert re.search(r"status +revoked", output)

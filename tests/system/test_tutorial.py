@@ -49,11 +49,11 @@ def write_tutorial_files(directory):
 
 def test_images_become_listings_and_a_model_that_scores_new_images(tmp_path):
     write_tutorial_files(tmp_path)
-    (tmp_path / "score.py").write_text("\n".join(read_code_blocks("tutorial.md", "python")))
+    (tmp_path / "score.py").write_text("\n".join(read_code_blocks("guides/tutorial.md", "python")))
     # The tutorial uses fixed ports, so concurrent runs need different addresses.
     host = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}.1"
     environment = build_environment({"HOST": host, "XDG_CACHE_HOME": str(tmp_path / "cache")})
-    blocks = [STOP_SERVERS_ON_EXIT, *read_code_blocks("tutorial.md", "sh"), SAVE_RESULTS]
+    blocks = [STOP_SERVERS_ON_EXIT, *read_code_blocks("guides/tutorial.md", "sh"), SAVE_RESULTS]
 
     run_code("\n".join(blocks), "sh", tmp_path, environment)
 

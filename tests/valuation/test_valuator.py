@@ -102,7 +102,7 @@ def test_predictions_are_near_real_training(market, tables, task):
         assert valuation.baseline_score == pytest.approx(baseline.accuracy, abs=1)
         errors.append(valuation.predicted_gain - (combined.accuracy - baseline.accuracy))
 
-    # The calibration has seen no market like this one; docs/estimates.md states the cost of that.
+    # The calibration has seen no market like this one; docs/concepts/estimates.md states the cost.
     assert np.abs(errors).mean() < (2.5 if task.model == MLP else 1.0)
 
 

@@ -1,1 +1,1 @@
-"""A market that spans many machines. Every host runs the same commands (docs/scaling.md)."""
+"""A market on many hosts, which all run the same commands (docs/measurements/scaling.md)."""

@@ -1,4 +1,4 @@
-"""Runs one host's share of a market that spans many machines (docs/scaling.md)."""
+"""Runs one host's share of a market that spans many machines (docs/measurements/scaling.md)."""
 
 import argparse
 import json

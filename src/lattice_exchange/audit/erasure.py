@@ -1,7 +1,8 @@
 """The public side of the erasure proof: a new version differs from the last in few rows.
 
 The proof commits to Boolean **flag vectors**: an erasure mask for each block, and then slack
-vectors that raise each class's number of ones to its public limit. docs/audits.md specifies it.
+vectors that raise each class's number of ones to its public limit.
+docs/concepts/audits.md specifies it.
 """
 
 from collections.abc import Sequence

@@ -26,8 +26,8 @@ def _accept_values(*values: object) -> tuple[str, _Check]:
     return " or ".join(map(repr, values)), lambda value: value in values
 
 
-# For each parameter, the values that describe the training in docs/estimates.md. A parameter that
-# is not listed, such as one of a later scikit-learn, must have its default value.
+# For each parameter, the values that describe the training in docs/concepts/estimates.md. A
+# parameter that is not listed, such as one of a later scikit-learn, must have its default value.
 SUPPORTED_PARAMETERS: dict[str, dict[str, tuple[str, _Check]]] = {
     "Pipeline": _accept_any_value("steps", "memory", "transform_input", "verbose"),
     "StandardScaler": {

@@ -1,4 +1,4 @@
-"""The wire form of the predictions of a buyer's own model. docs/buyer.md lists the inputs."""
+"""The wire form of the predictions of a buyer's own model. See docs/guides/buyer.md."""
 
 import os
 from collections.abc import Mapping, Sequence

@@ -1,4 +1,4 @@
-"""Reads a labelled feature table from arrays, a data frame or a file. See docs/files.md."""
+"""Reads a labelled table from arrays, a data frame or a file. See docs/reference/files.md."""
 
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence

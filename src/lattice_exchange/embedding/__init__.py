@@ -1,4 +1,4 @@
-"""Computes features from image files. See docs/images.md."""
+"""Computes features from image files. See docs/guides/images.md."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""The version of the formats that all nodes write. docs/upgrades.md describes an upgrade.
+"""The version of the formats that all nodes write. docs/operating/upgrades.md describes an upgrade.
 
 Version N begins with migration N. A release writes its new formats only from their version on, so
 it serves beside the previous release until the operator finalizes the upgrade.

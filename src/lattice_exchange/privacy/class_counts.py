@@ -1,7 +1,7 @@
 """Private counts of records by class, where one unit may have any number of records.
 
-docs/privacy.md, "Stored counts", derives the sensitivities. Each unit's terms are rounded to
-fixed point before they are summed, so no unit affects another's rounding.
+docs/concepts/privacy.md, "Stored counts", derives the sensitivities. Each unit's terms are
+rounded to fixed point before they are summed, so no unit affects another's rounding.
 """
 
 import math

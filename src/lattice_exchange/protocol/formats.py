@@ -1,4 +1,4 @@
-"""Decoding of records that carry a `format_version`. docs/formats.md lists the formats."""
+"""Decoding of records that carry a `format_version`. See docs/reference/formats.md."""
 
 import contextlib
 import functools

@@ -1,7 +1,7 @@
 """A seller's node that runs modified code, for the demo, the system tests and the benchmarks.
 
 `python -m lattice_exchange.simulation.dishonest_seller CHEAT CONFIG` replaces
-`python -m lattice_exchange.seller CONFIG`. docs/cheating.md lists the outcome of each cheat.
+`python -m lattice_exchange.seller CONFIG`. docs/measurements/cheating.md lists each outcome.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Checks a history against the promises in docs/guarantees.md.
+"""Checks a history against the promises in docs/concepts/guarantees.md.
 
 This package was written from the manuals and the wire types, and imports nothing else of the
 product. Keep it so: a checker that shares logic with the ledger shares its bugs.

@@ -1,7 +1,7 @@
 """The limits on a buyer's new tasks. The quotes of each task reveal a little of every sketch.
 
 That leakage accumulates, so beyond a free allowance a buyer earns further tasks by purchases. A
-task then costs more than it can reveal: see docs/cheating.md.
+task then costs more than it can reveal: see docs/measurements/cheating.md.
 """
 
 import math

@@ -1,1 +1,1 @@
-"""Supervised MongoDB replicas that rejoin safely. See docs/replication.md."""
+"""Supervised MongoDB replicas that rejoin safely. See docs/operating/replication.md."""

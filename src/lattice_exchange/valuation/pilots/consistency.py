@@ -2,7 +2,7 @@
 
 A classifier reproduces the class shares of its training set. On rows drawn from the audited sketch,
 a pilot that was answered from another site's table therefore predicts other shares. A seller that
-reweights the borrowed table passes: see docs/cheating.md.
+reweights the borrowed table passes: see docs/measurements/cheating.md.
 """
 
 import numpy as np

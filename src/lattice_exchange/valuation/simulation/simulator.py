@@ -1,4 +1,4 @@
-"""The simulated gain of one mix on one task. docs/simulation.md describes the method."""
+"""The simulated gain of one mix on one task. docs/concepts/simulation.md describes the method."""
 
 from collections.abc import Sequence
 from dataclasses import replace
