@@ -17,8 +17,8 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric, ModelSpec, OperatingPoint
 from lattice_exchange.simulation.evidence import build_simulated_market
 from lattice_exchange.simulation.ground_truth import LabelledRows, score_probabilities
-from lattice_exchange.valuation.estimation.delivery import build_delivered_model
-from lattice_exchange.valuation.estimation.task_fusion import Fusion
+from lattice_exchange.valuation.estimation.fusion.delivery import build_delivered_model
+from lattice_exchange.valuation.estimation.fusion.task_fusion import Fusion
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.pricing.offers import select_free_alternative
 from lattice_exchange.valuation.statistics.context import MarketContext

@@ -9,7 +9,7 @@ from playwright.sync_api import expect, sync_playwright
 
 from lattice_exchange.exchange.console.context import SESSION_COOKIE_NAME
 from lattice_exchange.exchange.console.sessions import derive_csrf_token
-from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.protocol.network.tls import create_anonymous_context
 
 BROWSER_TIMEOUT_MILLISECONDS = 300_000
 

@@ -17,7 +17,7 @@ from pymongo.errors import ConnectionFailure, OperationFailure
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.config import open_store
-from lattice_exchange.store.mongodb_client import (
+from lattice_exchange.store.mongodb_store.client import (
     COLLECTION_NAME,
     DATABASE_NAME,
     SPOOL_COLLECTION_NAME,

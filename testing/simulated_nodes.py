@@ -14,7 +14,7 @@ from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
-from lattice_exchange.client import health
+from lattice_exchange.client.network import health
 from lattice_exchange.exchange.background import get_loop_time, run_in_background, run_periodically
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from lattice_exchange.store.config import SqliteConfig, open_store
-from lattice_exchange.store.mongodb_client import (
+from lattice_exchange.store.mongodb_store.client import (
     COLLECTION_NAME,
     DATABASE_NAME,
     REPLICA_SET_NAME,

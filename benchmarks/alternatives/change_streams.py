@@ -15,7 +15,7 @@ from benchmarks.ledger.quote_cost import QUOTE_BYTES, measure_server_seconds
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.store.base import Put
 from lattice_exchange.store.config import open_store
-from lattice_exchange.store.mongodb_client import (
+from lattice_exchange.store.mongodb_store.client import (
     COLLECTION_NAME,
     DATABASE_NAME,
     REPLICA_SET_NAME,

@@ -16,14 +16,14 @@ from benchmarks.cheating.membership_attack import (
     compute_epsilon_lower_bound,
     compute_separation,
 )
-from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.enrollment_proof.verifier import verify_enrollment
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import NORM_BOUND
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.datasets.schema import Schema, build_schema
 from lattice_exchange.mixtures.payload import MixturePayload
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.training_messages import MixtureAnswer
+from lattice_exchange.protocol.gateway.training_messages import MixtureAnswer
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch, MixtureRelease, TrainingSession

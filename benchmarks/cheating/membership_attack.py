@@ -18,8 +18,8 @@ from lattice_exchange.models.clipping import TrainingRows, run_forward_pass, sum
 from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.label_counts import count_label_outcomes
 from lattice_exchange.models.private_training import PrivateTrainer
-from lattice_exchange.protocol.training_messages import PARAMETER_DTYPE
-from lattice_exchange.seller.records.trainer import decode_network
+from lattice_exchange.protocol.gateway.training_messages import PARAMETER_DTYPE
+from lattice_exchange.seller.records.releases.trainer import decode_network
 from lattice_exchange.simulation.tables import Table
 from lattice_exchange.valuation.types import ReleasedSketch
 

@@ -10,11 +10,11 @@ from unittest import mock
 import msgspec
 import numpy as np
 
-from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
+from lattice_exchange.protocol.gateway.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.node.node import run_node
-from lattice_exchange.seller.records import mixture
 from lattice_exchange.seller.records.engine import Engine
+from lattice_exchange.seller.records.releases import mixture
 from lattice_exchange.seller.state.documents import MixtureRelease, TrainingSession
 from lattice_exchange.simulation.dishonest_engines import AbsentNoiseEngine, ForgedUpdatesEngine
 

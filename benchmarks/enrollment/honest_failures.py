@@ -7,13 +7,13 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.enrollment.measurement import NOISE, RANDOMNESS
-from lattice_exchange.audit.duplicate_test import draw_projections
+from lattice_exchange.audit.enrollment_proof.duplicate_test import draw_projections
+from lattice_exchange.audit.enrollment_proof.verdict import compute_pass_probability
+from lattice_exchange.audit.enrollment_proof.witness import Witness
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.parameters import DEFAULT_DUPLICATE_ALLOWANCE
+from lattice_exchange.audit.primitives.transcript import Transcript
 from lattice_exchange.audit.table import Table, arrange_table
-from lattice_exchange.audit.transcript import Transcript
-from lattice_exchange.audit.verdict import compute_pass_probability
-from lattice_exchange.audit.witness import Witness
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import read_table, stream_table
 from lattice_exchange.datasets.schema import Schema, build_schema

@@ -9,17 +9,18 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from lattice_exchange.audit import curve, possession, range_proof
+from lattice_exchange.audit import possession
 from lattice_exchange.audit.commitment import commit_table
-from lattice_exchange.audit.enrollment import derive_challenge
-from lattice_exchange.audit.enrollment_prover import prove_enrollment
-from lattice_exchange.audit.enrollment_verifier import verify_enrollment
-from lattice_exchange.audit.erasure_prover import prove_erasure
-from lattice_exchange.audit.erasure_verifier import verify_erasure
-from lattice_exchange.audit.scalars import draw_uniform_scalars
+from lattice_exchange.audit.enrollment_proof.answer import derive_challenge
+from lattice_exchange.audit.enrollment_proof.prover import prove_enrollment
+from lattice_exchange.audit.enrollment_proof.verifier import verify_enrollment
+from lattice_exchange.audit.enrollment_proof.witness import Witness
+from lattice_exchange.audit.erasure_proof.prover import prove_erasure
+from lattice_exchange.audit.erasure_proof.verifier import verify_erasure
+from lattice_exchange.audit.primitives import curve, range_proof
+from lattice_exchange.audit.primitives.scalars import draw_uniform_scalars
 from lattice_exchange.audit.segment import build_enrolled_opening, build_enrolled_version
 from lattice_exchange.audit.table import arrange_table
-from lattice_exchange.audit.witness import Witness
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.privacy.noise import sample_discrete_gaussian
 from lattice_exchange.privacy.sketch_budget import get_published_rho

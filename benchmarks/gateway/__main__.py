@@ -16,7 +16,7 @@ import psutil
 
 from benchmarks.gateway.sessions import start_sessions
 from lattice_exchange.exchange.market_keys import MarketKeys
-from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 

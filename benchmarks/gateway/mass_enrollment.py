@@ -26,16 +26,16 @@ from lattice_exchange.exchange.background import map_concurrently, run_in_backgr
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol import training_messages as training
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SellerStatus
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway import training_messages as training
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster, processes
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.config import load_store_config
-from lattice_exchange.store.mongodb import MongoStore
+from lattice_exchange.store.mongodb_store.store import MongoStore
 
 _POLL_SECONDS = 1.0
 _FREEZE_LEAD_SECONDS = 2.5

@@ -14,12 +14,15 @@ from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import WebSocketException
 
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.seller_handshake import FAILOVER_CLOSE_CODE, build_handshake_headers
-from lattice_exchange.protocol.tls import TlsFiles, create_client_context
-from lattice_exchange.protocol.training_messages import Budget
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.seller_handshake import (
+    FAILOVER_CLOSE_CODE,
+    build_handshake_headers,
+)
+from lattice_exchange.protocol.gateway.training_messages import Budget
+from lattice_exchange.protocol.network.tls import TlsFiles, create_client_context
 
 # The timing of `seller/{node,outbox,keepalive}.py`. The delay is that after several failures.
 _TIMEOUTS = {"open_timeout": 5, "ping_interval": 2, "ping_timeout": 6, "close_timeout": 1}

@@ -28,8 +28,8 @@ from benchmarks.interfaces.browser import launch_browser, open_console
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, encode_dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.network.tls import create_anonymous_context
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.cluster.processes import list_live_processes
 from lattice_exchange.simulation.generation import MarketSpec, generate_market

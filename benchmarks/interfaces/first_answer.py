@@ -31,7 +31,7 @@ from benchmarks.load.market import WideFamily
 from benchmarks.load.resources import measure_resources
 from benchmarks.load.workload import read_rows
 from lattice_exchange import Client, ModelSpec
-from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.protocol.network.tls import create_anonymous_context
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.cluster.processes import list_live_processes
 from lattice_exchange.simulation.families import FAMILIES

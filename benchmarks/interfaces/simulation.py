@@ -19,7 +19,7 @@ import typer
 from lattice_exchange import Client, ModelSpec, Quote
 from lattice_exchange.client import Task
 from lattice_exchange.exchange.quotes.valuation_jobs import MAX_PENDING_SIMULATION_COUNT
-from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.protocol.network.tls import create_anonymous_context
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from testing.clusters import create_buyer_task
 

@@ -17,14 +17,14 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from benchmarks.load.api_client import MarketClients
-from benchmarks.load.driver import LoadDriver, Rates
-from benchmarks.load.faults import SellerFaults, kill_server, list_sellers_by_popularity
-from benchmarks.load.plan import iterate_periods
-from benchmarks.load.priority import set_seller_priority
-from benchmarks.load.report import summarize_period
 from benchmarks.load.resources import measure_resources
-from benchmarks.load.shards import DriverProcess, split_buyers
+from benchmarks.load.runner.api_client import MarketClients
+from benchmarks.load.runner.driver import LoadDriver, Rates
+from benchmarks.load.runner.faults import SellerFaults, kill_server, list_sellers_by_popularity
+from benchmarks.load.runner.plan import iterate_periods
+from benchmarks.load.runner.priority import set_seller_priority
+from benchmarks.load.runner.report import summarize_period
+from benchmarks.load.runner.shards import DriverProcess, split_buyers
 from benchmarks.load.workload import QUOTES_PER_TASK, compute_zipf_weights
 from lattice_exchange.protocol.api_operator import Quota, SettingsUpdate
 from lattice_exchange.simulation.cluster import ClusterState, read_state
@@ -108,7 +108,7 @@ async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> boo
     driver.checker.check_commitments()
     result = {"violations": dict(driver.checker.violations)}
     if arguments.truth_samples:
-        from benchmarks.load.truth import compare_with_truth
+        from benchmarks.load.runner.truth import compare_with_truth
 
         result["truth"] = compare_with_truth(
             driver.samples, market, arguments.state / "truth", arguments.truth_samples

@@ -36,10 +36,10 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.privacy.sketch_budget import SKETCH_RHO_VALUES
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
-from lattice_exchange.protocol.tls import TlsFiles
-from lattice_exchange.protocol.training_messages import Budget
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_messages import Policy, Refusal, RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import Budget
+from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.market_directory import MarketDirectory, format_seller_id
 from lattice_exchange.store.config import open_store

@@ -14,9 +14,9 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from benchmarks.load.workload import compute_zipf_weights, iterate_arrival_times
-from lattice_exchange.client.dispatcher import Dispatcher
-from lattice_exchange.client.event_loop import get_loop_time
-from lattice_exchange.client.messages import Failure, Request, Response
+from lattice_exchange.client.network.dispatcher import Dispatcher
+from lattice_exchange.client.network.event_loop import get_loop_time
+from lattice_exchange.client.network.messages import Failure, Request, Response
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_quotes import QuoteRequest, RankingRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError

@@ -13,7 +13,7 @@ import numpy as np
 from lattice_exchange import ModelSpec
 from lattice_exchange.protocol.specs import DETECTION_METRICS, OperatingPoint
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
-from lattice_exchange.seller.records.trainer import Trainer
+from lattice_exchange.seller.records.releases.trainer import Trainer
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import TrainingSession
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster

@@ -13,10 +13,10 @@ import numpy as np
 
 from benchmarks.seller.ingestion import CLASS_COUNT, create_node, sample_records
 from lattice_exchange.models.network import Architecture, initialize_parameters
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.training_messages import OpenTraining, TrainingRound
+from lattice_exchange.seller.records.changes.erasure import ErasureRequest, erase_records
 from lattice_exchange.seller.records.engine import Engine
-from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
 from lattice_exchange.seller.state.documents import MixtureRelease, Segment, TrainingSession
 
 EPOCH_COUNT = 3

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.datasets.schema import build_schema
-from lattice_exchange.protocol.certificates import get_tls_files
+from lattice_exchange.protocol.network.certificates import get_tls_files
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.state.database import SellerState
 

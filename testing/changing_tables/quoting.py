@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.protocol.api_operator import SellerStatus
-from lattice_exchange.protocol.seller_messages import MAX_SEGMENT_COUNT
+from lattice_exchange.protocol.gateway.seller_messages import MAX_SEGMENT_COUNT
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from testing.changing_tables.scenario import SPLITS, Scenario
 from testing.waiting import wait_until

@@ -11,7 +11,7 @@ import msgspec
 from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
 from lattice_exchange.protocol.api_operator import ClusterStatus, Quota, SettingsUpdate
-from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.simulation.cluster import (
     ClusterState,
     LocalCluster,

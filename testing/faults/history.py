@@ -13,7 +13,7 @@ import msgspec
 from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus, OperatorAction, Party
 from lattice_exchange.protocol.api_payments import Account, Delivery, Payment, StatementEntry
 from lattice_exchange.protocol.api_quotes import QuoteRequest, Task, ValuationJob
-from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.gateway.seller_messages import Policy
 from lattice_exchange.protocol.signatures import SignedDocument
 from testing.faults.record_log import RecordLog, iterate_records
 

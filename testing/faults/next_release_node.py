@@ -12,7 +12,7 @@ import msgspec
 from lattice_exchange.exchange import cluster_version, wiring
 from lattice_exchange.migrations.store import runner
 from lattice_exchange.migrations.store.migration import Migration
-from lattice_exchange.protocol import seller_handshake
+from lattice_exchange.protocol.gateway import seller_handshake
 from lattice_exchange.store.base import Document, Store
 
 NEXT_VERSION = cluster_version.LATEST_CLUSTER_VERSION + 1

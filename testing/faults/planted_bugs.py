@@ -24,7 +24,9 @@ from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.models import export
 from lattice_exchange.simulation.cluster.processes import ROLE_MODULES
-from lattice_exchange.store import mongodb, mongodb_quorum, mongodb_transactions
+from lattice_exchange.store.mongodb_store import quorum as mongodb_quorum
+from lattice_exchange.store.mongodb_store import store as mongodb
+from lattice_exchange.store.mongodb_store import transactions as mongodb_transactions
 from lattice_exchange.store.replication.supervisor import Supervisor
 
 STALE_READ_SECONDS = 0.5

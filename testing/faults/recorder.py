@@ -26,7 +26,7 @@ from lattice_exchange.protocol.api_operator import (
 from lattice_exchange.protocol.api_payments import Payment, PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, ValuationJobRequest
 from lattice_exchange.protocol.api_routes import Route
-from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.gateway.seller_messages import Policy
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.simulation.cluster import LocalCluster
 from testing.faults.history import NOT_SENT, Call, HistoryWriter, read_clock

@@ -6,22 +6,22 @@ from functools import cache
 
 import numpy as np
 
-from lattice_exchange.audit import erasure_prover
 from lattice_exchange.audit.commitment import commit_table
 from lattice_exchange.audit.encoding import encode_message
-from lattice_exchange.audit.enrollment import derive_challenge
-from lattice_exchange.audit.enrollment_prover import prove_enrollment, prove_sketch
-from lattice_exchange.audit.enrollment_verifier import verify_enrollment
-from lattice_exchange.audit.erasure import ErasureLayout
-from lattice_exchange.audit.erasure_prover import ErasedRows, ErasureWitness, prove_erasure
-from lattice_exchange.audit.erasure_verifier import verify_erasure
+from lattice_exchange.audit.enrollment_proof.answer import derive_challenge
+from lattice_exchange.audit.enrollment_proof.prover import prove_enrollment, prove_sketch
+from lattice_exchange.audit.enrollment_proof.verifier import verify_enrollment
+from lattice_exchange.audit.enrollment_proof.witness import Witness
+from lattice_exchange.audit.erasure_proof import prover as erasure_prover
+from lattice_exchange.audit.erasure_proof.prover import ErasedRows, ErasureWitness, prove_erasure
+from lattice_exchange.audit.erasure_proof.statement import ErasureLayout
+from lattice_exchange.audit.erasure_proof.verifier import verify_erasure
 from lattice_exchange.audit.manifest import Manifest
 from lattice_exchange.audit.opening import Opening
 from lattice_exchange.audit.possession import PossessionChallenge, prove_possession
 from lattice_exchange.audit.segment import SegmentOpening, SegmentVersion
 from lattice_exchange.audit.sketch import Sketch, build_sketch
 from lattice_exchange.audit.table import Table, arrange_table, build_table
-from lattice_exchange.audit.witness import Witness
 from lattice_exchange.datasets.transform import quantize_rows
 
 DIMENSION = 32

@@ -6,10 +6,15 @@ import coincurve
 import numpy as np
 import pytest
 
-from lattice_exchange.audit import curve, pedersen
 from lattice_exchange.audit.padding import get_four_square_table, pad_to_squared_norm
-from lattice_exchange.audit.scalars import GROUP_ORDER, WeightedGram, build_scalars, combine_rows
-from lattice_exchange.audit.transcript import Transcript
+from lattice_exchange.audit.primitives import curve, pedersen
+from lattice_exchange.audit.primitives.scalars import (
+    GROUP_ORDER,
+    WeightedGram,
+    build_scalars,
+    combine_rows,
+)
+from lattice_exchange.audit.primitives.transcript import Transcript
 
 
 def draw_scalars(count, seed=0):

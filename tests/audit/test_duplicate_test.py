@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from lattice_exchange.audit.duplicate_test import draw_projections
+from lattice_exchange.audit.enrollment_proof.duplicate_test import draw_projections
+from lattice_exchange.audit.enrollment_proof.witness import Witness
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.padding import compute_squared_norm
-from lattice_exchange.audit.transcript import Transcript
-from lattice_exchange.audit.witness import Witness
+from lattice_exchange.audit.primitives.transcript import Transcript
 from lattice_exchange.datasets.transform import quantize_rows
 from tests.audit import harness
 

@@ -7,21 +7,22 @@ import msgspec
 import numpy as np
 import pytest
 
-from lattice_exchange.audit import curve, enrollment_verifier
-from lattice_exchange.audit.duplicate_test import build_excess_vectors
+from lattice_exchange.audit.enrollment_proof import verifier as enrollment_verifier
+from lattice_exchange.audit.enrollment_proof.duplicate_test import build_excess_vectors
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.manifest import build_manifest
 from lattice_exchange.audit.opening import derive_blindings
-from lattice_exchange.audit.opening_batch import OpeningBatch
 from lattice_exchange.audit.parameters import (
     MIN_TESTED_COUNT,
     RESIDUE_VARIANCE,
     compute_count_margin,
 )
-from lattice_exchange.audit.pedersen import commit_integer_vectors
-from lattice_exchange.audit.range_proof import verify_range
+from lattice_exchange.audit.primitives import curve
+from lattice_exchange.audit.primitives.opening_batch import OpeningBatch
+from lattice_exchange.audit.primitives.pedersen import commit_integer_vectors
+from lattice_exchange.audit.primitives.range_proof import verify_range
+from lattice_exchange.audit.primitives.scalars import GROUP_ORDER
 from lattice_exchange.audit.release import build_released_sketch
-from lattice_exchange.audit.scalars import GROUP_ORDER
 from lattice_exchange.audit.table import build_table
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.protocol.errors import LatticeError

@@ -7,11 +7,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from lattice_exchange.audit import erasure_prover, pedersen
-from lattice_exchange.audit.curve import POINT_SIZE
 from lattice_exchange.audit.encoding import encode_message
-from lattice_exchange.audit.erasure import IMAGINARY_UNIT, ErasureLayout, decode_update
-from lattice_exchange.audit.erasure_prover import ErasedRows
+from lattice_exchange.audit.erasure_proof import prover as erasure_prover
+from lattice_exchange.audit.erasure_proof.prover import ErasedRows
+from lattice_exchange.audit.erasure_proof.statement import (
+    IMAGINARY_UNIT,
+    ErasureLayout,
+    decode_update,
+)
 from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.possession import (
     PossessionChallenge,
@@ -19,7 +22,9 @@ from lattice_exchange.audit.possession import (
     prove_possession,
     verify_possession,
 )
-from lattice_exchange.audit.scalars import GROUP_ORDER
+from lattice_exchange.audit.primitives import pedersen
+from lattice_exchange.audit.primitives.curve import POINT_SIZE
+from lattice_exchange.audit.primitives.scalars import GROUP_ORDER
 from lattice_exchange.audit.segment import (
     SegmentOpening,
     build_enrolled_opening,

@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from lattice_exchange.audit.erasure_counts import ErasureCounter, compute_erasure_limits
+from lattice_exchange.audit.erasure_proof.counts import ErasureCounter, compute_erasure_limits
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.parameters import COUNT_RHO_SHARE, ERASURE_RHO_SHARE
 from lattice_exchange.privacy.accounting import ORDERS

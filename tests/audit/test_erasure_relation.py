@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lattice_exchange.audit.erasure import ErasureLayout
+from lattice_exchange.audit.erasure_proof.statement import ErasureLayout
 from lattice_exchange.protocol.errors import LatticeError
 from tests.audit.test_erasure import get_updated_segment
 

@@ -9,7 +9,7 @@ import pytest
 from lattice_exchange.audit import possession
 from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifest
 from lattice_exchange.audit.parameters import MAX_MANIFEST_SIZE
-from lattice_exchange.audit.scalars import GROUP_ORDER
+from lattice_exchange.audit.primitives.scalars import GROUP_ORDER
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from tests.audit import harness
 

@@ -7,10 +7,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from lattice_exchange.audit import curve, pedersen, possession
+from lattice_exchange.audit import possession
 from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.layout import Layout
-from lattice_exchange.audit.scalars import build_scalars, decode_scalars
+from lattice_exchange.audit.primitives import curve, pedersen
+from lattice_exchange.audit.primitives.scalars import build_scalars, decode_scalars
 from lattice_exchange.protocol.errors import LatticeError
 from tests.audit import harness
 

@@ -4,12 +4,18 @@ import numpy as np
 import pytest
 
 from lattice_exchange.audit import parameters
-from lattice_exchange.audit.duplicate_test import compute_excesses, compute_statistic
-from lattice_exchange.audit.enrollment_prover import prove_enrollment
+from lattice_exchange.audit.enrollment_proof.duplicate_test import (
+    compute_excesses,
+    compute_statistic,
+)
+from lattice_exchange.audit.enrollment_proof.prover import prove_enrollment
+from lattice_exchange.audit.enrollment_proof.verdict import (
+    compute_pass_probability,
+    compute_verdict_curve,
+)
 from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.parameters import PROJECTION_COUNT, RESIDUE_MODULUS, RESIDUE_VARIANCE
-from lattice_exchange.audit.verdict import compute_pass_probability, compute_verdict_curve
 from lattice_exchange.privacy.accounting import ORDERS
 from tests.audit import harness
 

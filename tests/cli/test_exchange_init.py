@@ -15,8 +15,8 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
-from lattice_exchange.protocol.certificates import create_signing_request, get_expiry_time
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.network.certificates import create_signing_request, get_expiry_time
 from lattice_exchange.store.config import load_store_config
 from testing.cli import call_lattice
 

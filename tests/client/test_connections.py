@@ -12,13 +12,14 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from lattice_exchange import Client
-from lattice_exchange.client import UnavailableError, connections
-from lattice_exchange.client.transport import Transport
+from lattice_exchange.client import UnavailableError
+from lattice_exchange.client.network import connections
+from lattice_exchange.client.network.transport import Transport
 from lattice_exchange.protocol.api import TIMEOUT_HEADER
 from lattice_exchange.protocol.api_routes import GET_ACCOUNT
-from lattice_exchange.protocol.certificates import CertificateAuthority
-from lattice_exchange.protocol.proxies import find_proxy_url
-from lattice_exchange.protocol.tls import create_server_context
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
+from lattice_exchange.protocol.network.proxies import find_proxy_url
+from lattice_exchange.protocol.network.tls import create_server_context
 
 ACCOUNT = json.dumps({"account_id": "buyer/b", "available_cents": 5, "held_cents": 0}).encode()
 FORKING_PROGRAM = """

@@ -6,18 +6,13 @@ from dataclasses import dataclass, field
 
 import pytest
 
-from lattice_exchange.client import (
-    OutcomeUnknownError,
-    RateLimitError,
-    UnavailableError,
-    dispatcher,
-    retry_policy,
-)
-from lattice_exchange.client.dispatcher import Dispatcher
-from lattice_exchange.client.event_loop import get_loop_time
-from lattice_exchange.client.health import CHECK_INTERVAL_SECONDS
-from lattice_exchange.client.messages import Failure, Request, Response
-from lattice_exchange.client.quote_limiter import QuoteLimiter
+from lattice_exchange.client import OutcomeUnknownError, RateLimitError, UnavailableError
+from lattice_exchange.client.network import dispatcher, retry_policy
+from lattice_exchange.client.network.dispatcher import Dispatcher
+from lattice_exchange.client.network.event_loop import get_loop_time
+from lattice_exchange.client.network.health import CHECK_INTERVAL_SECONDS
+from lattice_exchange.client.network.messages import Failure, Request, Response
+from lattice_exchange.client.network.quote_limiter import QuoteLimiter
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.errors import ErrorCode
 from testing.virtual_time import VirtualTimeLoop

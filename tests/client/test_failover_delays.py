@@ -5,9 +5,10 @@ import math
 
 import pytest
 
-from lattice_exchange.client import UnavailableError, health
-from lattice_exchange.client.event_loop import get_loop_time
-from lattice_exchange.client.messages import Failure, Response
+from lattice_exchange.client import UnavailableError
+from lattice_exchange.client.network import health
+from lattice_exchange.client.network.event_loop import get_loop_time
+from lattice_exchange.client.network.messages import Failure, Response
 from lattice_exchange.protocol.api_routes import CREATE_TASK
 from lattice_exchange.protocol.errors import ErrorCode
 from testing.virtual_time import VirtualTimeLoop

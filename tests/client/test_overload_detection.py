@@ -6,7 +6,7 @@ import math
 
 import pytest
 
-from lattice_exchange.client.quote_stream import QuoteStream
+from lattice_exchange.client.network.quote_stream import QuoteStream
 from testing.virtual_time import VirtualTimeLoop
 from tests.client.test_dispatcher import CALLS_PER_SECOND, RATE_LIMITED, SimulatedMarket
 

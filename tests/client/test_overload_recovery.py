@@ -2,11 +2,11 @@
 
 import asyncio
 
-from lattice_exchange.client.event_loop import get_loop_time
-from lattice_exchange.client.health import HealthMonitor
-from lattice_exchange.client.quote_limiter import QuoteLimiter
-from lattice_exchange.client.retry_policy import MAX_TOKEN_COUNT, TOKENS_PER_SECOND
-from lattice_exchange.client.routing import Node
+from lattice_exchange.client.network.event_loop import get_loop_time
+from lattice_exchange.client.network.health import HealthMonitor
+from lattice_exchange.client.network.quote_limiter import QuoteLimiter
+from lattice_exchange.client.network.retry_policy import MAX_TOKEN_COUNT, TOKENS_PER_SECOND
+from lattice_exchange.client.network.routing import Node
 from testing.virtual_time import VirtualTimeLoop
 
 OVERLOAD_SECONDS = 300

@@ -19,9 +19,9 @@ from lattice_exchange.protocol.api_quotes import (
     Quote,
     QuoteLine,
 )
-from lattice_exchange.protocol.formatting import format_cents
-from lattice_exchange.protocol.quote_summary import list_price_steps
 from lattice_exchange.protocol.signatures import DocumentSigner
+from lattice_exchange.protocol.text.formatting import format_cents
+from lattice_exchange.protocol.text.quote_summary import list_price_steps
 from testing.cli import call_lattice, run_lattice, run_lattice_json
 
 SIGNER = DocumentSigner(Ed25519PrivateKey.generate())

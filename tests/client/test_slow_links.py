@@ -11,17 +11,17 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from lattice_exchange.client import dispatcher
-from lattice_exchange.client.connections import ConnectionPool
-from lattice_exchange.client.messages import Request
+from lattice_exchange.client.network import dispatcher
+from lattice_exchange.client.network.connections import ConnectionPool
+from lattice_exchange.client.network.messages import Request
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, CREATE_TASK
-from lattice_exchange.protocol.certificates import CertificateAuthority
-from lattice_exchange.protocol.tls import create_server_context
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
+from lattice_exchange.protocol.network.tls import create_server_context
 
 CHUNK_BYTES = 2**20
 LATE_THREAD_PROGRAM = """
 import asyncio, threading
-from lattice_exchange.client.event_loop import get_background_loop
+from lattice_exchange.client.network.event_loop import get_background_loop
 
 def resolve_name():
     loop = get_background_loop()

@@ -19,11 +19,10 @@ from lattice_exchange.client import (
     RateLimitError,
     UnavailableError,
     buyer,
-    connections,
     polling,
-    transport,
 )
-from lattice_exchange.client.messages import Failure, Response, decode_failure
+from lattice_exchange.client.network import connections, transport
+from lattice_exchange.client.network.messages import Failure, Response, decode_failure
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_routes import GET_READINESS

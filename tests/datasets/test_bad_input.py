@@ -28,7 +28,7 @@ FIRST_ROWS = f"a,b,label\n{RECORD_VALUE},2,x\n"
 CAPPED_READ_SCRIPT = """
 import resource, sys
 import psutil
-import lattice_exchange.datasets.csv_files
+import lattice_exchange.datasets.sources.csv_files
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.protocol.errors import LatticeError
 resource.setrlimit(resource.RLIMIT_CPU, (60, 60))

@@ -5,8 +5,8 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from lattice_exchange.datasets import csv_files
 from lattice_exchange.datasets.reader import read_table
+from lattice_exchange.datasets.sources import csv_files
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.datasets.uploads import read_task_datasets
 from lattice_exchange.protocol.api import SchemaInfo

@@ -12,7 +12,7 @@ from lattice_exchange.exchange.http.deadlines import cancel_abandoned_valuations
 from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.protocol.api import TIMEOUT_HEADER, Identity
 from lattice_exchange.protocol.api_routes import CREATE_PAYMENT, CREATE_QUOTE, GET_ACCOUNT
-from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.anyio

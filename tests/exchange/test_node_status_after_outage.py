@@ -7,7 +7,7 @@ import pytest
 from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
-from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.store.config import SqliteConfig, open_store
 
 

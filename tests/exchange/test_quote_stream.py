@@ -9,8 +9,8 @@ from types import SimpleNamespace
 import pytest
 import websockets
 
-from lattice_exchange.client.connections import ConnectionPool
-from lattice_exchange.client.messages import Request, Response
+from lattice_exchange.client.network.connections import ConnectionPool
+from lattice_exchange.client.network.messages import Request, Response
 from lattice_exchange.exchange.http.connection import MAX_FRAGMENT_COUNT
 from lattice_exchange.exchange.http.quote_stream import serve_quote_streams
 from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
@@ -21,8 +21,8 @@ from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_operator import Party, Quota
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE
-from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.protocol.quote_stream import QUOTE_STREAM_PATH
 from lattice_exchange.protocol.signatures import SignedDocument
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS
@@ -136,7 +136,9 @@ async def run_node(directory):
 
 @pytest.fixture
 def without_reconnections(monkeypatch):
-    monkeypatch.setattr("lattice_exchange.client.quote_stream.MIN_PONG_TIMEOUT_SECONDS", 3_600)
+    monkeypatch.setattr(
+        "lattice_exchange.client.network.quote_stream.MIN_PONG_TIMEOUT_SECONDS", 3_600
+    )
 
 
 def get_task_id(response):

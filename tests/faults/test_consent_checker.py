@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.gateway.seller_messages import Policy
 from testing.faults.history import FaultRecord
 from tests.faults.example_history import build_call, build_history
 from tests.faults.test_checker import list_broken_promises

@@ -10,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange import LatticeError
-from lattice_exchange.client import transport, verify_provenance, verify_receipt
+from lattice_exchange.client import verify_provenance, verify_receipt
+from lattice_exchange.client.network import transport
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node

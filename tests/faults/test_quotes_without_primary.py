@@ -6,7 +6,7 @@ from pathlib import Path
 import psutil
 from pymongo import MongoClient
 
-from lattice_exchange.store.mongodb_client import build_client_options
+from lattice_exchange.store.mongodb_store.client import build_client_options
 from lattice_exchange.store.replication.config import load_replica_config
 from testing.clusters import create_buyer_task, create_test_cluster
 

@@ -12,7 +12,7 @@ from pymongo import MongoClient
 
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.simulation.cluster.state import read_state
-from lattice_exchange.store.mongodb_client import REPLICA_SET_NAME, build_client_options
+from lattice_exchange.store.mongodb_store.client import REPLICA_SET_NAME, build_client_options
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 BUYER_ID = "b0000"

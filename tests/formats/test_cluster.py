@@ -12,7 +12,7 @@ from lattice_exchange import LatticeError
 from lattice_exchange.client import verify_quote
 from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.protocol.api_operator import MarketSettings
-from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.simulation.cluster import LocalCluster, processes
 from lattice_exchange.simulation.cluster.ports import reserve_port

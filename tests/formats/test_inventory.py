@@ -63,16 +63,16 @@ RAW_DECODER_COUNTS = {
     "exchange.recovery.receipt_import": 1,
     "models.export": 1,
     # Class names in the metadata of a user's file, which other tools write.
-    "datasets.arrow_sources": 1,
+    "datasets.sources.arrow_sources": 1,
     "datasets.class_lists": 1,
     # The HTTP API: this file.
-    "client.quote_stream": 1,
+    "client.network.quote_stream": 1,
     "exchange.http.quote_stream": 1,
     "exchange.http.requests": 2,
     # The gateway's frames: `tests/protocol/test_seller_channel.py`.
     "exchange.gateway.relay_messages": 1,
-    "protocol.seller_channel": 1,
-    "protocol.seller_messages": 1,
+    "protocol.gateway.seller_channel": 1,
+    "protocol.gateway.seller_messages": 1,
     # Audit messages: `tests/audit/test_parsers.py`.
     "audit.encoding": 2,
     # Messages between supervisors: `tests/store/test_rejoin.py`.
@@ -93,7 +93,7 @@ RAW_DECODER_COUNTS = {
     "ledger.payment_verification": 2,
     "store.external_sort": 1,
     # No version of this project: a user's NumPy file.
-    "datasets.memory_arrays": 1,
+    "datasets.sources.memory_arrays": 1,
     "datasets.score_files": 1,
 }
 # The records without a version that `decode_record` reads, and what has one in their place.

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.enrollment_proof.verifier import verify_enrollment
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.client import load_estimator, verify_quote, verify_receipt
@@ -22,10 +22,10 @@ from lattice_exchange.migrations.seller.directory import migrate_data_directory
 from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.api_quotes import Quote
-from lattice_exchange.protocol.explanations import describe_no_sale
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.seller_messages import Checkpoint, Heartbeat
+from lattice_exchange.protocol.gateway.seller_messages import Checkpoint, Heartbeat
 from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.protocol.text.explanations import describe_no_sale
 from lattice_exchange.seller.state import documents
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.segment_files import SegmentFiles

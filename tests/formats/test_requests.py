@@ -4,7 +4,7 @@ import json
 
 from lattice_exchange import ModelSpec
 from lattice_exchange.client.buyer import _build_quote_request
-from lattice_exchange.client.messages import encode_request
+from lattice_exchange.client.network.messages import encode_request
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest

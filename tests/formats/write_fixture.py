@@ -16,7 +16,7 @@ from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.cluster.state import write_state
 from lattice_exchange.simulation.market_directory import MarketDirectory, write_table
 from lattice_exchange.store.config import SqliteConfig
-from lattice_exchange.store.mongodb_client import DATABASE_NAME
+from lattice_exchange.store.mongodb_store.client import DATABASE_NAME
 from testing.cli import run_lattice, run_lattice_json
 from testing.clusters import create_buyer_task, get_seller_status, reissue_commitment
 from testing.waiting import wait_until

@@ -17,7 +17,7 @@ from lattice_exchange.ledger.recovery.restore import complete_store, restore_sto
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.verification import verify_saved_stores, verify_store
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store import mongodb, mongodb_changes, sqlite_changes
+from lattice_exchange.store import sqlite_changes
 from lattice_exchange.store.administration import open_stores
 from lattice_exchange.store.archive import capture, runs, writer
 from lattice_exchange.store.archive.commits import (
@@ -32,6 +32,8 @@ from lattice_exchange.store.archive.snapshot import load_snapshot
 from lattice_exchange.store.base import MAX_VALUE_BYTES, Put, StoreError
 from lattice_exchange.store.blobs import CHUNK_BYTES, find_intact_blob, get_blob, put_blob
 from lattice_exchange.store.config import open_store
+from lattice_exchange.store.mongodb_store import changes as mongodb_changes
+from lattice_exchange.store.mongodb_store import store as mongodb
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import BUCKET_NAME, open_backup, restore_backup, run_s3_server, write_backup

@@ -19,10 +19,10 @@ from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.api_quotes import ModelSpec, Task
-from lattice_exchange.store import mongodb_client
 from lattice_exchange.store.base import LeaseLostError, Put, RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.leases import LeaseManager
+from lattice_exchange.store.mongodb_store import client as mongodb_client
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import describe_broken_references, open_backup, write_backup
 from testing.cli import call_lattice

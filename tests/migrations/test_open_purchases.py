@@ -11,7 +11,7 @@ from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_messages import PossessionChallenge
+from lattice_exchange.protocol.gateway.seller_messages import PossessionChallenge
 from lattice_exchange.store.base import RowChanges
 from tests.exchange.market import purchase_harness
 from tests.exchange.market.harness import BUYER_ID, run_with_market
@@ -23,7 +23,7 @@ from tests.exchange.market.purchase_harness import (
     add_sellers,
     run_pilots,
 )
-from tests.exchange.market.test_delivery import block_deliveries
+from tests.exchange.market.purchases.test_delivery import block_deliveries
 from tests.ledger.test_service import RawChanges
 
 configure_market = purchase_harness.configure_market

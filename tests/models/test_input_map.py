@@ -6,7 +6,7 @@ from lattice_exchange.models.clipping import run_forward_pass
 from lattice_exchange.models.input_map import InputMap, get_input_scale
 from lattice_exchange.models.network import Architecture, InputRows
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.training_messages import MAX_RESIDUAL_SCALE
+from lattice_exchange.protocol.gateway.training_messages import MAX_RESIDUAL_SCALE
 
 
 @pytest.mark.parametrize("hidden_units", [0, 16])

@@ -5,7 +5,7 @@ import pytest
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, compute_training_curve
 from lattice_exchange.privacy.budget import PrivacyBudget
 from lattice_exchange.privacy.cost_division import CostDivision
-from lattice_exchange.protocol.seller_messages import Spending
+from lattice_exchange.protocol.gateway.seller_messages import Spending
 
 
 @pytest.mark.parametrize("sampling_rate", [1e-4, 0.1, 1.0])

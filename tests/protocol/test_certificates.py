@@ -9,10 +9,13 @@ import pytest
 from cryptography import x509
 
 from lattice_exchange.exchange.market_keys import MarketKeys
-from lattice_exchange.protocol import certificates, tls
-from lattice_exchange.protocol.authority_succession import encode_succession, follow_succession
-from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.network import certificates, tls
+from lattice_exchange.protocol.network.authority_succession import (
+    encode_succession,
+    follow_succession,
+)
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
 
 
 @pytest.fixture

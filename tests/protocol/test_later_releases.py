@@ -6,15 +6,20 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.client.messages import build_final_error, decode_failure, decode_response
+from lattice_exchange.client.network.messages import (
+    build_final_error,
+    decode_failure,
+    decode_response,
+)
 from lattice_exchange.ledger.keys import ACCOUNT_PREFIX, HEAD_KEY
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import Account
-from lattice_exchange.protocol import api_routes, seller_handshake
+from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_payments import Payment, PaymentLine
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.gateway import seller_handshake
+from lattice_exchange.protocol.gateway.seller_handshake import ConnectionRefusal
 from lattice_exchange.protocol.later_releases import decode_open_json, encode_update
-from lattice_exchange.protocol.seller_handshake import ConnectionRefusal
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.sqlite import SqliteStore

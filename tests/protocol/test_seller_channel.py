@@ -7,16 +7,16 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from websockets.exceptions import ConnectionClosed
 
-from lattice_exchange.protocol import seller_channel
-from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import (
+from lattice_exchange.protocol.gateway import seller_channel
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_channel import (
     Channel,
     RefusedError,
     decode_frame,
     encode_frame,
 )
-from lattice_exchange.protocol.training_messages import TrainingRound
+from lattice_exchange.protocol.gateway.training_messages import TrainingRound
 
 VALID_FRAMES = [
     encode_frame("request", 1, message)

@@ -18,26 +18,26 @@ import numpy as np
 from websockets.asyncio.server import serve
 
 from lattice_exchange.audit import possession
-from lattice_exchange.audit.enrollment_verifier import verify_enrollment
-from lattice_exchange.audit.erasure import decode_update
-from lattice_exchange.audit.erasure_verifier import verify_erasure
+from lattice_exchange.audit.enrollment_proof.verifier import verify_enrollment
+from lattice_exchange.audit.erasure_proof.statement import decode_update
+from lattice_exchange.audit.erasure_proof.verifier import verify_erasure
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.segment import build_enrolled_version
 from lattice_exchange.audit.segment_list import check_segment_list
 from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.models.network import Architecture
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.certificates import SELLER_LIFETIME, CertificateAuthority
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.tls import create_server_context
-from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.training_messages import OpenTraining, TrainingRound
+from lattice_exchange.protocol.network.certificates import SELLER_LIFETIME, CertificateAuthority
+from lattice_exchange.protocol.network.tls import create_server_context
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
-from lattice_exchange.seller.records.corrections import correct_records
-from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
-from lattice_exchange.seller.records.id_assignment import assign_ids
-from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
+from lattice_exchange.seller.records.changes.corrections import correct_records
+from lattice_exchange.seller.records.changes.erasure import ErasureRequest, erase_records
+from lattice_exchange.seller.records.changes.id_assignment import assign_ids
+from lattice_exchange.seller.records.changes.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import NO_BUDGET
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema

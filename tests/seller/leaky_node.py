@@ -12,7 +12,7 @@ import numpy as np
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.node.node import SellerNode, run_node
 from lattice_exchange.seller.records.engine import Engine
-from lattice_exchange.seller.records.mixture import MixtureTable
+from lattice_exchange.seller.records.releases.mixture import MixtureTable
 
 
 class FailingEngine(Engine):

@@ -1,6 +1,6 @@
 """`approve` returns once the exchange has applied it, or says that it has not."""
 
-from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.gateway import seller_messages as messages
 from testing.cli import run_lattice
 
 

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.seller_channel import decode_frame
-from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.protocol.training_messages import TrainingUpdate
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_channel import decode_frame
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import TrainingUpdate
 from lattice_exchange.seller.state.documents import Batch
 from testing.cli import run_lattice_json
 from testing.waiting import wait_until

@@ -13,10 +13,10 @@ import pytest
 from filelock import FileLock
 
 from lattice_exchange.privacy.accounting import get_rho
-from lattice_exchange.protocol import certificates
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.protocol.training_messages import CloseTraining
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import CloseTraining
+from lattice_exchange.protocol.network import certificates
 from testing.waiting import wait_until
 from tests.seller.harness import WIDTH, build_open_request, sample_records
 

@@ -14,7 +14,7 @@ from lattice_exchange.audit.opening import decode_opening
 from lattice_exchange.migrations.seller.conversion import convert_state
 from lattice_exchange.migrations.seller.directory import migrate_data_directory
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_messages import PossessionChallenge
+from lattice_exchange.protocol.gateway.seller_messages import PossessionChallenge
 from lattice_exchange.seller.records.commit_plan import plan_commit
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.fingerprints import fingerprint_records

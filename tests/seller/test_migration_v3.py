@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
+from lattice_exchange.privacy.accounting import compute_gaussian_curve
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.gateway.seller_messages import Checkpoint, Spending
 from lattice_exchange.seller.state.accountant import Accountant
 from tests.seller.harness import (
     FEATURES,
@@ -15,8 +17,10 @@ from tests.seller.harness import (
     list_stored_indices,
     write_selection,
 )
-from tests.seller.test_batch_identity import get_pilot_rho
-from tests.seller.write_format_3_directories import LOST_CHECKPOINT
+from tests.seller.records.test_batch_identity import get_pilot_rho
+
+# The checkpoint that `write_format_3_directories` applied.
+LOST_CHECKPOINT = Checkpoint(7, 1, (Spending(1, "pilot", compute_gaussian_curve(0.5), 1),))
 
 
 def test_records_without_ids_are_not_added_again_with_other_features(open_directory):

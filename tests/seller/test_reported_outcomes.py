@@ -9,7 +9,7 @@ import pytest
 
 from lattice_exchange.cli import seller as commands
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_messages import Join
+from lattice_exchange.protocol.gateway.seller_messages import Join
 from lattice_exchange.seller.config import write_config
 from lattice_exchange.seller.node.outbox import Outbox
 from lattice_exchange.seller.records import recovery

@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.certificates import get_tls_files
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.protocol.training_messages import TrainingUpdate
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import TrainingUpdate
+from lattice_exchange.protocol.network.certificates import get_tls_files
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON, Accountant

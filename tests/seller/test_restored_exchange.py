@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.training_messages import (
     GetPilotCopy,
     ListPilotCopies,
     PilotCopy,

@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from lattice_exchange.store import mongodb_clock
 from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.config import open_store
+from lattice_exchange.store.mongodb_store import clock as mongodb_clock
 
 pytestmark = pytest.mark.anyio
 

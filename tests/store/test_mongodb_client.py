@@ -10,13 +10,14 @@ import pytest
 from pymongo import AsyncMongoClient, monitoring
 from pymongo.errors import NetworkTimeout, OperationFailure, ServerSelectionTimeoutError
 
-from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
-from lattice_exchange.store import mongodb_client, mongodb_transactions
 from lattice_exchange.store.base import RowChanges, StoreError
 from lattice_exchange.store.config import open_store
-from lattice_exchange.store.mongodb_client import (
+from lattice_exchange.store.mongodb_store import client as mongodb_client
+from lattice_exchange.store.mongodb_store import transactions as mongodb_transactions
+from lattice_exchange.store.mongodb_store.client import (
     DATABASE_NAME,
     FORMAT_COLLECTION_NAME,
     REPLICA_SET_NAME,

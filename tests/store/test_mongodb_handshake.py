@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from pymongo.pool_options import PoolOptions
 
-from lattice_exchange.store import mongodb_handshake
+from lattice_exchange.store.mongodb_store import handshake as mongodb_handshake
 
 ADDRESS = ("127.0.0.1", 27017)
 

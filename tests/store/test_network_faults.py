@@ -13,10 +13,10 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store import replica_group
 from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.blobs import CHUNK_BYTES, get_blob, put_blob
 from lattice_exchange.store.config import open_store
+from lattice_exchange.store.mongodb_store import replica_group
 from testing.cli import run_lattice_json
 from testing.replica_network import CLIENTS, run_replica_network
 from testing.replica_set import REPLICA_INDEXES

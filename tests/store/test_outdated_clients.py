@@ -9,7 +9,7 @@ from pymongo import WriteConcern
 from lattice_exchange.store import logs, purge_clock
 from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.config import SqliteConfig
-from lattice_exchange.store.mongodb_client import (
+from lattice_exchange.store.mongodb_store.client import (
     COLLECTION_NAME,
     DATABASE_NAME,
     REPLICA_SET_NAME,

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 import pytest
 from bson import Timestamp
 
-from lattice_exchange.store import replica_health
+from lattice_exchange.store.mongodb_store import replica_health
 from lattice_exchange.store.replication import primary_replacement
 from lattice_exchange.store.replication.messages import (
     ClientVerdict,

@@ -6,7 +6,7 @@ import pytest
 from bson import Int64, Timestamp
 from pymongo import MongoClient
 
-from lattice_exchange.store.mongodb_client import DATABASE_NAME, build_client_options
+from lattice_exchange.store.mongodb_store.client import DATABASE_NAME, build_client_options
 from lattice_exchange.store.replication.config import load_replica_config
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.provisioning import provision_replica_set

@@ -8,8 +8,8 @@ import msgspec
 import pytest
 from pymongo.errors import OperationFailure
 
-from lattice_exchange.protocol.certificates import CertificateAuthority, get_tls_files
-from lattice_exchange.store.mongodb_client import REPLICA_SET_NAME, create_client
+from lattice_exchange.protocol.network.certificates import CertificateAuthority, get_tls_files
+from lattice_exchange.store.mongodb_store.client import REPLICA_SET_NAME, create_client
 from lattice_exchange.store.replication.config import load_replica_config
 from lattice_exchange.store.replication.messages import (
     GetStatus,

@@ -1,6 +1,6 @@
 import pytest
 
-from lattice_exchange.store.replica_health import ProbeHistory, find_suspected_address
+from lattice_exchange.store.mongodb_store.replica_health import ProbeHistory, find_suspected_address
 from lattice_exchange.store.replication.messages import ClientVerdict
 
 NOW = 100.0

@@ -6,9 +6,9 @@ import msgspec
 import pytest
 from pymongo.asynchronous.database import AsyncDatabase
 
-from lattice_exchange.store import replica_group
 from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.config import open_store
+from lattice_exchange.store.mongodb_store import replica_group
 from testing.replica_network import CLIENTS, run_replica_network
 from testing.replica_set import REPLICA_INDEXES
 from testing.waiting import wait_until

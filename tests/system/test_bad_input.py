@@ -12,7 +12,7 @@ from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_quotes import TaskRequest
-from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.protocol.network.tls import create_anonymous_context
 from testing.clusters import create_buyer_task, create_test_cluster, get_balances
 from testing.waiting import wait_until
 

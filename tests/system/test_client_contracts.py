@@ -21,8 +21,8 @@ from lattice_exchange import ErrorCode, ModelSpec
 from lattice_exchange.client import AccessError, InputError, PaymentError
 from lattice_exchange.exchange.audits.reports import build_report_puts
 from lattice_exchange.protocol.api_operator import AuditReport, Quota, SettingsUpdate
-from lattice_exchange.protocol.formatting import format_cents
-from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.protocol.network.tls import create_anonymous_context
+from lattice_exchange.protocol.text.formatting import format_cents
 from lattice_exchange.store.config import load_store_config, open_store
 from testing.cli import run_lattice, run_lattice_json
 from testing.clusters import (

@@ -12,7 +12,7 @@ from playwright.sync_api import expect
 from lattice_exchange.client import load_estimator
 from lattice_exchange.exchange.console.context import SESSION_COOKIE_NAME
 from lattice_exchange.protocol.api_operator import Quota, SettingsUpdate
-from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.text.formatting import format_cents
 from lattice_exchange.simulation.tampering import change_committed_record
 from testing.browsers import (
     browser,

@@ -9,7 +9,7 @@ import venv
 import httpx
 import pytest
 
-from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.protocol.network.tls import create_anonymous_context
 from lattice_exchange.simulation.cluster import read_state
 from testing.clusters import write_buyer_files
 from testing.guides import REPOSITORY_DIRECTORY, build_environment, run_code

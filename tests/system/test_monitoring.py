@@ -16,7 +16,7 @@ import pytest
 from lattice_exchange import ModelSpec
 from lattice_exchange.client import Quota, RateLimitError, UnavailableError
 from lattice_exchange.datasets.reader import read_table
-from lattice_exchange.protocol import certificates
+from lattice_exchange.protocol.network import certificates
 from lattice_exchange.simulation.tampering import change_committed_record
 from lattice_exchange.store.replication.config import load_replica_config
 from testing.clusters import admit_new_buyer, create_buyer_task, create_test_cluster

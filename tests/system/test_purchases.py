@@ -11,7 +11,7 @@ import pytest
 
 from lattice_exchange.client import InputError, PaymentError, RateLimitError
 from lattice_exchange.protocol.api_operator import Quota
-from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.text.formatting import format_cents
 from lattice_exchange.simulation.market_directory import write_table
 from testing.cli import run_lattice
 from testing.clusters import (

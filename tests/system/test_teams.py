@@ -20,8 +20,8 @@ from lattice_exchange.exchange.console.router import build_console_router
 from lattice_exchange.exchange.http.app import ENDPOINTS
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_access import SCOPES_BY_ROLE
+from lattice_exchange.protocol.network.tls import create_anonymous_context
 from lattice_exchange.protocol.quote_stream import QUOTE_STREAM_PATH
-from lattice_exchange.protocol.tls import create_anonymous_context
 from testing.browsers import browser, get_csrf_field, open_http_session, page, sign_in
 from testing.cli import call_lattice, run_lattice_json
 from testing.clusters import (

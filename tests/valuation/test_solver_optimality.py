@@ -6,8 +6,8 @@ from scipy.optimize import minimize
 
 from lattice_exchange.models import stacking
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation.estimation import table_fit
-from lattice_exchange.valuation.estimation.pooled_table import compute_penalized_loss
+from lattice_exchange.valuation.estimation.surrogates import table_fit
+from lattice_exchange.valuation.estimation.surrogates.pooled_table import compute_penalized_loss
 from lattice_exchange.valuation.types import TaskData
 from testing.cheating.fabrication import Records
 from testing.in_process_market import GaussianClasses, InProcessMarket

@@ -11,7 +11,10 @@ from lattice_exchange.models.column_blocks import BlockedRows
 from lattice_exchange.models.full_width import FullWidthModel
 from lattice_exchange.models.logistic import append_bias_column
 from lattice_exchange.models.network import Architecture
-from lattice_exchange.valuation.estimation.pooled_table import PooledTable, compute_penalized_loss
+from lattice_exchange.valuation.estimation.surrogates.pooled_table import (
+    PooledTable,
+    compute_penalized_loss,
+)
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.synthetic_table import (
     QuantizedTable,

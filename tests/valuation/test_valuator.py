@@ -15,7 +15,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_scores
-from lattice_exchange.valuation.estimation.delivery import build_delivered_model
+from lattice_exchange.valuation.estimation.fusion.delivery import build_delivered_model
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain

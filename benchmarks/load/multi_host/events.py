@@ -6,9 +6,9 @@ import shutil
 import signal
 import time
 
-from benchmarks.load.faults import SellerFaults, send_signal
 from benchmarks.load.multi_host.layout import Host, NodeAddress
 from benchmarks.load.multi_host.results import read_metrics
+from benchmarks.load.runner.faults import SellerFaults, send_signal
 from lattice_exchange.client import Client
 from lattice_exchange.simulation.cluster import ClusterState, ProcessRecord, processes
 from lattice_exchange.simulation.cluster.state import write_state

@@ -13,14 +13,18 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from benchmarks.load.api_client import MarketClients
-from benchmarks.load.checks import AnswerChecker
-from benchmarks.load.driver import Observations, Rates
-from benchmarks.load.faults import SellerFaults, list_sellers_by_popularity, reissue_commitment
 from benchmarks.load.multi_host import events
 from benchmarks.load.multi_host.layout import Host
 from benchmarks.load.multi_host.results import HostResult, measure_usage
-from benchmarks.load.shards import DriverProcess
+from benchmarks.load.runner.api_client import MarketClients
+from benchmarks.load.runner.checks import AnswerChecker
+from benchmarks.load.runner.driver import Observations, Rates
+from benchmarks.load.runner.faults import (
+    SellerFaults,
+    list_sellers_by_popularity,
+    reissue_commitment,
+)
+from benchmarks.load.runner.shards import DriverProcess
 from benchmarks.load.workload import QUOTES_PER_TASK, compute_zipf_weights
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.simulation.cluster import ClusterState, ProcessRecord, read_state

@@ -12,11 +12,11 @@ import numpy as np
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.load.driver import Observations
 from benchmarks.load.multi_host.deployment import open_main_store
 from benchmarks.load.multi_host.layout import Host, NodeAddress
-from benchmarks.load.report import summarize_latencies
 from benchmarks.load.resources import fetch_metrics
+from benchmarks.load.runner.driver import Observations
+from benchmarks.load.runner.report import summarize_latencies
 from lattice_exchange.simulation.cluster import ClusterState, processes
 
 

@@ -17,10 +17,10 @@ import msgspec
 import numpy as np
 
 from benchmarks.gateway.sessions import ScriptedSession, run_sessions
-from benchmarks.load.driver import Observations
 from benchmarks.load.multi_host.deployment import create_operator_client, open_main_store
 from benchmarks.load.multi_host.layout import Host
 from benchmarks.load.multi_host.results import HostResult, measure_usage
+from benchmarks.load.runner.driver import Observations
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.parameters import DEFAULT_DUPLICATE_ALLOWANCE
 from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, Sketch
@@ -39,8 +39,8 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.privacy.sketch_budget import get_published_rho
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.simulation.cluster import ClusterState, read_state
 from lattice_exchange.simulation.cluster.options import get_core_count
 from lattice_exchange.store.base import Store

@@ -5,7 +5,6 @@ from collections.abc import Callable
 import numpy as np
 from blake3 import blake3
 
-from lattice_exchange.audit.curve import encode_points
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.manifest import Manifest, build_manifest
@@ -16,7 +15,8 @@ from lattice_exchange.audit.padding import (
     read_block_columns,
 )
 from lattice_exchange.audit.parameters import DEFAULT_DUPLICATE_ALLOWANCE, SEED_SIZE
-from lattice_exchange.audit.pedersen import commit_integer_vectors
+from lattice_exchange.audit.primitives.curve import encode_points
+from lattice_exchange.audit.primitives.pedersen import commit_integer_vectors
 from lattice_exchange.audit.table import Table
 from lattice_exchange.audit.types import NoiseSampler, RandomBytes
 from lattice_exchange.protocol.arrays import IntArray

@@ -2,12 +2,12 @@
 
 from dataclasses import dataclass, field
 
-from lattice_exchange.audit.curve import POINT_SIZE
 from lattice_exchange.audit.encoding import VersionedMessage, decode_message, encode_message
 from lattice_exchange.audit.errors import build_audit_error, check_length
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.parameters import MAX_MANIFEST_SIZE
+from lattice_exchange.audit.primitives.curve import POINT_SIZE
 
 
 class ManifestMessage(VersionedMessage, frozen=True):

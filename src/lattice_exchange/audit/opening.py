@@ -10,7 +10,7 @@ from lattice_exchange.audit.encoding import VersionedMessage, decode_message, en
 from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.parameters import MAX_VECTOR_LENGTH
-from lattice_exchange.audit.scalars import UNIFORM_SOURCE_SIZE, reduce_uniform_bytes
+from lattice_exchange.audit.primitives.scalars import UNIFORM_SOURCE_SIZE, reduce_uniform_bytes
 from lattice_exchange.audit.types import RowSource, ScalarArray, TableOpening
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.errors import ErrorCode

@@ -26,7 +26,7 @@ SUM_RHO_SHARE = Fraction(32, 100)
 MOMENT_RHO_SHARE = Fraction(64, 100)
 # The duplicate test's verdict costs this share in addition; see `verdict`.
 VERDICT_RHO_SHARE = Fraction(4, 100)
-# So do the counts of erased rows, over the segment's lifetime; see `erasure_counts`.
+# So do the counts of erased rows, over the segment's lifetime; see `erasure_proof`.
 ERASURE_RHO_SHARE = 2 * COUNT_RHO_SHARE
 # Covers the truncation of all noise, and a table that fails although its noisy verdict passed.
 ENROLLMENT_DELTA = 3e-8

@@ -10,15 +10,15 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
-from lattice_exchange.audit.curve import POINT_SIZE, decode_points, encode_points
 from lattice_exchange.audit.encoding import VersionedMessage, decode_message, encode_message
 from lattice_exchange.audit.errors import SelfCheckError, build_audit_error, check_length
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.manifest import Manifest
 from lattice_exchange.audit.opening import check_table, derive_blindings
 from lattice_exchange.audit.parameters import SEED_SIZE
-from lattice_exchange.audit.pedersen import commit_scalar_vector, is_vector_opening
-from lattice_exchange.audit.scalars import (
+from lattice_exchange.audit.primitives.curve import POINT_SIZE, decode_points, encode_points
+from lattice_exchange.audit.primitives.pedersen import commit_scalar_vector, is_vector_opening
+from lattice_exchange.audit.primitives.scalars import (
     build_scalars,
     combine_rows,
     compute_dot_product,
@@ -26,8 +26,8 @@ from lattice_exchange.audit.scalars import (
     draw_uniform_scalars,
     encode_scalars,
 )
+from lattice_exchange.audit.primitives.transcript import Transcript
 from lattice_exchange.audit.segment import SegmentVersion
-from lattice_exchange.audit.transcript import Transcript
 from lattice_exchange.audit.types import RandomBytes, RowSource, ScalarArray, TableOpening
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.errors import LatticeError

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from lattice_exchange.audit.sketch import Sketch
-from lattice_exchange.protocol.seller_messages import StoredCounts
+from lattice_exchange.protocol.gateway.seller_messages import StoredCounts
 from lattice_exchange.valuation.statistics.segments import add_sketches
 from lattice_exchange.valuation.types import ReleasedSketch
 

@@ -5,13 +5,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from lattice_exchange.audit.curve import POINT_SIZE
 from lattice_exchange.audit.encoding import VersionedMessage, decode_message, encode_message
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.manifest import Manifest
 from lattice_exchange.audit.opening import Opening
-from lattice_exchange.audit.transcript import Transcript
+from lattice_exchange.audit.primitives.curve import POINT_SIZE
+from lattice_exchange.audit.primitives.transcript import Transcript
 
 _VERSION_ID_SIZE = 32
 

@@ -5,7 +5,7 @@ import numpy as np
 from lattice_exchange.audit.encoding import VersionedMessage
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.manifest import Manifest
-from lattice_exchange.audit.transcript import Transcript
+from lattice_exchange.audit.primitives.transcript import Transcript
 from lattice_exchange.protocol.arrays import IntArray
 
 SKETCH_ENTRY_TYPE = np.dtype("<i8")

@@ -51,7 +51,6 @@ from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.protocol.api_payments import Credit
 from lattice_exchange.protocol.api_quotes import PriceCurve, Ranking
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.explanations import describe_ranked_model
 from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -64,6 +63,7 @@ from lattice_exchange.protocol.specs import (
     Weighting,
     parse_hidden_units,
 )
+from lattice_exchange.protocol.text.explanations import describe_ranked_model
 
 app = typer.Typer(callback=store_connection_options)
 

@@ -17,7 +17,7 @@ from lattice_exchange.cli.output import format_value
 from lattice_exchange.client.base import BaseClient
 from lattice_exchange.protocol.api_events import LATEST_CURSOR, Event
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.protocol.formatting import format_time
+from lattice_exchange.protocol.text.formatting import format_time
 
 app = typer.Typer()
 

@@ -48,8 +48,8 @@ from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.migrations.store.runner import migrate_restored_buyer_store, migrate_stores
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formatting import format_time
 from lattice_exchange.protocol.key_ring import read_key_ring
+from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.store.administration import open_stores
 from lattice_exchange.store.archive.commits import describe_gaps
 from lattice_exchange.store.archive.locations import load_archive_location, open_objects

@@ -22,8 +22,8 @@ from lattice_exchange.cli.file_options import (
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.protocol.api_operator import PartyStatus, SettingsUpdate
-from lattice_exchange.protocol.formatting import format_time
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
+from lattice_exchange.protocol.text.formatting import format_time
 
 app = typer.Typer(callback=store_connection_options)
 

@@ -16,7 +16,7 @@ from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, T
 from rich.table import Table
 
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.formatting import format_time, write_statement_csv
+from lattice_exchange.protocol.text.formatting import format_time, write_statement_csv
 
 if TYPE_CHECKING:  # The wire types import NumPy, which would slow the start of every command.
     from lattice_exchange.protocol.api_payments import StatementEntry

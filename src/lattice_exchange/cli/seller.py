@@ -25,20 +25,20 @@ from lattice_exchange.migrations.seller.directory import (
     migrate_data_directory,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formatting import format_time
+from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.seller.clinic import Clinic, NodeStatus
 from lattice_exchange.seller.node.joining import CONFIG_FILE_NAME, download_schema, join_market
 from lattice_exchange.seller.node.node import run_node
-from lattice_exchange.seller.records import ingestion
-from lattice_exchange.seller.records.batch_removal import discard_batch
+from lattice_exchange.seller.records.changes import ingestion
+from lattice_exchange.seller.records.changes.batch_removal import discard_batch
+from lattice_exchange.seller.records.changes.corrections import correct_records
+from lattice_exchange.seller.records.changes.erasure import ErasureRequest, erase_records
+from lattice_exchange.seller.records.changes.feature_replacement import replace_features
+from lattice_exchange.seller.records.changes.id_assignment import assign_ids
+from lattice_exchange.seller.records.changes.id_links import link_ids
+from lattice_exchange.seller.records.changes.ingestion import IngestionOptions
+from lattice_exchange.seller.records.changes.schema_change import change_schema
 from lattice_exchange.seller.records.commit_plan import CommitPlan, require_complete_plan
-from lattice_exchange.seller.records.corrections import correct_records
-from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
-from lattice_exchange.seller.records.feature_replacement import replace_features
-from lattice_exchange.seller.records.id_assignment import assign_ids
-from lattice_exchange.seller.records.id_links import link_ids
-from lattice_exchange.seller.records.ingestion import IngestionOptions
-from lattice_exchange.seller.records.schema_change import change_schema
 from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON

@@ -39,9 +39,9 @@ from lattice_exchange.protocol.api_payments import (
     StatementEntry,
 )
 from lattice_exchange.protocol.api_quotes import PriceCurve, PricePoint, Ranking, Task, ValuationJob
-from lattice_exchange.protocol.formatting import write_statement_csv
 from lattice_exchange.protocol.key_ring import KeyRing, read_key_ring
 from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.protocol.text.formatting import write_statement_csv
 
 __all__ = [
     "AccessError",

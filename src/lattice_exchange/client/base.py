@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING, Self
 
 from lattice_exchange.client.errors import InputError, classify_errors
 from lattice_exchange.client.events import iterate_events
+from lattice_exchange.client.network.transport import Transport
 from lattice_exchange.client.schema_files import fetch_file
-from lattice_exchange.client.transport import Transport
 from lattice_exchange.datasets.probes import ProbeSet
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Health, Identity, KeyScope, SchemaInfo

@@ -31,10 +31,10 @@ from lattice_exchange.client.jobs import (
     run_quote_job_async,
 )
 from lattice_exchange.client.model_formats import ModelFormat, get_model_converter
+from lattice_exchange.client.network.transport import limit_call_time
 from lattice_exchange.client.polling import DEFAULT_WAIT_SECONDS, LAST_RESPONSE_SECONDS, poll_state
 from lattice_exchange.client.provenance import Provenance, verify_provenance
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
-from lattice_exchange.client.transport import limit_call_time
 from lattice_exchange.datasets.label_groups import format_label_groups
 from lattice_exchange.datasets.uploads import DataSource, read_task_datasets
 from lattice_exchange.protocol import api_routes

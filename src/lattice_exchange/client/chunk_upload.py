@@ -7,8 +7,8 @@ from concurrent import futures
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from lattice_exchange.client.messages import Query, encode_request, predict_task_id
-from lattice_exchange.client.transport import Transport
+from lattice_exchange.client.network.messages import Query, encode_request, predict_task_id
+from lattice_exchange.client.network.transport import Transport
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Chunk, ChunkList, Dataset, StoredChunk, decode_features
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest

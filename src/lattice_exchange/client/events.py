@@ -3,7 +3,7 @@
 import time
 from collections.abc import Iterator
 
-from lattice_exchange.client.transport import PAGE_SIZE, Transport
+from lattice_exchange.client.network.transport import PAGE_SIZE, Transport
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_events import Event, EventPage
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError

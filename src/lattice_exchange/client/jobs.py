@@ -7,8 +7,8 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from lattice_exchange.client.errors import build_error
+from lattice_exchange.client.network.transport import Transport, limit_call_time
 from lattice_exchange.client.polling import LAST_RESPONSE_SECONDS, compute_poll_delay, poll_state
-from lattice_exchange.client.transport import Transport, limit_call_time
 from lattice_exchange.protocol.api_quotes import QuoteRequest, ValuationJob, ValuationJobRequest
 from lattice_exchange.protocol.api_routes import CANCEL_VALUATION, GET_VALUATION, SUBMIT_VALUATION
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError

@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 from lattice_exchange.client.errors import InputError, classify_errors
-from lattice_exchange.client.transport import Transport
+from lattice_exchange.client.network.transport import Transport
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_signing import KeyActivation, NodeKey, RootStatement
 from lattice_exchange.protocol.errors import ErrorCode

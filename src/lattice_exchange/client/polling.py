@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from lattice_exchange.client.errors import UnavailableError
-from lattice_exchange.client.transport import limit_call_time
+from lattice_exchange.client.network.transport import limit_call_time
 from lattice_exchange.protocol.api_operator import UpgradeStatus
 from lattice_exchange.protocol.api_payments import Delivery
 from lattice_exchange.protocol.api_quotes import ValuationJob

@@ -5,11 +5,11 @@ from collections.abc import Mapping, Sequence
 from html import escape
 from typing import NamedTuple
 
-from lattice_exchange.protocol import quote_summary
 from lattice_exchange.protocol.api_payments import Delivery
 from lattice_exchange.protocol.api_quotes import DeliveredGain, Quote
-from lattice_exchange.protocol.formatting import format_cents, format_time
-from lattice_exchange.protocol.requirement_text import describe_requirements
+from lattice_exchange.protocol.text import quote_summary
+from lattice_exchange.protocol.text.formatting import format_cents, format_time
+from lattice_exchange.protocol.text.requirement_text import describe_requirements
 
 _Row = tuple[str, ...]
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from lattice_exchange.client.chunk_upload import upload_chunks
 from lattice_exchange.client.errors import build_error
-from lattice_exchange.client.transport import Transport
+from lattice_exchange.client.network.transport import Transport
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import SchemaFileInfo
 from lattice_exchange.protocol.chunks import split_content

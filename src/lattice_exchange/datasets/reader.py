@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from lattice_exchange.datasets import column_checks, limits
 from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.feature_order import require_feature_count
-from lattice_exchange.datasets.memory_arrays import read_array_blocks, read_mapping_blocks
-from lattice_exchange.datasets.numpy_files import read_npy_blocks, read_npz_blocks
+from lattice_exchange.datasets.sources.memory_arrays import read_array_blocks, read_mapping_blocks
+from lattice_exchange.datasets.sources.numpy_files import read_npy_blocks, read_npz_blocks
 from lattice_exchange.datasets.table import (
     ColumnNames,
     RawBlock,
@@ -166,7 +166,7 @@ def _read_raw_blocks(source: object, columns: ColumnNames) -> Iterator[RawBlock]
     if isinstance(source, Mapping):
         return read_mapping_blocks(source, columns)
     if hasattr(source, "columns") and hasattr(source, "__arrow_c_stream__"):
-        from lattice_exchange.datasets.arrow_sources import read_frame_blocks
+        from lattice_exchange.datasets.sources.arrow_sources import read_frame_blocks
 
         return read_frame_blocks(source, columns)
     raise LatticeError(
@@ -188,8 +188,8 @@ def _read_file_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
     if signature.startswith(b"\x93NUMPY"):
         return read_npy_blocks(path, columns)
     # Arrow takes 40 MiB, which an idle seller and a buyer with arrays should not pay.
-    from lattice_exchange.datasets.arrow_sources import read_parquet_blocks
-    from lattice_exchange.datasets.csv_files import read_csv_blocks
+    from lattice_exchange.datasets.sources.arrow_sources import read_parquet_blocks
+    from lattice_exchange.datasets.sources.csv_files import read_csv_blocks
 
     if signature.startswith(b"PAR1"):
         return read_parquet_blocks(path, columns)

@@ -22,9 +22,9 @@ from lattice_exchange.datasets.columns import (
     match_role,
     normalize_name,
 )
-from lattice_exchange.datasets.csv_files import open_text
-from lattice_exchange.datasets.csv_layout import DELIMITERS, MAX_LINE_BYTES, count_numbers
 from lattice_exchange.datasets.limits import MAX_ROW_COUNT, require_at_most
+from lattice_exchange.datasets.sources.csv_files import open_text
+from lattice_exchange.datasets.sources.csv_layout import DELIMITERS, MAX_LINE_BYTES, count_numbers
 from lattice_exchange.datasets.table import (
     ColumnNames,
     Role,

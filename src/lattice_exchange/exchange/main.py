@@ -20,7 +20,7 @@ from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.exchange.wiring import open_node, run_market_services
 from lattice_exchange.migrations.store.runner import complete_upgrade, wait_until_migrated
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.protocol.network.tls import TlsFiles
 
 _UPGRADE_INTERVAL_SECONDS = 1.0
 

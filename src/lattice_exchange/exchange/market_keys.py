@@ -10,15 +10,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lattice_exchange.exchange.parties.api_keys import generate_secret, hash_secret
 from lattice_exchange.exchange.signing.key_files import KeyFiles
-from lattice_exchange.protocol.certificates import (
+from lattice_exchange.protocol.config_files import read_config_file
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.network.certificates import (
     SUCCESSION_FILE_NAME,
     CertificateAuthority,
     certify_authority,
     load_or_create_key,
 )
-from lattice_exchange.protocol.config_files import read_config_file
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.signatures import DocumentSigner, load_signer, write_key_file
 
 ROOT_KEY_NAME = "signing.key"

@@ -14,8 +14,8 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_operator import NodeStatus
-from lattice_exchange.protocol.certificates import get_expiry_time
-from lattice_exchange.protocol.formatting import format_time
+from lattice_exchange.protocol.network.certificates import get_expiry_time
+from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.store.base import MarketClock, Store
 from lattice_exchange.store.settings import MongoConfig
 

@@ -14,10 +14,10 @@ from lattice_exchange.exchange.market_keys import (
     MarketKeys,
 )
 from lattice_exchange.exchange.parties.api_keys import hash_secret
-from lattice_exchange.protocol.certificates import get_tls_files
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.protocol.network.certificates import get_tls_files
+from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.store.archive.locations import load_archive_location
 from lattice_exchange.store.config import StoreConfig, load_buyer_store_configs
 from lattice_exchange.store.settings import MongoConfig

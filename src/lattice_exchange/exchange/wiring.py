@@ -94,9 +94,9 @@ from lattice_exchange.exchange.workers.worker_pool import NodeLoad, WorkerPool
 from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.ledger.keys import CATALOGUE_PREFIX, UNDELIVERED_PREFIX
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.network.certificates import CertificateAuthority
+from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
-from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store import events
 from lattice_exchange.store.base import Fence, MarketClock, Store
 from lattice_exchange.store.config import StoreConfig, open_store

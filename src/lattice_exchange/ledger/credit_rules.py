@@ -21,7 +21,7 @@ from lattice_exchange.ledger.types import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.text.formatting import format_cents
 
 _SECONDS_PER_DAY = 86_400
 

@@ -8,8 +8,8 @@ from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.ledger.validation import validate_text
+from lattice_exchange.protocol.gateway.seller_messages import Policy
 from lattice_exchange.protocol.omission_reasons import POLICY_UNCONFIRMED
-from lattice_exchange.protocol.seller_messages import Policy
 
 
 class PolicyVersion(msgspec.Struct, frozen=True):

@@ -10,7 +10,7 @@ from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import BuyerActivity, Payment, WithdrawalWindow
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.text.formatting import format_cents
 
 # In the `details` of a withdrawal that counts against the threshold.
 THRESHOLD_DETAIL = "approval_threshold_cents"

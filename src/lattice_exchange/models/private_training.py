@@ -15,7 +15,7 @@ from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE, count_label_
 from lattice_exchange.models.network import Architecture, MatrixProduct
 from lattice_exchange.privacy.sampling import snap_to_grid
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.training_messages import MAX_MAGNITUDE
+from lattice_exchange.protocol.gateway.training_messages import MAX_MAGNITUDE
 
 # The inputs and activations of a chunk fit a core's L2 cache.
 _MAX_CHUNK_ROW_COUNT = 512

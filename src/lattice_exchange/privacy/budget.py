@@ -11,8 +11,8 @@ from typing import get_args
 from lattice_exchange.privacy import accounting
 from lattice_exchange.privacy.accounting import DEFAULT_DELTA, ZERO_CURVE, Curve
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.message_types import Purpose
-from lattice_exchange.protocol.seller_messages import Spending
+from lattice_exchange.protocol.gateway.message_types import Purpose
+from lattice_exchange.protocol.gateway.seller_messages import Spending
 
 PURPOSES: tuple[Purpose, ...] = get_args(Purpose)
 SHARES: dict[Purpose, float] = {"sketch": 0.22, "pilot": 0.63, "training": 0.15}

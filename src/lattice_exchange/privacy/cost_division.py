@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, Self
 
 from lattice_exchange.privacy.budget import PrivacyBudget
-from lattice_exchange.protocol.message_types import TrainingPurpose
+from lattice_exchange.protocol.gateway.message_types import TrainingPurpose
 
 # Keeps the rounded product of a share and a cost within a batch's remainder.
 _ROUNDING_MARGIN = 1 - 1e-12

@@ -9,7 +9,7 @@ import msgspec
 
 from lattice_exchange.privacy.budget import MAX_CEILING_EPSILON, MIN_CEILING_EPSILON
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.gateway.seller_messages import Policy
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.records import commit_plan
 from lattice_exchange.seller.records.commit_plan import ClassStatus, CommitPlan

@@ -8,12 +8,12 @@ import msgspec
 from msgspec import Meta
 
 from lattice_exchange.audit.parameters import DUPLICATE_ALLOWANCES
-from lattice_exchange.protocol import proxies
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.protocol.message_types import Identifier
-from lattice_exchange.protocol.proxy_urls import normalize_proxy_url
-from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.protocol.gateway.message_types import Identifier
+from lattice_exchange.protocol.network import proxies
+from lattice_exchange.protocol.network.proxy_urls import normalize_proxy_url
+from lattice_exchange.protocol.network.tls import TlsFiles
 
 CONFIG_FORMAT_VERSION = 1
 

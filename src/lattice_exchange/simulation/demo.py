@@ -8,8 +8,8 @@ from lattice_exchange.client import Client, Quote
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.protocol.api_operator import Quota
 from lattice_exchange.protocol.api_quotes import Task
-from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.text.formatting import format_cents
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.dishonest_seller import build_command
 from lattice_exchange.simulation.generation import MarketSpec, generate_market

@@ -11,21 +11,21 @@ from numpy.typing import NDArray
 
 from lattice_exchange.audit import possession
 from lattice_exchange.audit.encoding import encode_message
-from lattice_exchange.audit.enrollment import derive_challenge
-from lattice_exchange.audit.enrollment_prover import prove_sketch
+from lattice_exchange.audit.enrollment_proof.answer import derive_challenge
+from lattice_exchange.audit.enrollment_proof.prover import prove_sketch
+from lattice_exchange.audit.enrollment_proof.witness import Witness
 from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, build_sketch
 from lattice_exchange.audit.table import PADDING_INDEX, Table, build_table
-from lattice_exchange.audit.witness import Witness
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.seller_messages import PossessionChallenge
-from lattice_exchange.protocol.training_messages import PARAMETER_DTYPE, TrainingRound
+from lattice_exchange.protocol.gateway.seller_messages import PossessionChallenge
+from lattice_exchange.protocol.gateway.training_messages import PARAMETER_DTYPE, TrainingRound
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.record_index import NO_LABEL
+from lattice_exchange.seller.records.releases.trainer import decode_network
 from lattice_exchange.seller.records.segment_store import SegmentStore
-from lattice_exchange.seller.records.trainer import decode_network
 from lattice_exchange.seller.state.documents import Segment, TrainingSession
 from lattice_exchange.simulation import tables
 

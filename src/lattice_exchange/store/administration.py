@@ -7,7 +7,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.config import SqliteConfig, StoreConfig, open_store
-from lattice_exchange.store.mongodb import MongoStore
+from lattice_exchange.store.mongodb_store.store import MongoStore
 from lattice_exchange.store.settings import MongoConfig
 
 

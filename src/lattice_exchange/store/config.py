@@ -66,7 +66,7 @@ async def open_store(config: StoreConfig) -> Store:
 
         return await SqliteStore.open(config.path, config.timeout_seconds)
     # Imported here because PyMongo belongs to an optional extra.
-    from lattice_exchange.store.mongodb import MongoStore
-    from lattice_exchange.store.mongodb_quorum import QuorumMongoStore
+    from lattice_exchange.store.mongodb_store.quorum import QuorumMongoStore
+    from lattice_exchange.store.mongodb_store.store import MongoStore
 
     return MongoStore(config) if config.primary_only else QuorumMongoStore(config)

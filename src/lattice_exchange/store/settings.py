@@ -3,7 +3,7 @@
 import msgspec
 
 from lattice_exchange.protocol.formats import require_format_version
-from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.protocol.network.tls import TlsFiles
 
 STORE_CONFIG_FORMAT_VERSION = 1
 

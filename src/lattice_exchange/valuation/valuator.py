@@ -8,7 +8,7 @@ from functools import cached_property
 
 from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.explanations import COPY_REASONS
+from lattice_exchange.protocol.text.explanations import COPY_REASONS
 from lattice_exchange.valuation.estimation.breakdown import Breakdown, build_breakdown
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate

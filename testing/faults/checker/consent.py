@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.api_quotes import Quote
-from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.gateway.seller_messages import Policy
 from testing.faults.checker.access import CLOCK_MARGIN_SECONDS
 from testing.faults.checker.quotes import decode_quote
 from testing.faults.checker.violations import Violation

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Coroutine
 
 from lattice_exchange.protocol.api_quotes import QuoteRequest
-from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.gateway.seller_messages import Policy
 from testing.faults.recorder import RETRY_DELAY_SECONDS, retry_call
 from testing.faults.workload.buyers import WAIT_SECONDS
 from testing.faults.workload.context import LOGISTIC_MODEL, TrafficContext

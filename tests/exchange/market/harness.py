@@ -14,7 +14,7 @@ import numpy as np
 from websockets.asyncio.client import connect
 
 from lattice_exchange.audit.commitment import commit_table
-from lattice_exchange.audit.enrollment_prover import prove_enrollment
+from lattice_exchange.audit.enrollment_proof.prover import prove_enrollment
 from lattice_exchange.audit.segment import build_enrolled_opening, build_enrolled_version
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.background import run_in_background, run_periodically
@@ -26,21 +26,21 @@ from lattice_exchange.ledger.credit_rules import find_credit_conflict
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE
 from lattice_exchange.privacy.noise import sample_discrete_gaussian
-from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
-from lattice_exchange.protocol.seller_channel import Channel
-from lattice_exchange.protocol.seller_handshake import build_handshake_headers
-from lattice_exchange.protocol.tls import create_client_context
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_channel import Channel
+from lattice_exchange.protocol.gateway.seller_handshake import build_handshake_headers
+from lattice_exchange.protocol.gateway.training_messages import (
     Budget,
     OpenTraining,
     TrainingOpened,
     TrainingRound,
     TrainingUpdate,
 )
+from lattice_exchange.protocol.network.tls import create_client_context
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.config import SqliteConfig, open_store
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS, await_with_timeout

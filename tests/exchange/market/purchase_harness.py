@@ -17,12 +17,12 @@ from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange import wiring
 from lattice_exchange.exchange.settlement import delivery_queue, model_selection
 from lattice_exchange.ledger.types import build_buyer_account_id, derive_payment_id
-from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest, SettingsUpdate
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.gateway import seller_messages as messages
 from lattice_exchange.protocol.signatures import decode_document
 from tests.audit.harness import arrange_honestly, create_random_bytes
 from tests.exchange.market import harness

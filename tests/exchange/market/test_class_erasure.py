@@ -13,7 +13,7 @@ from lattice_exchange.exchange.market.evidence import (
     SegmentClasses,
     SketchEntry,
 )
-from lattice_exchange.protocol.seller_messages import SegmentReference
+from lattice_exchange.protocol.gateway.seller_messages import SegmentReference
 from lattice_exchange.store.sqlite import SqliteStore
 
 # Ten classes of 1,700 rows.

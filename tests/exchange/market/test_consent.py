@@ -10,7 +10,7 @@ from lattice_exchange.exchange.gateway.consent import Consent
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.ledger.policy_rules import PolicyVersion, SellerPolicy
-from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.gateway import seller_messages as messages
 from tests.exchange.market.harness import BUDGET, BUYER_ID, NO_PILOTS, run_with_market, wait_until
 
 EXCLUDING_POLICY = replace(NO_PILOTS, approved_buyer_ids=("another-buyer",))

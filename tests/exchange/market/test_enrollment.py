@@ -4,10 +4,10 @@ import msgspec
 import pytest
 
 from lattice_exchange.exchange.audits import reports
-from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReview
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.simulation.cluster import ClusterOptions, readiness
 from tests.exchange.market.harness import BUYER_ID, reply_with, run_with_market, wait_until
 

@@ -11,8 +11,8 @@ from lattice_exchange.exchange.market.evidence import (
     EvidenceStore,
     SketchEntry,
 )
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.seller_messages import SegmentReference
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_messages import SegmentReference
 from lattice_exchange.store.sqlite import SqliteStore
 from tests.exchange.market.harness import run_with_market, wait_until
 

@@ -6,14 +6,14 @@ import msgspec
 import pytest
 
 from lattice_exchange.audit.encoding import encode_message
-from lattice_exchange.audit.erasure import decode_update
+from lattice_exchange.audit.erasure_proof.statement import decode_update
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.exchange.audits import reports
-from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReview
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.seller_messages import PossessionChallenge
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import PossessionChallenge
 from tests.exchange.market import harness
 from tests.exchange.market.harness import (
     BUYER_ID,

@@ -19,7 +19,7 @@ from lattice_exchange.exchange.market.worker_state import load_market
 from lattice_exchange.exchange.wiring import ExchangeNode
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
-from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.gateway.seller_messages import Policy
 from lattice_exchange.store.base import DamagedStoreError
 from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market, wait_until
 from tests.exchange.market.test_listings import append_segment

@@ -8,10 +8,10 @@ from types import SimpleNamespace
 import pytest
 from cryptography import x509
 
-from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.api_quotes import QuoteRequest, ValuationJobRequest
-from lattice_exchange.protocol.seller_messages import IssuedCertificate, RenewCertificate
+from lattice_exchange.protocol.gateway.seller_messages import IssuedCertificate, RenewCertificate
+from lattice_exchange.protocol.network import certificates
 from lattice_exchange.store import sqlite
 from tests.exchange.market import purchase_harness
 from tests.exchange.market.harness import BUYER_ID, run_with_market, wait_until

@@ -7,8 +7,8 @@ import pytest
 from lattice_exchange.exchange.market.mixture_store import KEY_PREFIX
 from lattice_exchange.mixtures.payload import Mixture, encode_mixture
 from lattice_exchange.privacy.cost_division import divide_generation_budget
-from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
-from lattice_exchange.protocol.training_messages import MixtureAnswer, MixtureRequest
+from lattice_exchange.protocol.gateway.seller_messages import Policy, Refusal, RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import MixtureAnswer, MixtureRequest
 from testing.archives import describe_broken_references
 from tests.exchange.market.harness import BUDGET, DIMENSION, reply_with, run_with_market, wait_until
 

@@ -1,7 +1,7 @@
 """Solo pilots run when a listing starts and after each append."""
 
-from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
-from lattice_exchange.protocol.training_messages import OpenTraining
+from lattice_exchange.protocol.gateway.seller_messages import Policy, Refusal, RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import OpenTraining
 from tests.exchange.market.harness import reply_with, run_with_market, wait_until
 
 

@@ -8,19 +8,19 @@ from lattice_exchange.exchange.training.runner import PilotJob
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
-from lattice_exchange.protocol.signatures import decode_document
-from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway.training_messages import (
     Budget,
     OpenTraining,
     TrainingOpened,
     TrainingRound,
     TrainingUpdate,
 )
+from lattice_exchange.protocol.signatures import decode_document
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.pilots.planning import build_architecture, plan_solo_pilots
 from tests.exchange.market import harness
 from tests.exchange.market.harness import BUYER_ID, reply_with, run_with_market
-from tests.exchange.market.test_delivery import (
+from tests.exchange.market.purchases.test_delivery import (
     create_task,
     wait_for_heartbeat,
     wait_for_solo_pilots,

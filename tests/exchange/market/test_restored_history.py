@@ -12,8 +12,8 @@ from lattice_exchange.exchange.gateway.presence import Presence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.training.pilot_copies import PilotCopies
 from lattice_exchange.protocol.api_quotes import QuoteLine
-from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway.seller_messages import Policy, Refusal, RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import (
     GetPilotCopy,
     ListPilotCopies,
     OpenTraining,
@@ -29,7 +29,7 @@ from tests.exchange.market.harness import (
     run_with_market,
     wait_until,
 )
-from tests.exchange.market.test_delivery import (
+from tests.exchange.market.purchases.test_delivery import (
     JOB_LABELS,
     NEEDS_A_JOB,
     TRAINING_ONLY,

@@ -7,8 +7,8 @@ import pytest
 from lattice_exchange.audit import segment_list
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import SchemaRequest
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
 from tests.audit.harness import generate_records
 from tests.exchange.market.harness import DIMENSION, run_with_market
 

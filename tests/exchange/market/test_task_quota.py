@@ -5,9 +5,13 @@ import pytest
 from lattice_exchange.exchange.tasks import task_quota
 from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError
-from tests.exchange.market import test_delivery
 from tests.exchange.market.harness import BUYER_ID, LINE_CENTS, run_with_market
-from tests.exchange.market.test_delivery import NOTHING_AT_RISK, create_task, wait_for_delivery
+from tests.exchange.market.purchases import test_delivery
+from tests.exchange.market.purchases.test_delivery import (
+    NOTHING_AT_RISK,
+    create_task,
+    wait_for_delivery,
+)
 
 withhold_reference_set = test_delivery.withhold_reference_set_from_free_models
 

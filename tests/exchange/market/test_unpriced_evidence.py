@@ -4,7 +4,7 @@ import pytest
 
 from lattice_exchange.exchange.settlement import training_jobs
 from lattice_exchange.exchange.workers.cache_files import load_object
-from lattice_exchange.protocol.training_messages import OpenTraining
+from lattice_exchange.protocol.gateway.training_messages import OpenTraining
 from lattice_exchange.valuation.market import profile as profile_module
 from lattice_exchange.valuation.pilots import planning
 from tests.exchange.market import purchase_harness

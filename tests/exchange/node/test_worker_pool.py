@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from lattice_exchange.client.messages import RETRYABLE_CODES
+from lattice_exchange.client.network.messages import RETRYABLE_CODES
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers import worker_process

@@ -33,10 +33,10 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.protocol import seller_messages
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway import seller_messages
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.store.base import MarketClock, Put, Store
 
 _PENDING_PREFIX = "audit/pending/"

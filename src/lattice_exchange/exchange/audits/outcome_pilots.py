@@ -18,7 +18,7 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAudi
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.protocol.api_quotes import QuoteLine
-from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
 from lattice_exchange.valuation.pilots.planning import (
     GENERATION_GROWTH,

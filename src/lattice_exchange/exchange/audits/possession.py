@@ -25,7 +25,7 @@ from lattice_exchange.exchange.gateway.session import (
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
 
 SCHEDULE_INTERVAL_SECONDS = 1.0
 SEED_POLL_INTERVAL_SECONDS = 2.0

@@ -128,7 +128,7 @@ async def _render_approvals(
     approvals = await page.call_api(api_routes.LIST_APPROVALS, cursor=cursor, limit=PAGE_SIZE)
     directory = page.call.services.directory
     return page.render_form(
-        "operator_approvals.html",
+        "operator/approvals.html",
         error,
         approvals=approvals,
         threshold_cents=directory.settings.approval_threshold_cents,

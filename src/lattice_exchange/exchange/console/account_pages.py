@@ -13,7 +13,7 @@ from lattice_exchange.exchange.http.endpoints import Cursor
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import MAX_PAGE_SIZE, Page
 from lattice_exchange.protocol.api_payments import StatementEntry
-from lattice_exchange.protocol.formatting import write_statement_csv
+from lattice_exchange.protocol.text.formatting import write_statement_csv
 
 _SUMMARY_ROW_COUNT = 6
 

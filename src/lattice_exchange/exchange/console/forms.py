@@ -10,7 +10,7 @@ from msgspec import inspect
 
 from lattice_exchange.protocol.api import MAX_AMOUNT_CENTS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.text.formatting import format_cents
 from lattice_exchange.protocol.validation_errors import convert_validation_error
 
 StructT = TypeVar("StructT", bound=msgspec.Struct)

@@ -27,7 +27,7 @@ async def show_ledger(
         ledger.list_payments(cursor=payment_cursor, limit=PAGE_SIZE),
         ledger.list_journal(cursor=journal_cursor, limit=PAGE_SIZE),
     )
-    return page.render_page("operator_ledger.html", head=head, payments=payments, journal=journal)
+    return page.render_page("operator/ledger.html", head=head, payments=payments, journal=journal)
 
 
 @get("/ledger/payments/{payment_id:str}", access=api_routes.OPERATOR_READ)
@@ -35,7 +35,7 @@ async def show_payment_split(page: PageContext, payment_id: str) -> Response[str
     """Show any buyer's payment, with each seller's amount and refund."""
     await page.call_api(api_routes.GET_PAYMENT, payment_id=payment_id)
     payment = await page.call.services.ledger.get_payment(payment_id)
-    return page.render_page("operator_payment.html", payment=payment)
+    return page.render_page("operator/payment.html", payment=payment)
 
 
 @get("/parties/{party_id:str}", access=api_routes.OPERATOR_READ)
@@ -57,7 +57,7 @@ async def show_party(
             list_seller_reports(services.store, party_id, audit_cursor, _AUDIT_ROW_COUNT),
         )
     return page.render_page(
-        "operator_party.html",
+        "operator/party.html",
         party=party,
         account=account,
         statement=statement,
@@ -84,7 +84,7 @@ async def search_records(
     if len(parties) == 1:
         return build_redirect(f"/parties/{parties[0].party_id}")
     status = HTTPStatus.OK if parties else HTTPStatus.NOT_FOUND
-    return page.render_page("operator_search.html", status, text=text, parties=parties)
+    return page.render_page("operator/search.html", status, text=text, parties=parties)
 
 
 HANDLERS = [show_ledger, show_payment_split, show_party, search_records]

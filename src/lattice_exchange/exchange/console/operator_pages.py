@@ -40,7 +40,7 @@ async def render_overview(page: PageContext) -> Response[str]:
         page.call.services.ledger.get_head(),
     )
     return page.render_page(
-        "operator_overview.html",
+        "operator/overview.html",
         status=status,
         settings=settings,
         head=head,
@@ -76,7 +76,7 @@ async def show_sellers(page: PageContext, cursor: Cursor = None) -> Response[str
     parties = {party.party_id: party for party in page.call.services.directory.list_parties()}
     sellers = slice_page(status.sellers, lambda seller: seller.seller_id, cursor, _SELLER_PAGE_SIZE)
     return page.render_page(
-        "operator_sellers.html", sellers=sellers, parties=parties, directory_version=version
+        "operator/sellers.html", sellers=sellers, parties=parties, directory_version=version
     )
 
 
@@ -104,7 +104,7 @@ async def show_failed_audits(page: PageContext, cursor: Cursor = None) -> Respon
     audits = await page.call_api(api_routes.LIST_FAILED_AUDITS, cursor=cursor, limit=PAGE_SIZE)
     max_failure_count = page.call.services.config.market.max_failure_count
     return page.render_page(
-        "operator_audits.html",
+        "operator/audits.html",
         audits=audits,
         cleared_ids=await list_cleared_ids(page.call.services.store, audits.items),
         max_failure_count=max_failure_count,
@@ -134,7 +134,7 @@ async def review_audit(page: PageContext, audit_id: str) -> Redirect:
 async def show_actions(page: PageContext, cursor: Cursor = None) -> Response[str]:
     """Show the action log, newest first."""
     actions = await page.call_api(api_routes.LIST_ACTIONS, cursor=cursor, limit=PAGE_SIZE)
-    return page.render_page("operator_actions.html", actions=actions)
+    return page.render_page("operator/actions.html", actions=actions)
 
 
 @asynccontextmanager

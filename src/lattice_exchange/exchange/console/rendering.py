@@ -11,8 +11,8 @@ from markupsafe import Markup, escape
 from lattice_exchange.exchange.console import charts
 from lattice_exchange.exchange.console.forms import format_error_amounts, label_error_message
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
-from lattice_exchange.protocol import explanations, quote_summary, requirement_text
-from lattice_exchange.protocol.formatting import format_cents, format_time
+from lattice_exchange.protocol.text import explanations, quote_summary, requirement_text
+from lattice_exchange.protocol.text.formatting import format_cents, format_time
 
 RESPONSE_HEADERS = {
     "Content-Security-Policy": (

@@ -9,7 +9,7 @@ from cachetools import LRUCache
 
 from lattice_exchange.privacy.accounting import ORDERS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_messages import MAX_ADOPTED_VALUE, Checkpoint
+from lattice_exchange.protocol.gateway.seller_messages import MAX_ADOPTED_VALUE, Checkpoint
 from lattice_exchange.store.base import Store
 
 # A seller must be able to adopt whatever a stolen key has stored, and to count on from it. Above

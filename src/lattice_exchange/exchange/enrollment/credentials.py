@@ -9,14 +9,17 @@ from dataclasses import dataclass
 from cryptography import x509
 
 from lattice_exchange.exchange.parties.directory import Directory, ExpiredTokenError
-from lattice_exchange.protocol.certificates import CertificateAuthority, hash_certificate_key
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.seller_handshake import ConnectionRefusal
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.seller_handshake import ConnectionRefusal
+from lattice_exchange.protocol.gateway.seller_messages import (
     IssuedCertificate,
     Join,
     RefusalCode,
     RenewCertificate,
+)
+from lattice_exchange.protocol.network.certificates import (
+    CertificateAuthority,
+    hash_certificate_key,
 )
 from lattice_exchange.store.base import MarketClock
 

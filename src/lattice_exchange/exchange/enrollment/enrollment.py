@@ -14,7 +14,7 @@ from typing import Literal
 
 import msgspec
 
-from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.enrollment_proof.verifier import verify_enrollment
 from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifest
 from lattice_exchange.audit.sketch import Sketch
@@ -32,11 +32,11 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.exchange.training.slots import PacedSlots
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
 from lattice_exchange.store.base import MarketClock, Put, Store, StoreError
 
 _DAY_SECONDS = 86_400

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 
 import msgspec
 
-from lattice_exchange.audit.erasure import decode_update
-from lattice_exchange.audit.erasure_verifier import verify_erasure
+from lattice_exchange.audit.erasure_proof.statement import decode_update
+from lattice_exchange.audit.erasure_proof.verifier import verify_erasure
 from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.segment_list import check_segment_list
@@ -24,8 +24,8 @@ from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import (
     ListingState,
     PublishListing,
     RefusalCode,

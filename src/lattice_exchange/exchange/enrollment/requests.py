@@ -18,10 +18,10 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import EntryKind, build_seller_account_id
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.message_types import Message
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.protocol.schema_versions import decode_schema_version, encode_schema_version
-from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.store.base import Store
 
 # A mass reconnection must not exhaust the store's connection pool: a node that cannot write its

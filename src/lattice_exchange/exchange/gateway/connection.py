@@ -9,9 +9,9 @@ from websockets.frames import CTRL_OPCODES, Frame, Opcode
 from websockets.protocol import Event
 
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
-from lattice_exchange.protocol.certificates import hash_certificate_key
-from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, PROTOCOL_VERSION
-from lattice_exchange.protocol.tls import PeerIdentity, get_peer_identity
+from lattice_exchange.protocol.gateway.seller_messages import MAX_FRAME_BYTES, PROTOCOL_VERSION
+from lattice_exchange.protocol.network.certificates import hash_certificate_key
+from lattice_exchange.protocol.network.tls import PeerIdentity, get_peer_identity
 
 ANONYMOUS_FRAME_BYTES = 32 * 1024
 

@@ -3,7 +3,7 @@
 import msgspec
 
 from lattice_exchange.ledger.policy_rules import PolicyVersion
-from lattice_exchange.protocol.seller_messages import Heartbeat
+from lattice_exchange.protocol.gateway.seller_messages import Heartbeat
 
 
 class Consent(msgspec.Struct, frozen=True):

@@ -14,7 +14,7 @@ from lattice_exchange.exchange.gateway.consent import Consent
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.ledger.policy_rules import PolicyVersion, SellerPolicy
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.protocol.gateway.seller_messages import Policy
 from lattice_exchange.store.base import Document, Store
 
 STORE_INTERVAL_SECONDS = 0.25

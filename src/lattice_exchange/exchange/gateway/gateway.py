@@ -41,13 +41,12 @@ from lattice_exchange.exchange.gateway.session import SellerSession, send_reques
 from lattice_exchange.exchange.gateway.store_relay import POLL_INTERVAL_SECONDS, StoreRelayServer
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.exchange.market_config import MarketConfig
-from lattice_exchange.protocol import seller_handshake as handshake
-from lattice_exchange.protocol.authority_succession import SUCCESSION_HEADER, encode_succession
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import Channel, Handler, RefusedError
-from lattice_exchange.protocol.seller_handshake import ConnectionRefusal
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway import seller_handshake as handshake
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import Channel, Handler, RefusedError
+from lattice_exchange.protocol.gateway.seller_handshake import ConnectionRefusal
+from lattice_exchange.protocol.gateway.seller_messages import (
     ApplyPolicy,
     GatewayNotice,
     Heartbeat,
@@ -55,7 +54,11 @@ from lattice_exchange.protocol.seller_messages import (
     Join,
     RefusalCode,
 )
-from lattice_exchange.protocol.tls import TlsFiles, create_server_context
+from lattice_exchange.protocol.network.authority_succession import (
+    SUCCESSION_HEADER,
+    encode_succession,
+)
+from lattice_exchange.protocol.network.tls import TlsFiles, create_server_context
 from lattice_exchange.store.base import Store
 
 _MONITOR_INTERVAL_SECONDS = 0.5

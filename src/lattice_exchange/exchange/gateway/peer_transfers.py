@@ -7,7 +7,7 @@ from contextlib import suppress
 from lattice_exchange.exchange.gateway.relay_messages import TransferReply, TransferRequest
 from lattice_exchange.exchange.gateway.router import TRANSFER_PATH, SellerRouter
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 
 TransferHandler = Callable[[bytes, bytes], Awaitable[bytes | None]]
 """Returns the reply to the `query` and `content` of `PeerTransfers.call_peer`."""

@@ -14,9 +14,9 @@ from cachetools import TTLCache
 
 from lattice_exchange.exchange.gateway.consent import Consent
 from lattice_exchange.ledger.policy_rules import find_sale_objection
+from lattice_exchange.protocol.gateway.seller_handshake import REFUSAL_MESSAGES, SECOND_NODE_MESSAGE
+from lattice_exchange.protocol.gateway.seller_messages import DENY_ALL, Heartbeat, Policy
 from lattice_exchange.protocol.omission_reasons import PRESENCE_UNCONFIRMED
-from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, SECOND_NODE_MESSAGE
-from lattice_exchange.protocol.seller_messages import DENY_ALL, Heartbeat, Policy
 
 # How long a seller has to connect again and be greeted, after a failover or a gateway's outage.
 GRACE_SECONDS = 15.0

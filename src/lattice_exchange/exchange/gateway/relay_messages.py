@@ -1,6 +1,6 @@
 """Requests from one exchange node to the node that holds a seller's connection or profile.
 
-They travel in the frames of `protocol.seller_channel`, over the gateway port, and are accepted only
+They travel in the frames of `seller_channel`, over the gateway port, and are accepted only
 from a client certificate with the role `exchange`.
 """
 
@@ -9,9 +9,13 @@ from typing import Literal
 import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_messages import AnyMessage
-from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_messages import AnyMessage
+from lattice_exchange.protocol.gateway.training_messages import (
+    CloseTraining,
+    OpenTraining,
+    TrainingRound,
+)
 
 MAX_CONCURRENT_RELAYS = 10_000
 

@@ -23,14 +23,14 @@ from lattice_exchange.exchange.gateway.session import (
 )
 from lattice_exchange.exchange.gateway.store_relay import StoreChannel
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import Channel, FrameKind, ReplyT
-from lattice_exchange.protocol.seller_handshake import (
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import Channel, FrameKind, ReplyT
+from lattice_exchange.protocol.gateway.seller_handshake import (
     build_handshake_headers,
     read_negotiated_version,
 )
-from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES
-from lattice_exchange.protocol.tls import TlsFiles, create_client_context
+from lattice_exchange.protocol.gateway.seller_messages import MAX_FRAME_BYTES
+from lattice_exchange.protocol.network.tls import TlsFiles, create_client_context
 from lattice_exchange.store.base import Store
 
 DIAL_INTERVAL_SECONDS = 0.5

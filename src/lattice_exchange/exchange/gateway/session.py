@@ -11,15 +11,15 @@ import msgspec
 from lattice_exchange.exchange.gateway.presence import GRACE_SECONDS, Presence, PresenceView
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import (
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import (
     Channel,
     RefusedError,
     ReplyT,
     Requester,
     encode_frame,
 )
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.seller_messages import (
     TRANSIENT_REFUSALS,
     GatewayNotice,
     Heartbeat,

@@ -7,7 +7,7 @@ message. The queueing delay is the excess over the least recent latency, as in L
 import statistics
 from collections import deque
 
-# Below the latency at which the nodes would suspect the primary: see `store/replica_health.py`.
+# Below the latency at which `replica_health` makes the nodes suspect the primary.
 _MAX_QUEUE_SECONDS = 0.1
 _RECENT_SAMPLE_COUNT = 3
 # A node writes one to four times a second. The window forgets a primary that was nearer.

@@ -13,9 +13,14 @@ import msgspec
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.relay_messages import decode_relay_message
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import Handler, RefusedError, ReplyT, require_reply
-from lattice_exchange.protocol.seller_messages import Refusal
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import (
+    Handler,
+    RefusedError,
+    ReplyT,
+    require_reply,
+)
+from lattice_exchange.protocol.gateway.seller_messages import Refusal
 from lattice_exchange.store.base import Document, Put, Store, StoreError
 
 POLL_INTERVAL_SECONDS = 0.25

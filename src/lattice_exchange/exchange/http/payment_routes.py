@@ -25,8 +25,8 @@ from lattice_exchange.protocol.api_payments import (
 )
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.explanations import describe_void
 from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.protocol.text.explanations import describe_void
 
 
 @implement_route(api_routes.CREATE_PAYMENT)

@@ -10,7 +10,7 @@ from litestar.types import ASGIApp
 from lattice_exchange.exchange.http.connection import HttpConnection, StreamConnection
 from lattice_exchange.exchange.http.listener import LimitedListener
 from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
-from lattice_exchange.protocol.tls import TlsFiles, create_server_context
+from lattice_exchange.protocol.network.tls import TlsFiles, create_server_context
 
 # Longer than the idle timeout of common clients, so that the client closes a connection first.
 _KEEP_ALIVE_SECONDS = 120

@@ -24,15 +24,15 @@ from lattice_exchange.audit.segment import SegmentVersion, build_enrolled_versio
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.gateway.seller_messages import (
+    SegmentReference,
+    StoredCounts,
+    derive_table_id,
+)
 from lattice_exchange.protocol.schema_versions import (
     FIRST_SCHEMA_VERSION,
     OptionalSchemaVersion,
     encode_schema_version,
-)
-from lattice_exchange.protocol.seller_messages import (
-    SegmentReference,
-    StoredCounts,
-    derive_table_id,
 )
 from lattice_exchange.store.base import DamagedStoreError, Document, Fence, Store
 from lattice_exchange.store.batching import Batcher

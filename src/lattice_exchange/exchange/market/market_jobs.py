@@ -21,7 +21,7 @@ from lattice_exchange.exchange.workers.cache_files import (
     save_object,
 )
 from lattice_exchange.protocol.api import Dataset
-from lattice_exchange.protocol.seller_messages import derive_table_id
+from lattice_exchange.protocol.gateway.seller_messages import derive_table_id
 from lattice_exchange.valuation.market.market import (
     Copy,
     SellerPair,

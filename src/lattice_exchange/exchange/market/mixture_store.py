@@ -12,7 +12,7 @@ import msgspec
 from lattice_exchange.exchange.market.evidence import EvidenceStore, PilotEntry
 from lattice_exchange.mixtures.payload import MixturePayload
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.training_messages import MAX_MIXTURE_COUNT
+from lattice_exchange.protocol.gateway.training_messages import MAX_MIXTURE_COUNT
 from lattice_exchange.store.base import DamagedStoreError, Fence, Store
 from lattice_exchange.store.blobs import get_blob, put_blob
 

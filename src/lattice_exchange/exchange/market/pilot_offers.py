@@ -5,7 +5,7 @@ from typing import Protocol
 
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.ledger.types import Listing
-from lattice_exchange.protocol.seller_messages import Heartbeat
+from lattice_exchange.protocol.gateway.seller_messages import Heartbeat
 
 
 class Heartbeats(Protocol):

@@ -11,7 +11,7 @@ from lattice_exchange.exchange.parties.named_keys import KeyIndex
 from lattice_exchange.protocol.api import PRIMARY_KEY_NAME, Identity, RequestBody
 from lattice_exchange.protocol.api_access import Approval, ApprovalAction
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formatting import format_time
+from lattice_exchange.protocol.text.formatting import format_time
 
 OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
 APPROVAL_LIFETIME_SECONDS = 86_400

@@ -12,9 +12,9 @@ from lattice_exchange.models.export import Layer
 from lattice_exchange.models.network import apply_layers, compute_log_softmax
 from lattice_exchange.protocol.api_payments import ModelSource
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.valuation.estimation import task_fusion
 from lattice_exchange.valuation.estimation.breakdown import DeliveredGains
-from lattice_exchange.valuation.estimation.delivery import (
+from lattice_exchange.valuation.estimation.fusion import task_fusion
+from lattice_exchange.valuation.estimation.fusion.delivery import (
     build_delivered_model,
     sort_validation_rows,
 )

@@ -39,9 +39,9 @@ from lattice_exchange.protocol.api import PRIMARY_KEY_NAME, Identity
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION, Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.explanations import describe_no_sale
 from lattice_exchange.protocol.key_ring import require_unrevoked
 from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.protocol.text.explanations import describe_no_sale
 from lattice_exchange.store.base import Fence, Store
 
 _POLL_INTERVAL_SECONDS = 0.2

@@ -17,8 +17,8 @@ from lattice_exchange.mixtures.geometry import MixtureSpace
 from lattice_exchange.mixtures.payload import MixturePayload, decode_mixture
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.training_messages import MixtureAnswer, MixtureRequest
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.training_messages import MixtureAnswer, MixtureRequest
 from lattice_exchange.store.base import Fence
 from lattice_exchange.store.leases import LeaseManager
 

@@ -20,10 +20,10 @@ from lattice_exchange.exchange.market.evidence import (
 )
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import RefusedError, ReplyT
-from lattice_exchange.protocol.seller_messages import Acknowledgement
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError, ReplyT
+from lattice_exchange.protocol.gateway.seller_messages import Acknowledgement
+from lattice_exchange.protocol.gateway.training_messages import (
     GetPilotCopy,
     ListPilotCopies,
     PilotCopy,

@@ -12,7 +12,7 @@ from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.training.rounds import close_session
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import PaymentStatus
-from lattice_exchange.protocol.training_messages import RESERVATION_SECONDS
+from lattice_exchange.protocol.gateway.training_messages import RESERVATION_SECONDS
 from lattice_exchange.store.base import Document, Store
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan
 

@@ -7,9 +7,9 @@ from contextlib import suppress
 from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.training_messages import (
     CloseTraining,
     OpenTraining,
     TrainingOpened,

@@ -30,7 +30,7 @@ from lattice_exchange.exchange.training.reservations import record_reservation
 from lattice_exchange.exchange.training.rounds import Federation
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.message_types import TrainingPurpose
+from lattice_exchange.protocol.gateway.message_types import TrainingPurpose
 from lattice_exchange.store.base import Fence, Store, StoreError
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.valuation.pilots import coordinator as pilots

@@ -6,7 +6,7 @@ from lattice_exchange.audit.parameters import COUNT_RHO_SHARE
 from lattice_exchange.privacy.accounting import add_curves
 from lattice_exchange.privacy.budget import PrivacyBudget
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
-from lattice_exchange.protocol.seller_messages import ListingState
+from lattice_exchange.protocol.gateway.seller_messages import ListingState
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (

@@ -1,8 +1,8 @@
 """The clinic's consent to a release that the exchange requests."""
 
-from lattice_exchange.protocol.message_types import TrainingPurpose
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway.message_types import TrainingPurpose
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
 from lattice_exchange.seller.state.database import SellerState
 
 

@@ -13,16 +13,16 @@ from websockets.exceptions import (
     WebSocketException,
 )
 
-from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.formatting import format_time
-from lattice_exchange.protocol.proxy_urls import describe_proxy
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.seller_handshake import (
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.seller_handshake import (
     NEW_TOKEN_ADVICE,
     REFUSAL_HEADER,
     REFUSAL_MESSAGES,
 )
+from lattice_exchange.protocol.network import certificates
+from lattice_exchange.protocol.network.proxy_urls import describe_proxy
+from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.failures import WorkerError, describe_exception
 

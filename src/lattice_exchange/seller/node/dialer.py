@@ -13,11 +13,14 @@ from pathlib import Path
 from msgspec.structs import replace
 from websockets.exceptions import InvalidMessage, WebSocketException
 
-from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
-from lattice_exchange.protocol.seller_handshake import FAILOVER_CLOSE_CODE, SECOND_NODE_MESSAGE
-from lattice_exchange.protocol.seller_messages import GatewayNotice
-from lattice_exchange.protocol.tls import create_client_context
+from lattice_exchange.protocol.gateway.seller_handshake import (
+    FAILOVER_CLOSE_CODE,
+    SECOND_NODE_MESSAGE,
+)
+from lattice_exchange.protocol.gateway.seller_messages import GatewayNotice
+from lattice_exchange.protocol.network import certificates
+from lattice_exchange.protocol.network.tls import create_client_context
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.node import diagnosis
 from lattice_exchange.seller.node.outbox import Outbox, open_outbox

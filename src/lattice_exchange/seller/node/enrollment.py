@@ -7,8 +7,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import (
     Acknowledgement,
     EnrollmentAnswer,
     EnrollmentChallenge,

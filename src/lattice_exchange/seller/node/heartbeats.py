@@ -4,7 +4,12 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from lattice_exchange.protocol.seller_messages import DENY_ALL, MAX_ADOPTED_VALUE, Heartbeat, Policy
+from lattice_exchange.protocol.gateway.seller_messages import (
+    DENY_ALL,
+    MAX_ADOPTED_VALUE,
+    Heartbeat,
+    Policy,
+)
 from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.state.database import SellerState
 

@@ -10,21 +10,21 @@ from pathlib import Path
 import msgspec
 from websockets.exceptions import WebSocketException
 
-from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import require_format_version
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import (
     TRANSIENT_REFUSALS,
     IssuedCertificate,
     Join,
     RefusalCode,
     Welcome,
 )
-from lattice_exchange.protocol.tls import create_anonymous_context, create_client_context
+from lattice_exchange.protocol.network import certificates
+from lattice_exchange.protocol.network.tls import create_anonymous_context, create_client_context
 from lattice_exchange.seller.config import (
     CONFIG_FORMAT_VERSION,
     SellerConfig,

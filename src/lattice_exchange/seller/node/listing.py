@@ -4,8 +4,8 @@ import logging
 import zlib
 
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import (
     TRANSIENT_REFUSALS,
     Acknowledgement,
     ListingState,

@@ -6,12 +6,10 @@ import logging
 import time
 from pathlib import Path
 
-from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.protocol.schema_versions import decode_schema_version, encode_schema_version
-from lattice_exchange.protocol.seller_channel import Channel
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.seller_channel import Channel
+from lattice_exchange.protocol.gateway.seller_messages import (
     MAX_STATEMENT_ENTRY_COUNT,
     Hello,
     IssuedCertificate,
@@ -20,7 +18,9 @@ from lattice_exchange.protocol.seller_messages import (
     StatementRequest,
     Welcome,
 )
-from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.protocol.network import certificates
+from lattice_exchange.protocol.network.tls import TlsFiles
+from lattice_exchange.protocol.schema_versions import decode_schema_version, encode_schema_version
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS, Outbox
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import StoredStatement

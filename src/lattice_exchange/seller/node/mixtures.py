@@ -4,9 +4,9 @@ import asyncio
 
 from lattice_exchange.privacy.accounting import compute_gaussian_curve
 from lattice_exchange.privacy.cost_division import CostDivision
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import (
     MAX_MIXTURE_COUNT,
     MIN_MIXTURE_RHO,
     MixtureAnswer,

@@ -8,11 +8,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
-from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway import seller_messages as messages
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.training_messages import (
     CloseTraining,
     GetPilotCopy,
     ListPilotCopies,

@@ -14,15 +14,18 @@ import msgspec
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.frames import CloseCode
 
-from lattice_exchange.protocol.authority_succession import SUCCESSION_HEADER, follow_succession
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import Channel, FrameKind
-from lattice_exchange.protocol.seller_handshake import (
+from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.seller_channel import Channel, FrameKind
+from lattice_exchange.protocol.gateway.seller_handshake import (
     build_handshake_headers,
     read_negotiated_version,
 )
-from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Heartbeat, Join
+from lattice_exchange.protocol.gateway.seller_messages import MAX_FRAME_BYTES, Heartbeat, Join
+from lattice_exchange.protocol.network.authority_succession import (
+    SUCCESSION_HEADER,
+    follow_succession,
+)
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.node.keepalive import MonitoredConnection
 from lattice_exchange.seller.state.database import SellerState

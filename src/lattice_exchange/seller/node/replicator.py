@@ -2,8 +2,8 @@
 
 import asyncio
 
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.seller_messages import Checkpoint, RefusalCode
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import Checkpoint, RefusalCode
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS
 from lattice_exchange.seller.state.accountant import EMPTY_CHECKPOINT, Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile

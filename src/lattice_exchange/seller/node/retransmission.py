@@ -7,8 +7,8 @@ The exchange verifies them as it did the first time.
 import asyncio
 from pathlib import Path
 
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import (
     TRANSIENT_REFUSALS,
     Acknowledgement,
     EnrollmentVerdict,

@@ -8,9 +8,9 @@ import msgspec
 from lattice_exchange.privacy.accounting import compute_training_curve, get_rho
 from lattice_exchange.privacy.cost_division import CostDivision
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.seller_messages import Acknowledgement, RefusalCode
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import Acknowledgement, RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import (
     MAX_EXPECTED_BATCH_SIZE,
     MAX_STEP_COUNT,
     OUTCOME_PILOT_PREFIX,

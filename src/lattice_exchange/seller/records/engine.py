@@ -11,28 +11,28 @@ from numpy.typing import NDArray
 
 from lattice_exchange.audit import possession
 from lattice_exchange.audit.commitment import commit_table
-from lattice_exchange.audit.enrollment_prover import prove_enrollment
+from lattice_exchange.audit.enrollment_proof.prover import prove_enrollment
 from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.segment_list import compute_min_appended_count
 from lattice_exchange.audit.table import Table, arrange_table
 from lattice_exchange.privacy.noise import sample_discrete_gaussian
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.protocol.seller_messages import PossessionChallenge, hash_manifest
-from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
+from lattice_exchange.protocol.gateway.seller_messages import PossessionChallenge, hash_manifest
+from lattice_exchange.protocol.gateway.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.jobs import CommitResult
+from lattice_exchange.seller.records.changes.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.enrollment_plan import plan_enrollment
-from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
-from lattice_exchange.seller.records.mixture import compute_mixture
 from lattice_exchange.seller.records.random_stream import RandomStream
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.recovery import recover_store
+from lattice_exchange.seller.records.releases.mixture import compute_mixture
+from lattice_exchange.seller.records.releases.stored_counts import update_stored_counts
+from lattice_exchange.seller.records.releases.trainer import Trainer
 from lattice_exchange.seller.records.segment_store import SegmentStore, find_segment_rows
 from lattice_exchange.seller.records.sketch_selection import find_sketch_rows
 from lattice_exchange.seller.records.source_file import SourceFile
-from lattice_exchange.seller.records.stored_counts import update_stored_counts
-from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     LIVE_STATES,

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from lattice_exchange.audit.erasure_counts import ErasureCounter
-from lattice_exchange.audit.erasure_prover import prove_erasure
+from lattice_exchange.audit.erasure_proof.counts import ErasureCounter
+from lattice_exchange.audit.erasure_proof.prover import prove_erasure
 from lattice_exchange.audit.segment import SegmentVersion, count_erased_rows
 from lattice_exchange.audit.table import PADDING_INDEX
 from lattice_exchange.privacy.noise import sample_discrete_gaussian, sample_geometric

@@ -17,15 +17,15 @@ from lattice_exchange.privacy.budget import PrivacyBudget, merge_spending
 from lattice_exchange.privacy.cost_division import CostDivision
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.message_types import Purpose
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.message_types import Purpose
+from lattice_exchange.protocol.gateway.seller_messages import (
     MAX_ADOPTED_VALUE,
     MAX_CHECKPOINT_BATCH_COUNT,
     MAX_SEGMENT_COUNT,
     Checkpoint,
     Spending,
 )
-from lattice_exchange.protocol.training_messages import Budget
+from lattice_exchange.protocol.gateway.training_messages import Budget
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     BATCH_ID_RANDOM_RANGE,

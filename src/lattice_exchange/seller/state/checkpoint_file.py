@@ -11,7 +11,7 @@ import msgspec
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.seller_messages import Checkpoint
+from lattice_exchange.protocol.gateway.seller_messages import Checkpoint
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState

@@ -6,8 +6,8 @@ from typing import Literal
 import msgspec
 
 from lattice_exchange.privacy.accounting import DEFAULT_EPSILON, ZERO_CURVE, Curve
-from lattice_exchange.protocol.message_types import TrainingPurpose
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.message_types import TrainingPurpose
+from lattice_exchange.protocol.gateway.seller_messages import (
     ListingState,
     Policy,
     SegmentReference,
@@ -15,7 +15,7 @@ from lattice_exchange.protocol.seller_messages import (
     Statement,
     StoredCounts,
 )
-from lattice_exchange.protocol.training_messages import OpenTraining, PilotCopy
+from lattice_exchange.protocol.gateway.training_messages import OpenTraining, PilotCopy
 
 # offered: the manifest is paid for. challenged: its seed is stored and its verdict is paid for.
 # verified: the exchange has accepted its answer. ended: it can never be listed again.

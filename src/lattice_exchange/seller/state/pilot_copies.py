@@ -3,9 +3,9 @@
 They are computed from updates that have left the node, so sending them costs no privacy budget.
 """
 
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.protocol.training_messages import (
+from lattice_exchange.protocol.gateway.seller_channel import RefusedError
+from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
+from lattice_exchange.protocol.gateway.training_messages import (
     MAX_PILOT_COPY_COUNT,
     PilotCopy,
     PilotCopyList,

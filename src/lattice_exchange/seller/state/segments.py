@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from lattice_exchange.privacy.accounting import add_curves
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA
-from lattice_exchange.protocol.seller_messages import (
+from lattice_exchange.protocol.gateway.seller_messages import (
     SegmentReference,
     StoredCounts,
     derive_table_id,

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from lattice_exchange.protocol.training_messages import SOLO_PILOT_PREFIX, MixtureAnswer
+from lattice_exchange.protocol.gateway.training_messages import SOLO_PILOT_PREFIX, MixtureAnswer
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import MixtureRelease, Reservation, TrainingSession
 

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cache
 
+from lattice_exchange.audit.enrollment_proof.verdict import compute_verdict_curve
 from lattice_exchange.audit.parameters import COUNT_RHO_SHARE, ERASURE_RHO_SHARE
-from lattice_exchange.audit.verdict import compute_verdict_curve
 from lattice_exchange.privacy.accounting import Curve, add_curves, compute_gaussian_curve
 from lattice_exchange.privacy.sketch_budget import ROW_COUNT_RHO, UNIT_SIZE_RHO
 from lattice_exchange.seller.state.documents import Batch

@@ -13,7 +13,7 @@ from lattice_exchange.protocol.api_operator import Quota, SellerStatus, Settings
 from lattice_exchange.protocol.errors import LatticeError, prefix_errors
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
+from lattice_exchange.seller.records.changes.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.simulation.cluster.options import (
     LOCAL_FREE_DELIVERIES_PER_DAY,

@@ -9,7 +9,7 @@ from pathlib import Path
 from lattice_exchange.client import OperatorClient, UnavailableError
 from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
+from lattice_exchange.protocol.gateway.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.simulation.cluster import processes

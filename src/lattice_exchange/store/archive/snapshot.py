@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formatting import format_time
+from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.store.archive.commits import Commit, find_commit_number, read_commit
 from lattice_exchange.store.archive.objects import DamagedArchiveError, ObjectStore
 from lattice_exchange.store.archive.runs import Row, load_document, merge_rows

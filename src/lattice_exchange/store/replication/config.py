@@ -6,8 +6,8 @@ from typing import Annotated
 import msgspec
 
 from lattice_exchange.protocol.config_files import read_config_file
-from lattice_exchange.protocol.tls import TlsFiles
-from lattice_exchange.store.mongodb_client import REPLICA_COUNT
+from lattice_exchange.protocol.network.tls import TlsFiles
+from lattice_exchange.store.mongodb_store.client import REPLICA_COUNT
 
 REPLICA_CONFIG_FORMAT_VERSION = 1
 

@@ -6,7 +6,7 @@ from datetime import timedelta
 import structlog
 from pymongo.errors import OperationFailure
 
-from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT, BsonDocument
+from lattice_exchange.store.mongodb_store.client import QUORUM_SIZE, REPLICA_COUNT, BsonDocument
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.membership import (
     Membership,

@@ -15,7 +15,7 @@ from bson import Int64, ObjectId
 from pymongo.errors import OperationFailure, PyMongoError
 
 from lattice_exchange.store.base import STORE_FORMAT_VERSION
-from lattice_exchange.store.mongodb_client import (
+from lattice_exchange.store.mongodb_store.client import (
     COLLECTION_NAME,
     DATABASE_NAME,
     EVENT_COLLECTION_NAME,
@@ -32,7 +32,7 @@ from lattice_exchange.store.mongodb_client import (
     insert_absent_rows,
     run_driver_call,
 )
-from lattice_exchange.store.mongodb_transactions import MAJORITY
+from lattice_exchange.store.mongodb_store.transactions import MAJORITY
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.messages import Fence, Position, ReplicationError
 from lattice_exchange.store.replication.spool_transfer import iterate_spool_pages

@@ -9,7 +9,7 @@ a log that is as complete as its own.
 
 from collections.abc import Collection, Mapping
 
-from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT
+from lattice_exchange.store.mongodb_store.client import QUORUM_SIZE, REPLICA_COUNT
 from lattice_exchange.store.replication.messages import (
     DiskReport,
     Fence,

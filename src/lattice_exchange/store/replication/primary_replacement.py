@@ -14,7 +14,7 @@ import time
 import msgspec
 import structlog
 
-from lattice_exchange.store.mongodb_client import QUORUM_SIZE, BsonDocument
+from lattice_exchange.store.mongodb_store.client import QUORUM_SIZE, BsonDocument
 from lattice_exchange.store.replication.membership import Membership, parse_position
 from lattice_exchange.store.replication.messages import (
     ClientVerdict,

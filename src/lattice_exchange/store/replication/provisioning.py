@@ -9,16 +9,16 @@ from pathlib import Path
 import msgspec
 from cryptography import x509
 
-from lattice_exchange.protocol.certificates import (
+from lattice_exchange.protocol.config_files import read_config_file
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.network.certificates import (
     LOOPBACK_HOSTS,
     CertificateAuthority,
     get_tls_files,
     load_or_create_key,
 )
-from lattice_exchange.protocol.config_files import read_config_file
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.store.mongodb_client import REPLICA_COUNT
+from lattice_exchange.store.mongodb_store.client import REPLICA_COUNT
 from lattice_exchange.store.replication.config import (
     REPLICA_CONFIG_FORMAT_VERSION,
     ReplicaConfig,

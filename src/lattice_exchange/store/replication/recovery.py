@@ -6,7 +6,7 @@ import secrets
 import time
 from collections.abc import Callable, Collection, Mapping
 
-from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT
+from lattice_exchange.store.mongodb_store.client import QUORUM_SIZE, REPLICA_COUNT
 from lattice_exchange.store.replication.messages import (
     RECOVERY_VERSION,
     CommitPlan,

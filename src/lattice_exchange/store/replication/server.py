@@ -16,7 +16,7 @@ from bson import Int64
 from pymongo import ReadPreference, WriteConcern
 from pymongo.errors import ConnectionFailure, OperationFailure, PyMongoError
 
-from lattice_exchange.store.mongodb_client import (
+from lattice_exchange.store.mongodb_store.client import (
     HEALTH_COLLECTION_NAME,
     JOURNAL_FLUSH_INTERVAL_MILLISECONDS,
     REPLICA_SET_NAME,

@@ -5,7 +5,7 @@ import contextlib
 
 from pymongo.errors import OperationFailure, PyMongoError
 
-from lattice_exchange.store.mongodb_client import BsonDocument
+from lattice_exchange.store.mongodb_store.client import BsonDocument
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.membership import build_set_config
 from lattice_exchange.store.replication.planning import ALL_INDEXES

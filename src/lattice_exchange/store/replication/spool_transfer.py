@@ -10,14 +10,14 @@ from bson.errors import InvalidBSON
 from pymongo import ReadPreference, WriteConcern
 
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.store.mongodb_client import (
+from lattice_exchange.store.mongodb_store.client import (
     SPOOL_COLLECTION_NAME,
     BsonDocument,
     MongoClient,
     insert_absent_rows,
     run_driver_call,
 )
-from lattice_exchange.store.mongodb_rows import build_prefix_filter
+from lattice_exchange.store.mongodb_store.rows import build_prefix_filter
 from lattice_exchange.store.replication.messages import SPOOL_CHUNK_BYTES
 
 _PAGE_SIZE = 200

@@ -9,7 +9,7 @@ import msgspec
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.tls import (
+from lattice_exchange.protocol.network.tls import (
     create_client_context,
     create_server_context,
     get_peer_identity,

@@ -18,8 +18,8 @@ from lattice_exchange.protocol.api_quotes import DeliveredGain
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import RANKING_METRICS
 from lattice_exchange.valuation.estimation.estimator import Estimate
+from lattice_exchange.valuation.estimation.fusion.task_fusion import Fusion
 from lattice_exchange.valuation.estimation.session import TaskSession
-from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.tasks.repeated_rows import find_repeated_rows
 from lattice_exchange.valuation.tasks.subsets import SubsetScorer, split_by_kind
 from lattice_exchange.valuation.tasks.task import PreparedTask

@@ -31,9 +31,11 @@ from lattice_exchange.valuation.estimation.dropped_columns import (
     DroppedColumns,
     measure_dropped_columns,
 )
-from lattice_exchange.valuation.estimation.logistic_surrogate import LogisticSurrogate
-from lattice_exchange.valuation.estimation.mlp_surrogate import predict_with_mlp_surrogate
 from lattice_exchange.valuation.estimation.pilot_logits import evaluate_teacher
+from lattice_exchange.valuation.estimation.surrogates.logistic_surrogate import LogisticSurrogate
+from lattice_exchange.valuation.estimation.surrogates.mlp_surrogate import (
+    predict_with_mlp_surrogate,
+)
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import ResultCache

@@ -22,9 +22,9 @@ from lattice_exchange.valuation.estimation.classifiers import (
     VOTER_NAMES,
     Classifiers,
 )
+from lattice_exchange.valuation.estimation.effects.untested_rows import UntestedRows
 from lattice_exchange.valuation.estimation.row_statistics import RowStatistics, measure_rows
 from lattice_exchange.valuation.estimation.scaling_law import Overfitting, predict_overfitting
-from lattice_exchange.valuation.estimation.untested_rows import UntestedRows
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.tasks.task import PreparedTask

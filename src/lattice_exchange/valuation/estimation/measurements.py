@@ -9,29 +9,29 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric, ModelKind, OperatingPoint
-from lattice_exchange.valuation.estimation.class_shift import measure_transport_gain
 from lattice_exchange.valuation.estimation.classifiers import SURROGATE, Classifiers, Stage
 from lattice_exchange.valuation.estimation.covariates import Covariates, describe_mix
-from lattice_exchange.valuation.estimation.gaussian_classifiers import Advantage
-from lattice_exchange.valuation.estimation.heavy_tails import correct_absent_recalls
-from lattice_exchange.valuation.estimation.ignored_features import estimate_ignored_signal
-from lattice_exchange.valuation.estimation.label_purity import measure_purity
-from lattice_exchange.valuation.estimation.nonlinear_gain import (
+from lattice_exchange.valuation.estimation.effects.class_shift import measure_transport_gain
+from lattice_exchange.valuation.estimation.effects.gaussian_classifiers import Advantage
+from lattice_exchange.valuation.estimation.effects.heavy_tails import correct_absent_recalls
+from lattice_exchange.valuation.estimation.effects.ignored_features import estimate_ignored_signal
+from lattice_exchange.valuation.estimation.effects.label_purity import measure_purity
+from lattice_exchange.valuation.estimation.effects.nonlinear_gain import (
     compute_unseen_share,
     estimate_nonlinear_gain,
     measure_validation_advantage,
 )
-from lattice_exchange.valuation.estimation.rare_classes import measure_rarity
+from lattice_exchange.valuation.estimation.effects.rare_classes import measure_rarity
+from lattice_exchange.valuation.estimation.effects.site_adaptation import adapt_classifiers
+from lattice_exchange.valuation.estimation.effects.untested_rows import (
+    add_unlisted_classes,
+    estimate_untested_rows,
+)
 from lattice_exchange.valuation.estimation.scores import (
     ClassifierScores,
     RowPredictions,
     compute_baseline_variance,
     score_classifiers,
-)
-from lattice_exchange.valuation.estimation.site_adaptation import adapt_classifiers
-from lattice_exchange.valuation.estimation.untested_rows import (
-    add_unlisted_classes,
-    estimate_untested_rows,
 )
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile

@@ -6,8 +6,8 @@ from typing import NamedTuple
 from lattice_exchange.protocol.specs import DETECTION_METRICS, RANKING_METRICS
 from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES
 from lattice_exchange.valuation.estimation.covariates import compute_log_odds
+from lattice_exchange.valuation.estimation.effects.gaussian_classifiers import Advantage
 from lattice_exchange.valuation.estimation.error_model import ErrorInputs
-from lattice_exchange.valuation.estimation.gaussian_classifiers import Advantage
 from lattice_exchange.valuation.estimation.measurements import Measurements
 from lattice_exchange.valuation.pilots.planning import SOLO_WIDTH
 

@@ -15,7 +15,7 @@ from lattice_exchange.valuation.estimation.classifiers import (
 )
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate, estimate_gain
-from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
+from lattice_exchange.valuation.estimation.fusion.task_fusion import TaskFusion
 from lattice_exchange.valuation.estimation.unsketched_classes import include_unsketched_classes
 from lattice_exchange.valuation.market.mix import BUYER_SHARES, Mix
 from lattice_exchange.valuation.market.profile import SellerProfile

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 
 from lattice_exchange.valuation.estimation.estimator import Estimate, adjust_row_values
+from lattice_exchange.valuation.estimation.fusion.task_fusion import TaskFusion
 from lattice_exchange.valuation.estimation.scaling_law import interpolate_learning_curve
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
-from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.tasks.task import PreparedTask
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.seller_messages import StoredCounts
+from lattice_exchange.protocol.gateway.seller_messages import StoredCounts
 from lattice_exchange.valuation.market.profile import SellerProfile
 
 # A class that no sketch has is taken to exist if its count exceeds this many deviations.

@@ -22,8 +22,11 @@ from lattice_exchange.privacy.accounting import (
     compute_training_rho,
 )
 from lattice_exchange.privacy.cost_division import divide_generation_budget
+from lattice_exchange.protocol.gateway.training_messages import (
+    MAX_EXPECTED_BATCH_SIZE,
+    MAX_ROUND_WORK,
+)
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.protocol.training_messages import MAX_EXPECTED_BATCH_SIZE, MAX_ROUND_WORK
 from lattice_exchange.valuation.pilots.coordinator import (
     Participant,
     PilotPlan,

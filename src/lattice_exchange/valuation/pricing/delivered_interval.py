@@ -13,8 +13,8 @@ from lattice_exchange.valuation.estimation.breakdown import (
     compute_variance_factor,
     compute_wilson_margins,
 )
+from lattice_exchange.valuation.estimation.fusion.task_fusion import Fusion
 from lattice_exchange.valuation.estimation.session import TaskSession
-from lattice_exchange.valuation.estimation.task_fusion import Fusion
 
 # A fixed model would need 1.645, but this one and the baseline both vary between trainings.
 _STANDARD_ERROR_COUNT = 1.9

@@ -10,9 +10,9 @@ from lattice_exchange.models.kernels import normalize_logits
 from lattice_exchange.protocol.api_quotes import FreeAlternative, SubsetPrice
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.estimator import Estimate
+from lattice_exchange.valuation.estimation.fusion.task_fusion import Fusion, TaskFusion
 from lattice_exchange.valuation.estimation.scores import rank_in_histograms
 from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
-from lattice_exchange.valuation.estimation.task_fusion import Fusion, TaskFusion
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.fusion import combine_terms

@@ -12,8 +12,8 @@ import numpy as np
 
 from lattice_exchange.protocol.specs import Metric, ValidationDefect
 from lattice_exchange.valuation.estimation.breakdown import get_repeated_rows
+from lattice_exchange.valuation.estimation.fusion.task_fusion import Fusion
 from lattice_exchange.valuation.estimation.session import TaskSession
-from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.tasks.validation_checks import has_few_rows
 

@@ -1,0 +1,1 @@
+"""Sends, checks and summarizes the load of one run."""

@@ -1,0 +1,1 @@
+"""The proof that a sketch describes a committed table."""

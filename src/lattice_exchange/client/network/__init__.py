@@ -1,0 +1,1 @@
+"""Connections to the exchange nodes, with routing, retries and failover."""

@@ -1,0 +1,290 @@
+"""A streaming reader for delimited text, as spreadsheets and data frames save it."""
+
+import codecs
+import collections
+import functools
+import io
+import itertools
+import re
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, TextIO
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+from numpy.typing import NDArray
+
+from lattice_exchange.datasets.columns import find_role_indices
+from lattice_exchange.datasets.limits import MAX_BLOCK_ROW_COUNT, require_plausible_compression
+from lattice_exchange.datasets.sources.arrow_tables import BatchConverter
+from lattice_exchange.datasets.sources.csv_layout import (
+    DATE_PATTERN,
+    DELIMITERS,
+    MAX_LINE_BYTES,
+    Layout,
+    find_layout,
+    is_ambiguous_comment,
+    spans_rows,
+)
+from lattice_exchange.datasets.table import ColumnNames, RawBlock, build_file_error
+
+_GZIP_SIGNATURE = b"\x1f\x8b"
+_ENCODINGS_BY_MARK = {
+    codecs.BOM_UTF8: "utf8",
+    codecs.BOM_UTF16_LE: "utf_16",
+    codecs.BOM_UTF16_BE: "utf_16",
+}
+_COMMENT_PATTERN = r"^ *#(\s|$)"
+# A missing value, or a spreadsheet's error value.
+_NO_VALUE_PATTERN = r"^(|NA|#N/A|#[A-Z/0]+[!?])$"
+# With this many rows and features, no record is that close to the sum of the others by chance.
+_MIN_TOTALS_SIZE = 6
+_MAX_TOTALS_ERROR = 0.02
+
+
+def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
+    """Yield the rows below the header, which is the first row that names a label column."""
+    text_bytes = _measure_text(path)
+    encoding, sample = _read_sample(path)
+    if "\0" in sample:
+        raise build_file_error("the file is not NPZ, NPY, Parquet or CSV text: it has a NUL byte")
+    layout = find_layout(sample, columns)
+    converter = BatchConverter(layout.names, columns, layout.decimal_separator)
+    # Blocks are measured after transcoding to UTF-8.
+    block_bytes = MAX_LINE_BYTES * (2 if encoding == "utf_16" else 1)
+    row_count, role_indices = 0, set(find_role_indices(layout.names, columns).values())
+    batches, totals = _parse_batches(path, encoding, layout), _TotalsRowCheck()
+    if not layout.starts_with_free_text:
+        batches = _refuse_ambiguous_comments(batches)
+    for block_count, batch in enumerate(batches, 1):
+        progress = (min(block_count * block_bytes, text_bytes), text_bytes)
+        for start in range(0, batch.num_rows, MAX_BLOCK_ROW_COUNT):
+            rows = batch.slice(start, MAX_BLOCK_ROW_COUNT)
+            for index in role_indices:
+                rows = rows.set_column(index, str(index), _remove_padded_quotes(rows[index]))
+            block = converter.convert_batch(rows, progress)
+            for index in converter.list_metadata_indices():
+                _require_closed_quotes(rows[index], layout, block.features.shape[1], row_count)
+            if encoding == "cp1252":
+                _require_single_encoding(block, row_count)
+            row_count += rows.num_rows
+            yield block
+            totals.add_rows(block.features)
+    totals.require_no_totals_row(row_count)
+
+
+def open_text(path: Path) -> TextIO:
+    """Open `path` with the compression and the encoding that `read_csv_blocks` would use."""
+    _measure_text(path)
+    encoding, sample = _read_sample(path)
+    if "\0" in sample:
+        raise UnicodeError("the file has a NUL byte")
+    encoding = "utf-8-sig" if encoding == "utf8" else encoding
+    return io.TextIOWrapper(_open_stream(path), encoding, newline="")
+
+
+class _TotalsRowCheck:
+    """Recognizes a last row that holds the sum of each feature column."""
+
+    def __init__(self) -> None:
+        self._sums = self._last_row = np.zeros(1)
+
+    def add_rows(self, features: NDArray[Any]) -> None:
+        self._sums, self._last_row = self._sums + features.sum(axis=0), features[-1]
+
+    def require_no_totals_row(self, row_count: int) -> None:
+        error = np.linalg.norm(self._sums - 2 * self._last_row)
+        is_testable = min(row_count, int(np.count_nonzero(self._last_row))) >= _MIN_TOTALS_SIZE
+        if is_testable and error < _MAX_TOTALS_ERROR * np.linalg.norm(self._last_row):
+            raise build_file_error(f"data row {row_count} is the sum of the rows above: remove it")
+
+
+def _refuse_ambiguous_comments(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """Refuse a first column in which only some values start with "#", as in `#P7` among `P8`."""
+    row_count, first_indices = 0, dict[bool, int]()
+    for batch in batches:
+        first_cells = pc.utf8_ltrim_whitespace(batch.column(0))
+        is_marked = pc.starts_with(first_cells, "#")
+        is_value = pc.invert(pc.match_substring_regex(first_cells, _NO_VALUE_PATTERN))
+        for key in (False, True):
+            index = pc.index(pc.and_(pc.equal(is_marked, key), is_value), True).as_py()
+            if index >= 0:
+                first_indices.setdefault(key, row_count + index)
+        if len(first_indices) == 2:
+            raise build_file_error(
+                f"data row {first_indices[True] + 1} starts with '#' and other rows do not, so it "
+                "may be a comment: add a space after '#' if it is, or else put another column first"
+            )
+        row_count += batch.num_rows
+        yield batch
+
+
+def _require_closed_quotes(
+    cells: pa.Array, layout: Layout, feature_count: int, first_row_index: int
+) -> None:
+    """Refuse a cell that holds other rows. Arrow ends a quote at the next one, or with the file."""
+    indices = pc.indices_nonzero(pc.match_substring_regex(cells, r"[\r\n]"))
+    for index, cell in zip(indices.to_pylist(), cells.take(indices).to_pylist(), strict=True):
+        if spans_rows(cell, layout.delimiter, len(layout.names), feature_count):
+            raise build_file_error(
+                f"data row {first_row_index + index + 1} has an unclosed quote, so one of its "
+                "cells holds the following rows"
+            )
+
+
+def _require_single_encoding(block: RawBlock, first_row_index: int) -> None:
+    """Refuse a label or an ID in UTF-8, which Windows-1252 has decoded to other characters."""
+    for role, values in block.categories.items():
+        for index, value in enumerate(values):
+            if not value.isascii() and _is_utf8([value.encode("cp1252")]):
+                raise build_file_error(
+                    f"the {role} of data row {first_row_index + index + 1} is UTF-8, but other "
+                    "text in the file is not: save the whole file as UTF-8"
+                )
+
+
+def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.RecordBatch]:
+    """Yield the non-empty data rows of each block, with every field as text."""
+    field_names = [str(index) for index in range(len(layout.names))]
+    problems, comment_cells = [], set[str]()
+
+    def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
+        if _is_comment(row.text, layout) or not row.text.strip(DELIMITERS + '"'):
+            return "skip"
+        problems.append(
+            f"row {row.number} has {row.actual_columns} fields separated by "
+            f"{layout.delimiter!r}, but the table has {row.expected_columns} columns"
+        )
+        return "error"
+
+    try:
+        with _open_stream(path) as stream:
+            batches = pyarrow.csv.open_csv(
+                stream,
+                pyarrow.csv.ReadOptions(
+                    use_threads=False,
+                    block_size=MAX_LINE_BYTES,
+                    skip_rows=layout.header_line_count,
+                    column_names=field_names,
+                    encoding=encoding,
+                ),
+                pyarrow.csv.ParseOptions(
+                    delimiter=layout.delimiter,
+                    newlines_in_values=True,
+                    invalid_row_handler=handle_invalid_row,
+                ),
+                pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(field_names, pa.string())),
+            )
+            for batch in batches:
+                if layout.starts_with_metadata_id:
+                    _require_distinct_comments(batch, comment_cells)
+                if layout.starts_with_date or layout.starts_with_free_text:
+                    _refuse_comments_among_dates(batch, layout)
+                yield _remove_rows_without_data(batch, layout)
+    except (pa.ArrowException, UnicodeError):
+        # Arrow's own message quotes the row.
+        problems.append(
+            f"the file has an unclosed quote, a row over {MAX_LINE_BYTES:,} bytes or text that "
+            f"is not {encoding}"
+        )
+        raise build_file_error(problems[0]) from None
+
+
+def _open_stream(path: Path) -> pa.NativeFile:
+    with path.open("rb") as file:
+        is_compressed = file.read(len(_GZIP_SIGNATURE)) == _GZIP_SIGNATURE
+    return pa.input_stream(path, compression="gzip" if is_compressed else None)
+
+
+def _measure_text(path: Path) -> int:
+    """Return the size of the text in bytes, and refuse a compression bomb before parsing it."""
+    file_bytes, text_bytes = path.stat().st_size, 0
+    with _open_stream(path) as stream:
+        if stream.seekable():
+            return file_bytes
+        while block := stream.read_buffer(MAX_LINE_BYTES):
+            text_bytes += block.size
+            require_plausible_compression(text_bytes, file_bytes)
+    return text_bytes
+
+
+def _read_sample(path: Path) -> tuple[str, str]:
+    """Return the encoding of the whole file, and the text at its start."""
+    with _open_stream(path) as stream:
+        content = stream.read(MAX_LINE_BYTES)
+        marked = (name for mark, name in _ENCODINGS_BY_MARK.items() if content.startswith(mark))
+        blocks = itertools.chain([content], iter(lambda: stream.read(MAX_LINE_BYTES), b""))
+        encoding = next(marked, None) or ("utf8" if _is_utf8(blocks) else "cp1252")
+    # The sample can end inside a character. The parser refuses invalid text in any data row.
+    sample = content.decode(encoding, "replace").removeprefix("\N{BYTE ORDER MARK}")
+    return encoding, sample
+
+
+def _is_utf8(blocks: Iterable[bytes]) -> bool:
+    try:
+        collections.deque(codecs.iterdecode(blocks, "utf8"), maxlen=0)
+    except UnicodeDecodeError:
+        return False
+    return True
+
+
+def _is_comment(line: str, layout: Layout) -> bool:
+    """Return whether `line` is a comment, and not a malformed row whose ID starts with "#"."""
+    if re.match(_COMMENT_PATTERN, line) and not layout.starts_with_free_text:
+        return True
+    first_cell, _, other_cells = line.partition(layout.delimiter)
+    if not re.search(r"\d", first_cell):
+        other_cells = re.sub(DATE_PATTERN, "", other_cells)
+    number_count = len(re.findall(r"\d[\d.]*", other_cells))
+    has_id = re.fullmatch(r"#\S+", first_cell.strip())
+    is_row = number_count > 0 and (has_id or 2 * number_count >= layout.number_count)
+    return line.startswith(("#", "```")) and not is_row
+
+
+def _require_distinct_comments(batch: pa.RecordBatch, comment_cells: set[str]) -> None:
+    """Refuse a repeated ID such as "# 2 scanner", and add the others to `comment_cells`."""
+    is_comment = pc.match_substring_regex(batch.column(0), _COMMENT_PATTERN)
+    has_data = pc.not_equal(pc.utf8_trim_whitespace(batch.column(1)), "")
+    for cell in batch.column(0).filter(pc.and_(is_comment, has_data)).to_pylist():
+        if cell in comment_cells and cell.strip() != "#":
+            raise build_file_error(
+                "several rows start with the same '# ' value, so they may be data: delete them if "
+                "they are comments, or else put another column first"
+            )
+        comment_cells.add(cell)
+
+
+def _refuse_comments_among_dates(batch: pa.RecordBatch, layout: Layout) -> None:
+    """Refuse a row that starts with "# none" among dates, or with "# 2024-03-01" among notes."""
+    rows = batch.filter(pc.match_substring_regex(batch.column(0), _COMMENT_PATTERN))
+    for cells in zip(*(column.to_pylist() for column in rows.columns), strict=True):
+        if is_ambiguous_comment(list(cells), layout):
+            raise build_file_error(
+                "the first column mixes dates and other text, so a row that starts with '# ' may "
+                "be data or a comment: delete the comments, or else put another column first"
+            )
+
+
+def _remove_padded_quotes(cells: pa.Array) -> pa.Array:
+    """Arrow recognizes a quote only as the first character of a field."""
+    return pc.replace_substring_regex(cells, r'^ +"([^"]*)" *$', r"\1")
+
+
+def _remove_rows_without_data(batch: pa.RecordBatch, layout: Layout) -> pa.RecordBatch:
+    """Remove the empty rows, and the comments that have as many fields as a data row."""
+
+    def find_empty_cells(column: pa.Array) -> pa.Array:
+        return pc.equal(pc.utf8_trim_whitespace(column), "")
+
+    first_cells = batch.column(0)
+    # "#12" without other cells is a truncated row.
+    is_title = pc.match_substring_regex(first_cells, r"^ *#(\s|\D*$|\S+\s)")
+    is_removed = pc.or_(find_empty_cells(first_cells), is_title)
+    if not pc.any(is_removed).as_py():
+        return batch
+    is_removed = functools.reduce(pc.and_, map(find_empty_cells, batch.columns[1:]), is_removed)
+    if not layout.starts_with_free_text:
+        is_removed = pc.or_(is_removed, pc.match_substring_regex(first_cells, _COMMENT_PATTERN))
+    return batch.filter(pc.invert(is_removed))

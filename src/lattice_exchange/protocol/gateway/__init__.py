@@ -1,0 +1,1 @@
+"""The connection between a seller's node and an exchange gateway."""

@@ -1,0 +1,1 @@
+"""The text that the API, the SDK, the CLI and the console share."""

@@ -1,0 +1,186 @@
+"""Gives stored records other features. Each keeps its patient, its label and its spent budget."""
+
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.protocol.arrays import BoolArray, IntArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.gateway.message_types import Purpose
+from lattice_exchange.seller.records import extreme_rows
+from lattice_exchange.seller.records.changes.delisting import DelistingReporter
+from lattice_exchange.seller.records.matching import FileMatch
+from lattice_exchange.seller.records.record_index import NO_BUDGET, NO_PATIENT, RecordIndex
+from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
+from lattice_exchange.seller.records.similarity import (
+    SimilarityOptions,
+    find_similar_features,
+    require_no_conflicts,
+)
+from lattice_exchange.seller.records.source_file import (
+    SourceFile,
+    measure_row_sizes,
+    read_full_width_rows,
+    read_records,
+)
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.segments import end_segment
+
+
+class ReplacementReport(msgspec.Struct, frozen=True):
+    """The result of `replace_features`.
+
+    Attributes:
+        unchanged_count: Stored records whose features differ at most by rounding.
+        unknown_count: Rows of records that were never added, which are left to `add`.
+        ended_segments: The sequence numbers of the segments that leave the listing for ever.
+        relistable_count: Their records that have budget for another sketch.
+        sketch_rho: The rho of that sketch, if there is one.
+        pilot_rho: The least that a replaced record has left for pilots.
+        training_rho: The same for training jobs.
+    """
+
+    replaced_count: int
+    unchanged_count: int
+    unknown_count: int
+    erased_count: int
+    ended_segments: tuple[int, ...]
+    relistable_count: int
+    sketch_rho: float | None
+    pilot_rho: float | None
+    training_rho: float | None
+    warnings: tuple[str, ...]
+
+
+def replace_features(
+    state: SellerState,
+    source: SourceFile,
+    options: SimilarityOptions,
+    *,
+    withdraws_evidence: bool | None = None,
+    clips_extreme_rows: bool = False,
+    is_dry_run: bool = False,
+) -> ReplacementReport:
+    """Store the features of `source` for the records that its IDs name.
+
+    Args:
+        withdraws_evidence: True ends each segment with a replaced record, so that `commit` can
+            sketch it again. False only masks those records, as an erasure would. None ends the
+            wholly replaced segments, and refuses a partly replaced one.
+
+    Raises:
+        LatticeError: The file is invalid, contradicts a label or patient, gives a record the
+            features of another, or names no stored record. Nothing changes.
+    """
+    with open_store_for_writing(state) as store:
+        index = store.map_index()
+        records = read_records(source, store, index)
+        match = FileMatch(store, index, records, has_stored_features=False)
+        match.require_consistent_repeats()
+        match.require_stored_labels()
+        match.require_stored_patients(match.patient_keys != NO_PATIENT)
+        if not match.is_stored.any():
+            raise LatticeError(ErrorCode.NOT_FOUND, "no row has the ID of a stored record")
+        is_replaced = _find_replaced_rows(match)
+        conflicts = [find_similar_features(match, is_replaced)]
+        require_no_conflicts(match, conflicts, options, partial(source.read_ids, store.schema))
+        rows = match.row_indices[is_replaced]
+        batches = [] if clips_extreme_rows else measure_batches(match, source, is_replaced)
+        reporter = DelistingReporter(store, index.metadata["label"])
+        ended_numbers = _select_ended_segments(reporter, rows, withdraws_evidence)
+        if len(rows) and not is_dry_run:
+            _stage_features(match, source, is_replaced)
+            with commit_index(store, index, "update"):
+                for measured in batches:
+                    batch = state.get_batch(measured.batch_id)
+                    batch.magnitude, batch.mean_excess = measured.magnitude, measured.mean_excess
+                    state.put_document(batch, batch.batch_id)
+                for number in ended_numbers:
+                    end_segment(state, number)
+    delisting = reporter.build_report()
+    return ReplacementReport(
+        replaced_count=len(rows),
+        unchanged_count=int(match.is_stored.sum()) - len(rows),
+        unknown_count=int(match.is_new.sum()),
+        erased_count=int(match.is_erased.sum()),
+        ended_segments=delisting.ended_segments,
+        relistable_count=delisting.relistable_count,
+        sketch_rho=delisting.sketch_rho,
+        pilot_rho=compute_least_rho(state, index, rows, "pilot"),
+        training_rho=compute_least_rho(state, index, rows, "training"),
+        warnings=delisting.warnings,
+    )
+
+
+def compute_least_rho(
+    state: SellerState, index: RecordIndex, rows: IntArray, purpose: Purpose
+) -> float | None:
+    """Return the least that any of `rows` has left for `purpose`, or None if none has a budget."""
+    budget = Accountant(state).get_budget()
+    budget_ids = set(np.unique(index.metadata["budget_batch_id"][rows]).tolist()) - {NO_BUDGET}
+    return min((budget.compute_remaining_rho(key, purpose) for key in budget_ids), default=None)
+
+
+def _find_replaced_rows(match: FileMatch) -> BoolArray:
+    """Return the rows of stored records, except those that rounding has barely changed."""
+    shown = match.records.identities[match.is_stored]
+    stored = match.index.identities[match.row_indices[match.is_stored]]
+    is_replaced = match.is_stored & match.find_other_features(max_distance=0)
+    # A table row is clipped, so only the tokens show every change of scale.
+    has_other_tokens = (shown["tokens"] != stored["tokens"]).all(axis=1)
+    is_replaced[match.is_stored] |= has_other_tokens & (
+        shown["fingerprint"] != stored["fingerprint"]
+    )
+    return is_replaced
+
+
+def measure_batches(match: FileMatch, source: SourceFile, is_replaced: BoolArray) -> list[Batch]:
+    """Refuse extreme rows. Return the batches that the file holds whole, with their new scale."""
+    sizes = measure_row_sizes(
+        source, match.store.schema, match.records, match.index.token_scalings[:0]
+    )
+    measured, others = [], []
+    for batch in match.store.state.get_all(Batch):
+        is_member = (batch.start_index <= match.row_indices) & (
+            match.row_indices < batch.stop_index
+        )
+        if 0 < (is_member & match.is_stored).sum() == batch.record_count:
+            extreme_rows.record_batch_scale(batch, sizes, is_member)
+            measured.append(batch)
+        else:
+            others.append(batch)
+    extreme_rows.require_ordinary_rows(sizes.distances, is_replaced, others)
+    return measured
+
+
+def _select_ended_segments(
+    reporter: DelistingReporter, replaced_rows: IntArray, withdraws_evidence: bool | None
+) -> list[int]:
+    numbers = []
+    for number, rows in reporter.remaining_rows.items():
+        count = np.isin(rows, replaced_rows).sum()
+        if withdraws_evidence is None and 0 < count < len(rows):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"nothing was changed: the file replaces {count} of the {len(rows)} records of "
+                f"segment {number}. Pass --keep-listing to keep its sketch on sale and use the "
+                "new features in training, or --withdraw to end it, so that `commit` sketches it "
+                "again with the remaining budget. --dry-run shows what that can afford",
+            )
+        if count and withdraws_evidence is not False:
+            reporter.add_ending(number, "its features are replaced")
+            numbers.append(number)
+    return numbers
+
+
+def _stage_features(match: FileMatch, source: SourceFile, is_replaced: BoolArray) -> None:
+    store, index, records = match.store, match.index, match.records
+    blocks = read_full_width_rows(source, store.schema, records, is_replaced)
+    store.stage_replacements((match.row_indices[i], records.rows[i], x) for i, x in blocks)
+    rows = match.row_indices[is_replaced]
+    index.former_identities = np.concatenate([index.former_identities, index.identities[rows]])
+    for name in ("fingerprint", "tokens"):
+        index.identities[name][rows] = records.identities[name][is_replaced]

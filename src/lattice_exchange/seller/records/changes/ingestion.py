@@ -1,0 +1,286 @@
+"""Appends the new records of a file as one batch. It changes no stored record."""
+
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.audit.parameters import MAX_ROW_COUNT
+from lattice_exchange.datasets.table import build_file_error
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.gateway.seller_messages import MAX_BATCH_COUNT
+from lattice_exchange.seller.records import extreme_rows, similarity
+from lattice_exchange.seller.records.identifiers import find_known_keys
+from lattice_exchange.seller.records.keys import find_first_indices
+from lattice_exchange.seller.records.matching import FileMatch
+from lattice_exchange.seller.records.patient_budgets import DEFAULT_MAX_RECORDS_PER_PATIENT
+from lattice_exchange.seller.records.record_index import METADATA_DTYPE, NO_PATIENT
+from lattice_exchange.seller.records.record_store import FULL_WIDTH_FILE, ROWS_FILE
+from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
+from lattice_exchange.seller.records.similarity import SimilarityOptions
+from lattice_exchange.seller.records.source_file import (
+    SourceFile,
+    measure_row_sizes,
+    read_full_width_rows,
+    read_records,
+)
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Batch, LostSpending, generate_batch_id
+
+MAX_RECORDS_PER_PATIENT = 8
+_WRITE_BLOCK_ROW_COUNT = 65_536
+
+
+@dataclass(frozen=True)
+class IngestionOptions:
+    """The clinic's statements about one file.
+
+    Attributes:
+        max_records_per_patient: Sketches read this many of a patient's records, and their
+            noise grows in proportion. Defaults to the latest batch's, or else to 2.
+        has_no_patients: Each record of the file is its own patient.
+        is_never_released: No batch that a restore has lost had these records. Otherwise the new
+            batch inherits the lost batches' spending, since the node cannot recognize them.
+        has_only_new_records: No new ID of the file names a stored record that has no ID.
+        clips_extreme_rows: Store new rows that `require_ordinary_rows` would refuse.
+        uses_feature_hashes: See `SellerConfig`.
+    """
+
+    max_records_per_patient: int | None = None
+    has_no_patients: bool = False
+    is_never_released: bool = False
+    has_only_new_records: bool = False
+    clips_extreme_rows: bool = False
+    uses_feature_hashes: bool = False
+    similarity: SimilarityOptions = field(default_factory=SimilarityOptions)
+
+    def __post_init__(self) -> None:
+        limit = self.max_records_per_patient
+        if limit is not None and not 1 <= limit <= MAX_RECORDS_PER_PATIENT:
+            raise _build_option_error(
+                f"max_records_per_patient must be in [1, {MAX_RECORDS_PER_PATIENT}], got {limit}"
+            )
+
+
+class FileReport(msgspec.Struct):
+    """What adding a file does. It holds exact counts and stays on the node.
+
+    Attributes:
+        row_count: The sum of the next four counts.
+        record_count: New records, which are stored.
+        known_count: Rows whose record is already stored.
+        duplicate_count: Repetitions of an earlier row of the file.
+        erased_count: Rows of erased records or patients.
+        class_counts: New records by class name.
+        batch_id: None in a dry run.
+        inherits_spending: Whether the batch starts with the spending of batches that were lost.
+    """
+
+    row_count: int
+    record_count: int
+    known_count: int
+    duplicate_count: int
+    erased_count: int
+    privacy_unit: str
+    class_counts: dict[str, int]
+    batch_id: int | None = None
+    inherits_spending: bool = False
+    warnings: list[str] = []
+
+
+def ingest_file(
+    state: SellerState, source: SourceFile, options: IngestionOptions, *, is_dry_run: bool = False
+) -> FileReport:
+    """Store the records of `source` whose IDs are neither known nor erased.
+
+    Raises:
+        LatticeError: The file is invalid, contradicts or resembles a known record, has nothing
+            new, or exceeds a limit. Nothing changes.
+    """
+    with open_store_for_writing(state) as store:
+        index = store.map_index()
+        earlier_scalings = index.token_scalings[: None if index.is_stored.any() else 0]
+        records = read_records(source, store, index)
+        match = FileMatch(store, index, records, uses_feature_hashes=options.uses_feature_hashes)
+        batch = _create_batch(match, source, options)
+        _require_declared_identities(match, source, options)
+        report = _build_report(match, options)
+        if not options.clips_extreme_rows:
+            report.warnings += _check_row_sizes(match, source, batch, earlier_scalings)
+        _validate_size(match, report)
+        report.warnings += _append_entries(match, batch)
+        if not is_dry_run:
+            _write_rows(match, source, batch)
+            with commit_index(store, index, "append"):
+                state.put_document(batch, batch.batch_id)
+                if not options.is_never_released:
+                    Accountant(state).inherit_lost_spending(batch.batch_id)
+            report.batch_id = batch.batch_id
+    return report
+
+
+def _create_batch(match: FileMatch, source: SourceFile, options: IngestionOptions) -> Batch:
+    batches, has_patients = match.store.state.get_all(Batch), match.patient_keys.any()
+    limits = [batch.max_records_per_patient for batch in batches if not batch.is_withdrawn]
+    latest_limit = next(filter(None, reversed(limits)), None)
+    if has_patients and options.has_no_patients:
+        raise _build_option_error("--without-patients was given, but the file has patients")
+    if not has_patients and options.max_records_per_patient:
+        raise _build_option_error(
+            "--max-records-per-patient needs a patient column: name it with --patient-column"
+        )
+    needs_patients = not options.uses_feature_hashes or match.index.metadata["patient"].any()
+    if needs_patients and match.is_new.any() and not (has_patients or options.has_no_patients):
+        raise _build_option_error(
+            "the file has no patient column: name it with --patient-column, or pass "
+            "--without-patients if each record is the only one of its patient"
+        )
+    limit = options.max_records_per_patient or latest_limit or DEFAULT_MAX_RECORDS_PER_PATIENT
+    start_index, record_count = len(match.index.metadata), int(match.is_new.sum())
+    return Batch(
+        batch_id=generate_batch_id(max((batch.batch_id for batch in batches), default=0)),
+        source=source.path.name,
+        start_index=start_index,
+        stop_index=start_index + record_count,
+        record_count=record_count,
+        max_records_per_patient=limit if has_patients else None,
+    )
+
+
+def _require_declared_identities(
+    match: FileMatch, source: SourceFile, options: IngestionOptions
+) -> None:
+    """Refuse a file that contradicts a stored record, or may have one under another ID."""
+    index = match.index
+    match.require_consistent_repeats()
+    match.require_stored_features()
+    match.require_stored_labels()
+    features = similarity.find_similar_features(match, match.is_new)
+    if options.uses_feature_hashes:  # Its first file and its plain files may have similar rows.
+        is_unknown = ~find_known_keys(index, "record_id", features.other_keys)
+        features.other_keys[is_unknown & (~match.has_record_id | (len(index.metadata) == 0))] = 0
+    conflicts = [
+        similarity.find_similar_spellings(match, "record_id", match.is_new),
+        features,
+        *similarity.find_similar_patients(match, match.is_first),
+    ]
+    read_ids = partial(source.read_ids, match.store.schema)
+    similarity.require_no_conflicts(match, conflicts, options.similarity, read_ids)
+    match.require_stored_patients((match.patient_keys != NO_PATIENT) | options.has_no_patients)
+    if options.uses_feature_hashes or options.has_only_new_records or not match.is_new.any():
+        return
+    # An erased record's file may be gone, so it counts only until a later file has been added.
+    known = index.identities[index.is_stored] if index.is_stored.any() else index.list_identities()
+    if count := index.find_unnamed_records(known["record"]).sum():
+        raise _build_option_error(
+            f"nothing was changed: {count} stored records have no ID, so the file may repeat "
+            "them. Run `lattice seller assign-ids` on their files with a record_id column, or "
+            "pass --only-new-records if this file has none of those images"
+        )
+
+
+def _build_report(match: FileMatch, options: IngestionOptions) -> FileReport:
+    schema, has_patients = match.store.schema, match.patient_keys.any()
+    has_lost_batches = match.store.state.get_document(LostSpending) is not None
+    if options.is_never_released and not has_lost_batches:
+        raise _build_option_error("--never-released applies only after a restore lost a batch")
+    class_counts = np.bincount(match.records.labels[match.is_new], minlength=schema.class_count)
+    report = FileReport(
+        row_count=len(match.is_new),
+        record_count=int(match.is_new.sum()),
+        known_count=int(match.is_stored.sum()),
+        duplicate_count=int((~match.is_first).sum()),
+        erased_count=int(match.is_erased.sum()),
+        privacy_unit="patient" if has_patients else "record",
+        class_counts=dict(zip(schema.class_names, class_counts.tolist(), strict=True)),
+        inherits_spending=has_lost_batches and not options.is_never_released,
+    )
+    if report.record_count and not (has_patients or options.has_no_patients):
+        report.warnings.append(
+            "found no patient column, so the ceiling holds for each record and not for each patient"
+        )
+    return report
+
+
+def _check_row_sizes(
+    match: FileMatch, source: SourceFile, batch: Batch, earlier_scalings: FloatArray
+) -> list[str]:
+    """Refuse new extreme rows, measure `batch`, and return a warning if stored rows are extreme."""
+    schema, batches = match.store.schema, match.store.state.get_all(Batch)
+    sizes = measure_row_sizes(source, schema, match.records, earlier_scalings)
+    extreme_rows.require_ordinary_rows(sizes.distances, match.is_new, batches)
+    if batch.record_count:
+        extreme_rows.record_batch_scale(batch, sizes, match.is_new)
+    row_count = int(match.index.is_stored.sum()) + batch.record_count
+    for extreme in extreme_rows.find_extreme_batches(
+        batches, batch.magnitude, schema.transform, row_count
+    ):
+        raise build_file_error(
+            f"batch {extreme.batch_id} ({extreme.source}) has a far larger scale than this file "
+            "and the reference set, as from another preprocessing. Quotes cannot predict training "
+            "on both: first run `replace-features` or `discard-batch` for that batch, or pass "
+            "--clip-extreme-rows to list all rows scaled down"
+        )
+    if description := extreme_rows.describe_extreme_rows(sizes.distances, match.is_stored):
+        return [f"{description}. They are stored scaled down; `erase --records` removes them"]
+    return []
+
+
+def _validate_size(match: FileMatch, report: FileReport) -> None:
+    if not report.record_count:
+        raise LatticeError(
+            ErrorCode.EMPTY_DATASET,
+            f"the file adds nothing: {report.known_count} rows are in earlier batches, and "
+            f"{report.erased_count} were erased" + "".join(f". {x}" for x in report.warnings),
+        )
+    for name, count, limit in (
+        ("records", int(match.index.is_stored.sum()) + report.record_count, MAX_ROW_COUNT),
+        ("batches", len(Accountant(match.store.state).list_used_batch_ids()) + 1, MAX_BATCH_COUNT),
+    ):
+        if count > limit:
+            raise LatticeError(
+                ErrorCode.LIMIT_EXCEEDED,
+                f"a node may hold {limit} {name}, and would have {count} with this file",
+            )
+
+
+def _append_entries(match: FileMatch, batch: Batch) -> list[str]:
+    """Add the new records to the index, each on its patient's budget, and return any warning."""
+    index, records, is_new = match.index, match.records, match.is_new
+    metadata = np.zeros(batch.record_count, METADATA_DTYPE)
+    metadata["label"], metadata["patient"] = records.labels[is_new], match.patient_keys[is_new]
+    metadata["budget_batch_id"] = batch.batch_id
+    first_rows = find_first_indices(metadata["patient"], index.metadata["patient"])
+    is_returning = (first_rows >= 0) & (metadata["patient"] != NO_PATIENT)
+    budget_ids = index.metadata["budget_batch_id"][first_rows[is_returning]]
+    metadata["budget_batch_id"][is_returning] = budget_ids
+    index.metadata = np.concatenate([index.metadata, metadata])
+    index.identities = np.concatenate([index.identities, records.identities[is_new]])
+    for role, ids in records.ids.items():
+        index.add_ids(role, ids[is_new & (ids["normalized"] != 0)])
+    paying_ids = [x.batch_id for x in match.store.state.get_all(Batch) if not x.is_withdrawn]
+    if count := np.isin(budget_ids, paying_ids, invert=True).sum():
+        return [f"{count} records are left out, because their patients' budgets were withdrawn"]
+    return []
+
+
+def _write_rows(match: FileMatch, source: SourceFile, batch: Batch) -> None:
+    store, records = match.store, match.records
+    row_indices = batch.start_index + np.cumsum(match.is_new) - 1
+    blocks = np.array_split(
+        np.flatnonzero(match.is_new), batch.record_count // _WRITE_BLOCK_ROW_COUNT + 1
+    )
+    store.write_rows(
+        ROWS_FILE, batch.stop_index, ((row_indices[i], records.rows[i]) for i in blocks)
+    )
+    full_width_blocks = read_full_width_rows(source, store.schema, records, match.is_new)
+    store.write_rows(
+        FULL_WIDTH_FILE, batch.stop_index, ((row_indices[i], x) for i, x in full_width_blocks)
+    )
+
+
+def _build_option_error(message: str) -> LatticeError:
+    return LatticeError(ErrorCode.INVALID_REQUEST, message)

@@ -1,0 +1,239 @@
+"""Moves all stored records to another schema. Each keeps its IDs, label and spent budget.
+
+The new rows are written beside the old ones, and one transaction ends every segment and names the
+new schema. `discard_uncommitted_data` then destroys the rows of whichever schema is not named.
+"""
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.datasets.labels import normalize_label
+from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import sync_path, write_private_file
+from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.gateway.seller_messages import Welcome
+from lattice_exchange.seller.records.changes.delisting import Delisting, DelistingReporter
+from lattice_exchange.seller.records.changes.feature_replacement import (
+    compute_least_rho,
+    measure_batches,
+)
+from lattice_exchange.seller.records.identifiers import describe_rows
+from lattice_exchange.seller.records.keys import find_members
+from lattice_exchange.seller.records.matching import FileMatch
+from lattice_exchange.seller.records.record_index import NO_PATIENT, RecordIndex
+from lattice_exchange.seller.records.record_store import FULL_WIDTH_FILE, ROWS_FILE, RecordStore
+from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
+from lattice_exchange.seller.records.source_file import (
+    SourceFile,
+    read_full_width_rows,
+    read_records,
+)
+from lattice_exchange.seller.state import segments
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, CountedRows, CountRelease
+
+_WRITE_BLOCK_ROW_COUNT = 65_536
+
+
+class SchemaChangeReport(msgspec.Struct, frozen=True):
+    """The result of `change_schema`. `ReplacementReport` describes the fields that it shares."""
+
+    schema_version: int
+    encoder: str
+    encoder_version: str
+    moved_count: int
+    unknown_count: int
+    erased_count: int
+    ended_segments: tuple[int, ...]
+    relistable_count: int
+    sketch_rho: float | None
+    pilot_rho: float | None
+    training_rho: float | None
+    warnings: tuple[str, ...]
+
+
+def change_schema(
+    state: SellerState,
+    welcome: Welcome,
+    source: SourceFile | None,
+    *,
+    allows_partial: bool = False,
+    clips_extreme_rows: bool = False,
+    is_dry_run: bool = False,
+) -> SchemaChangeReport:
+    """Adopt the schema of `welcome`, with the features that `source` has for each stored record.
+
+    The caller holds `lock_data_directory`, because a running node's workers keep their schema.
+
+    Args:
+        source: None if the node stores no record.
+        allows_partial: Proceed even if some listed records cannot pay for another sketch.
+
+    Raises:
+        LatticeError: The schema lacks a class, or the file is invalid, lacks a stored record or
+            contradicts its label or patient. Nothing changes.
+    """
+    schema = _decode_schema(welcome)
+    with open_store_for_writing(state) as old_store:
+        store, index = RecordStore(state, schema), old_store.map_index()
+        # A restored exchange may have published another schema under the same later version.
+        if store.file_prefix == old_store.file_prefix:
+            raise _build_refusal(f"the node already has schema_version={schema.version}")
+        _convert_index(index, old_store.schema, schema)
+        match = _match_file(store, index, source)
+        if match:
+            _require_new_features(match, old_store.schema)
+        rows = np.flatnonzero(index.is_stored)
+        measured = []
+        if match and source and not clips_extreme_rows:
+            measured = measure_batches(match, source, match.is_stored)
+        delisting = _predict_delisting(old_store)
+        if delisting.relistable_count < delisting.delisted_count and not (
+            allows_partial or is_dry_run
+        ):
+            raise _build_refusal(
+                f"only {delisting.relistable_count} of the {delisting.delisted_count} listed "
+                "records have budget for another sketch. Raise the ceiling, or pass --allow-partial"
+            )
+        if not is_dry_run:
+            store.create_row_files()
+            if match and source:
+                _write_features(match, source)
+            write_private_file(state.get_schema_file(schema.hash), welcome.schema or b"")
+            sync_path(state.directory)
+            with commit_index(store, index, "update"):
+                _commit_schema(state, welcome, measured)
+    return SchemaChangeReport(
+        schema_version=schema.version,
+        encoder=schema.encoder,
+        encoder_version=schema.encoder_version,
+        moved_count=len(rows),
+        unknown_count=int(match.is_new.sum()) if match else 0,
+        erased_count=int(match.is_erased.sum()) if match else 0,
+        ended_segments=delisting.ended_segments,
+        relistable_count=delisting.relistable_count,
+        sketch_rho=delisting.sketch_rho,
+        pilot_rho=compute_least_rho(state, index, rows, "pilot"),
+        training_rho=compute_least_rho(state, index, rows, "training"),
+        warnings=(*delisting.warnings, *_describe_unnamed_erasures(index)),
+    )
+
+
+def _decode_schema(welcome: Welcome) -> Schema:
+    schema = decode_record(welcome.schema or b"", Schema)
+    if schema.hash != welcome.schema_hash:
+        raise _build_refusal(f"the received schema does not have the hash {welcome.schema_hash}")
+    return schema
+
+
+def _convert_index(index: RecordIndex, old_schema: Schema, schema: Schema) -> None:
+    """Renumber the labels. The test of the classes reads no label, so its result discloses none."""
+    if schema.input_width != old_schema.input_width:
+        index.token_scalings = np.empty((0, 3, schema.input_width))
+    if not (is_stored := index.is_stored).any():
+        return
+    class_ids = {normalize_label(name): number for number, name in enumerate(schema.class_names)}
+    if missing := [x for x in old_schema.class_names if normalize_label(x) not in class_ids]:
+        raise _build_refusal(f"schema_version={schema.version} lacks the classes {missing}")
+    new_ids = np.array([class_ids[normalize_label(name)] for name in old_schema.class_names])
+    labels = index.metadata["label"]
+    labels[is_stored] = new_ids[labels[is_stored]]
+
+
+def _match_file(
+    store: RecordStore, index: RecordIndex, source: SourceFile | None
+) -> FileMatch | None:
+    is_missing, match = index.is_stored, None
+    if source is not None:
+        records = read_records(source, store, index)
+        match = FileMatch(store, index, records, has_stored_features=False)
+        match.require_consistent_repeats()
+        match.require_stored_labels()
+        match.require_stored_patients(match.patient_keys != NO_PATIENT)
+        is_missing[match.row_indices[match.is_stored]] = False
+    if len(missing_rows := np.flatnonzero(is_missing)):
+        (first,) = describe_rows(index, store.state.get_all(Batch), missing_rows[:1])
+        is_unnamed = index.find_unnamed_records(index.identities["record"][missing_rows])
+        action = "Run `assign-ids` first" if is_unnamed.any() else "Add their rows, or `erase` them"
+        raise _build_refusal(
+            f"the file must have the new features of every stored record, and lacks "
+            f"{len(missing_rows)}, first {first}. {action}"
+        )
+    return match
+
+
+def _require_new_features(match: FileMatch, old_schema: Schema) -> None:
+    """Refuse exactly the stored features, if the two schemas name different encoders."""
+    schema = match.store.schema
+    encoders = {(x.encoder, x.encoder_version) for x in (old_schema, schema)}
+    if len(encoders) == 1 or "unspecified" in (old_schema.encoder, schema.encoder):
+        return
+    stored = match.index.identities["fingerprint"][match.row_indices[match.is_stored]]
+    if len(stored) and (stored == match.records.identities["fingerprint"][match.is_stored]).all():
+        raise _build_refusal(
+            f"the file has the unchanged features of encoder {old_schema.encoder!r}, version "
+            f"{old_schema.encoder_version!r}. Embed the images with {schema.encoder!r}, version "
+            f"{schema.encoder_version!r}"
+        )
+
+
+def _describe_unnamed_erasures(index: RecordIndex) -> list[str]:
+    """Return a warning about the erased records that only their old features identify."""
+    erased = index.erased_records
+    is_unnamed = index.find_unnamed_records(erased["record"])
+    is_unnamed &= ~find_members(erased["patient"], index.erased_patients)
+    if not is_unnamed.any():
+        return []
+    return [
+        f"{is_unnamed.sum()} erased records have no ID, so `add` cannot recognize them under "
+        "another encoder. Run `assign-ids` on a file with their old features before the change, or "
+        "`erase` their record IDs"
+    ]
+
+
+def _predict_delisting(old_store: RecordStore) -> Delisting:
+    reporter = DelistingReporter(old_store, old_store.map_metadata()["label"])
+    for number in reporter.remaining_rows:
+        reporter.add_ending(number, "the node changes its schema")
+    return reporter.build_report()
+
+
+def _write_features(match: FileMatch, source: SourceFile) -> None:
+    store, index, records = match.store, match.index, match.records
+    row_count, indices = store.count_rows(), np.flatnonzero(match.is_stored)
+    blocks = np.array_split(indices, len(indices) // _WRITE_BLOCK_ROW_COUNT + 1)
+    for name, rows in (
+        (ROWS_FILE, ((block, records.rows[block]) for block in blocks)),
+        (FULL_WIDTH_FILE, read_full_width_rows(source, store.schema, records, match.is_stored)),
+    ):
+        store.write_rows(name, row_count, ((match.row_indices[i], x) for i, x in rows))
+    stored, shown = index.identities[match.row_indices[indices]], records.identities[indices]
+    is_former = stored["fingerprint"] != shown["fingerprint"]
+    # The new features of an erased record must block it too, under another ID or without one.
+    is_erased = match.is_erased & find_members(match.record_keys, index.erased_records["record"])
+    index.former_identities = np.concatenate(
+        [index.former_identities, stored[is_former], records.identities[is_erased]]
+    )
+    for name in ("fingerprint", "tokens"):
+        index.identities[name][match.row_indices[indices]] = shown[name]
+
+
+def _commit_schema(state: SellerState, welcome: Welcome, measured_batches: list[Batch]) -> None:
+    for segment in state.list_segments(*LIVE_STATES):
+        segments.end_segment(state, segment.sequence_number)
+    segments.withdraw_listing(state)
+    scales = {x.batch_id: (x.magnitude, x.mean_excess) for x in measured_batches}
+    for batch in state.get_all(Batch):
+        batch.magnitude, batch.mean_excess = scales.get(batch.batch_id, (0.0, 0.0))
+        state.put_document(batch, batch.batch_id)
+    if state.get_document(CountRelease) is not None:  # Both are indexed by the old classes.
+        state.put_document(CountRelease())
+        state.delete_document(CountedRows, "")
+    with state.edit_settings() as settings:
+        settings.schema_hash = welcome.schema_hash
+        settings.reference_class_counts = welcome.reference_class_counts
+
+
+def _build_refusal(problem: str) -> LatticeError:
+    return LatticeError(ErrorCode.INVALID_REQUEST, f"nothing was changed: {problem}")

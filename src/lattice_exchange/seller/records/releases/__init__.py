@@ -1,0 +1,1 @@
+"""The private releases that read the stored rows: mixtures, counts and training."""

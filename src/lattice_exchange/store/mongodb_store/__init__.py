@@ -1,0 +1,1 @@
+"""The client side of the replicated store. `replication` runs its servers."""

@@ -1,0 +1,1 @@
+"""Measurements of the effects of real training that no surrogate shows."""

@@ -1,0 +1,1 @@
+"""The deliverable model, which combines free models and sellers' pilots."""

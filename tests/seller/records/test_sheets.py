@@ -1,0 +1,80 @@
+"""A list of IDs is read like an export, however a spreadsheet saves it."""
+
+import gzip
+
+import pytest
+
+from lattice_exchange.datasets.table import ColumnNames
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.seller.records.changes.corrections import correct_records
+from lattice_exchange.seller.records.similarity import SimilarityOptions
+from lattice_exchange.seller.records.source_file import SourceFile
+from tests.seller.harness import (
+    FEATURES,
+    add_selection,
+    erase_selection,
+    list_stored_indices,
+    write_sheet,
+)
+
+CLEAN_TEXT = "record_id,patient_id,label\n007,Müller,1\n"
+SHEETS = {
+    "windows_1252": CLEAN_TEXT.encode("cp1252"),
+    "utf_16": CLEAN_TEXT.replace(",", "\t").encode("utf_16"),
+    "gzip": gzip.compress(CLEAN_TEXT.encode("utf-8-sig")),
+    "title": f"Patients,,\n,,\n{CLEAN_TEXT},,\n".encode(),
+    "separator_line": f"sep=,\n{CLEAN_TEXT}".replace(",", ";").encode(),
+    "pipes": CLEAN_TEXT.replace(",", "|").replace("\n", "\r").encode(),
+    "usual_names": ",RecordID,MRN,Diagnosis\n0,007,Müller,1\n".encode(),
+}
+
+
+@pytest.fixture(autouse=True)
+def add_records(state):
+    add_selection(state, [0, 1], labels=[0, 0], patients=["A", "Müller"], record_id=["007", "8"])
+
+
+@pytest.mark.parametrize("name", SHEETS)
+def test_sheet_corrects_and_erases_in_every_spelling(state, tmp_path, name):
+    source = SourceFile(tmp_path / "sheet.csv")
+    source.path.write_bytes(SHEETS[name])
+
+    assert correct_records(state, source, SimilarityOptions()).relabelled_count == 1
+    assert erase_selection(state, patient_ids=["Müller"], is_dry_run=True).erased_count == 2
+    erase_selection(state, sources=[source])
+
+    assert list_stored_indices(state) == [1]
+
+
+def test_column_without_a_role_must_be_excluded(state):
+    path = write_sheet(state, record_id=["8"], withdrawn=["no"])
+
+    with pytest.raises(LatticeError, match="'withdrawn' have no role"):
+        erase_selection(state, sources=[SourceFile(path)])
+    erase_selection(state, sources=[SourceFile(path, ColumnNames(excluded=("withdrawn",)))])
+
+    assert list_stored_indices(state) == [0]
+
+
+@pytest.mark.parametrize("columns", [ColumnNames(patient="pid"), ColumnNames(excluded=("pid",))])
+def test_named_column_must_exist(state, columns):
+    source = SourceFile(write_sheet(state, record_id=["8"], label=[1]), columns)
+
+    with pytest.raises(LatticeError, match="'pid'"):
+        correct_records(state, source, SimilarityOptions())
+
+
+def test_list_of_patients_erases_no_record(state):
+    with pytest.raises(LatticeError, match="--patient"):
+        erase_selection(state, sources=[SourceFile(write_sheet(state, patient_id=["A"]))])
+
+
+@pytest.mark.parametrize(
+    "features",
+    [{f"f{i}": [x] for i, x in enumerate(FEATURES[5])}, {"embedding": [FEATURES[5].tolist()]}],
+)
+def test_features_of_a_csv_export_are_still_compared(state, features):
+    source = SourceFile(write_sheet(state, record_id=["8"], label=[0], **features))
+
+    with pytest.raises(LatticeError, match="other features"):
+        erase_selection(state, sources=[source])
