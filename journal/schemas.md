@@ -68,7 +68,20 @@ It found three faults:
   on a node with `uses_feature_hashes`, on a new budget. Their hashes are now kept, as those of the old features are.
 - Without a published encoder file, an export of the old encoder with the same width was accepted, which ends the listing and pays for
   a sketch of the wrong features. It is now refused if both schemas name an encoder, the names or versions differ, and no stored record's features do.
-- A record that was erased and never had an ID can be added again after the move. This is open, and the report now counts such records.
-  A refusal would block for ever a clinic that has deleted the image, as it should have.
+- A record that was erased and never had an ID can be added again after the move. See below.
+
+### Erased records without an ID
+
+Only its old features identify such a record, so `replace-features` had the same fault, and did not keep the new features of the file's erased records either.
+
+| Option | Result |
+| --- | --- |
+| A warning with their count | Built first. `add` still accepted the image, on a new budget |
+| Refuse until `assign-ids` has named them | Blocks for ever a clinic that has deleted the image and its features, as it should have |
+| A statement with every later `add` | It would end up in a script, and the node would need to store which erasures predate the change |
+| **Refuse until they are named, or the clinic states that no later file has them** | Chosen, for both commands. It is asked when the old features are last usable, and stores nothing |
+
+An erased patient blocks their records under any features, so those need no statement. A node with `uses_feature_hashes` accepts files without IDs,
+so there every erased record counts unless the file has its new features.
 
 Not run: a move during a running training job or outcome audit.

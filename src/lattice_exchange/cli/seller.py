@@ -37,6 +37,7 @@ from lattice_exchange.seller.records.changes.feature_replacement import replace_
 from lattice_exchange.seller.records.changes.id_assignment import assign_ids
 from lattice_exchange.seller.records.changes.id_links import link_ids
 from lattice_exchange.seller.records.changes.ingestion import IngestionOptions
+from lattice_exchange.seller.records.changes.new_features import FeatureOptions
 from lattice_exchange.seller.records.changes.schema_change import change_schema
 from lattice_exchange.seller.records.commit_plan import CommitPlan, require_complete_plan
 from lattice_exchange.seller.records.similarity import SimilarityOptions
@@ -78,6 +79,13 @@ NeverReleasedOption = Annotated[
 ExtremeRowsOption = Annotated[
     bool,
     typer.Option("--clip-extreme-rows", help="Scale down rows far from all others, not refuse."),
+]
+ErasedImagesOption = Annotated[
+    bool,
+    typer.Option(
+        "--erased-images-excluded",
+        help="Each image that was erased without an ID is deleted, or erased under its ID.",
+    ),
 ]
 DistinctIdsOption = Annotated[
     Path | None,
@@ -249,6 +257,7 @@ def replace_stored_features(
     distinct_ids_file: DistinctIdsOption = None,
     conflicts_file: ConflictsOption = None,
     clips_extreme_rows: ExtremeRowsOption = False,
+    are_erased_images_excluded: ErasedImagesOption = False,
     is_dry_run: DryRunOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
@@ -264,8 +273,12 @@ def replace_stored_features(
                 clinic.state,
                 SourceFile(file, columns, update_progress),
                 SimilarityOptions(distinct_ids_file, conflicts_file),
+                FeatureOptions(
+                    clips_extreme_rows,
+                    are_erased_images_excluded,
+                    clinic.config.uses_feature_hashes,
+                ),
                 withdraws_evidence=withdraws_evidence,
-                clips_extreme_rows=clips_extreme_rows,
                 is_dry_run=is_dry_run,
             )
         if not is_dry_run:
@@ -287,6 +300,7 @@ def change_stored_schema(
         bool, typer.Option("--allow-partial", help="Even if some cannot be listed again.")
     ] = False,
     clips_extreme_rows: ExtremeRowsOption = False,
+    are_erased_images_excluded: ErasedImagesOption = False,
     is_dry_run: DryRunOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
@@ -306,8 +320,12 @@ def change_stored_schema(
                 clinic.state,
                 welcome,
                 SourceFile(file, columns, update_progress) if file else None,
+                FeatureOptions(
+                    clips_extreme_rows,
+                    are_erased_images_excluded,
+                    clinic.config.uses_feature_hashes,
+                ),
                 allows_partial=allows_partial,
-                clips_extreme_rows=clips_extreme_rows,
                 is_dry_run=is_dry_run,
             )
         _print_report(report, as_json)

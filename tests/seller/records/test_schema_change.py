@@ -1,6 +1,6 @@
 """A node moves its records to another schema, with their budgets, IDs and erasures."""
 
-from contextlib import closing, suppress
+from contextlib import closing
 
 import msgspec
 import numpy as np
@@ -11,7 +11,9 @@ from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.seller_messages import RefusalCode, Welcome
 from lattice_exchange.seller.clinic import Clinic
+from lattice_exchange.seller.records.changes.feature_replacement import replace_features
 from lattice_exchange.seller.records.changes.id_assignment import assign_ids
+from lattice_exchange.seller.records.changes.new_features import FeatureOptions
 from lattice_exchange.seller.records.changes.schema_change import change_schema
 from lattice_exchange.seller.records.commit_plan import request_commit
 from lattice_exchange.seller.records.projection import ExactProjection
@@ -42,6 +44,7 @@ ALL_ROWS = np.arange(len(LABELS))
 FEATURE_HASHES = {"uses_feature_hashes": True}
 ENCODER_WEIGHTS = np.random.default_rng(0).normal(size=(WIDTH, 24)).astype(np.float32)
 NEW_FEATURES = np.tanh(FEATURES @ ENCODER_WEIGHTS / 4)
+REVERSED_FEATURES = FEATURES[:, ::-1]
 
 
 def build_second_schema(class_names=("2", "1", "0")):
@@ -107,44 +110,103 @@ def test_patients_keep_their_budgets_and_erasures(state):
         add_selection(state, [2], features=NEW_FEATURES[[2]], record_id=["copy"], patients=["E"])
 
 
-def test_erased_record_of_the_file_stays_blocked_by_its_new_features(state):
+def change_selected_schema(state, indices, **options):
+    move_selection(state, indices, options=FeatureOptions(**options))
+
+
+def replace_selected_features(state, indices, **options):
+    source = write_selection(state, indices, features=REVERSED_FEATURES[indices])
+    replace_features(state, source, SimilarityOptions(), FeatureOptions(**options))
+
+
+run_with_both_commands = pytest.mark.parametrize(
+    ("change_features", "features"),
+    [(change_selected_schema, NEW_FEATURES), (replace_selected_features, REVERSED_FEATURES)],
+)
+
+
+def add_and_erase_without_ids(state):
+    """Store records 2 to 19 with IDs, after erasing records 0 and 1 without them."""
+    add_selection(state, ALL_ROWS[:20], FEATURE_HASHES, record_id=None)
+    erase_selection(state, sources=[write_selection(state, [0, 1], record_id=None)])
+    assign_ids(state, write_selection(state, ALL_ROWS[2:20]), SimilarityOptions())
+
+
+@run_with_both_commands
+def test_erased_record_of_the_file_stays_blocked_by_its_new_features(
+    state, change_features, features
+):
     add_selection(state, ALL_ROWS[:20])
     erase_selection(state, [3])
 
-    report = move_selection(state, ALL_ROWS[:20])
+    change_features(state, ALL_ROWS[:20], **FEATURE_HASHES)
 
-    assert (report.erased_count, report.warnings) == (1, ())
     with pytest.raises(LatticeError, match="resembles an erased record"):
-        add_selection(state, [3], features=NEW_FEATURES[[3]], record_id=["copy"])
-    add_selection(state, [3, 20], FEATURE_HASHES, features=NEW_FEATURES[[3, 20]], record_id=None)
-    np.testing.assert_array_equal(open_store(state).map_rows()[20:], NEW_ROWS[[20]])
+        add_selection(state, [3], features=features[[3]], record_id=["copy"])
+    report = add_selection(
+        state, [3, 20], FEATURE_HASHES, features=features[[3, 20]], record_id=None
+    )
+    assert (report.erased_count, report.record_count) == (1, 1)
 
 
-def test_report_counts_the_erased_records_that_have_no_id(state):
-    add_selection(state, ALL_ROWS[:20], FEATURE_HASHES, record_id=None)
-    erase_selection(state, [0])
-    erase_selection(state, sources=[write_selection(state, [1, 2], record_id=None)])
-    assign_ids(state, write_selection(state, ALL_ROWS[3:20]), SimilarityOptions())
+@run_with_both_commands
+def test_record_that_was_erased_without_an_id_stays_blocked(state, change_features, features):
+    add_and_erase_without_ids(state)
 
-    (warning,) = move_selection(state, ALL_ROWS[:20], is_dry_run=True).warnings
+    with pytest.raises(LatticeError, match="recognizes 2 erased records only by their old"):
+        change_features(state, ALL_ROWS[:20])
 
-    assert warning.startswith("2 erased records have no ID")
+    assert list_stored_indices(state) == list(range(2, 20))
     assign_ids(state, write_selection(state, ALL_ROWS[:20]), SimilarityOptions())
-    report = move_selection(state, ALL_ROWS[:20])
-    assert (report.erased_count, report.warnings) == (3, ())
+    change_features(state, ALL_ROWS[2:20])
+    report = add_selection(state, ALL_ROWS[:21], features=features[:21])
+    assert (report.erased_count, report.record_count) == (2, 1)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only its old features identify it")
-def test_record_that_was_erased_without_an_id_stays_blocked(state):
+@run_with_both_commands
+def test_clinic_without_the_old_features_states_that_erased_images_are_excluded(
+    state, change_features, features
+):
+    add_and_erase_without_ids(state)
+    erase_selection(state, record_ids=["0", "1"])
+
+    change_features(state, ALL_ROWS[:20], are_erased_images_excluded=True)
+
+    report = add_selection(state, ALL_ROWS[:21], features=features[:21])
+    assert (report.erased_count, report.record_count) == (2, 1)
+
+
+@run_with_both_commands
+def test_erased_patient_blocks_a_record_that_never_had_an_id(state, change_features, features):
+    patients = ALL_ROWS[:21] + 100
+    add_selection(state, ALL_ROWS[:20], FEATURE_HASHES, record_id=None, patients=patients[:20])
+    erase_selection(state, patient_ids=["100"])
+    source = write_selection(state, ALL_ROWS[1:20], patients=patients[1:20])
+    assign_ids(state, source, SimilarityOptions())
+
+    change_features(state, ALL_ROWS[1:20])
+
+    report = add_selection(state, ALL_ROWS[:21], features=features[:21], patients=patients)
+    assert (report.erased_count, report.record_count) == (1, 1)
+
+
+@pytest.mark.parametrize("change_features", [change_selected_schema, replace_selected_features])
+def test_node_that_takes_plain_files_needs_the_new_features_of_erased_ids(state, change_features):
+    add_selection(state, ALL_ROWS[:20])
+    erase_selection(state, [0], record_ids=["never added"])
+
+    with pytest.raises(LatticeError, match="recognizes 1 erased records"):
+        change_features(state, ALL_ROWS[1:20], **FEATURE_HASHES)
+
+
+def test_node_that_has_erased_all_records_without_ids_needs_the_statement_too(state):
     add_selection(state, ALL_ROWS[:20], FEATURE_HASHES, record_id=None)
-    erase_selection(state, sources=[write_selection(state, [0], record_id=None)])
-    assign_ids(state, write_selection(state, ALL_ROWS[1:20]), SimilarityOptions())
+    erase_selection(state, batch_numbers=[1])
 
-    with suppress(LatticeError):
-        move_selection(state, ALL_ROWS[:20])
-        add_selection(state, ALL_ROWS[:20], features=NEW_FEATURES[:20])
+    with pytest.raises(LatticeError, match="recognizes 20 erased records"):
+        move_selection(state, None)
 
-    assert NEW_ROWS[0].tobytes() not in read_stored_bytes(state.directory)
+    assert load_schema(state) == SCHEMA
 
 
 def test_unchanged_features_are_refused_only_for_another_encoder(state):

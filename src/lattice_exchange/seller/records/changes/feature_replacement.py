@@ -7,11 +7,16 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.gateway.message_types import Purpose
-from lattice_exchange.seller.records import extreme_rows
 from lattice_exchange.seller.records.changes.delisting import DelistingReporter
+from lattice_exchange.seller.records.changes.new_features import (
+    FeatureOptions,
+    adopt_identities,
+    compute_least_rho,
+    match_new_features,
+    measure_batches,
+    require_recognizable_erasures,
+)
 from lattice_exchange.seller.records.matching import FileMatch
-from lattice_exchange.seller.records.record_index import NO_BUDGET, NO_PATIENT, RecordIndex
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.similarity import (
     SimilarityOptions,
@@ -20,13 +25,9 @@ from lattice_exchange.seller.records.similarity import (
 )
 from lattice_exchange.seller.records.source_file import (
     SourceFile,
-    measure_row_sizes,
     read_full_width_rows,
-    read_records,
 )
-from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.seller.state.segments import end_segment
 
 
@@ -58,10 +59,10 @@ class ReplacementReport(msgspec.Struct, frozen=True):
 def replace_features(
     state: SellerState,
     source: SourceFile,
-    options: SimilarityOptions,
+    similarity: SimilarityOptions,
+    options: FeatureOptions = FeatureOptions(),  # noqa: B008 (immutable)
     *,
     withdraws_evidence: bool | None = None,
-    clips_extreme_rows: bool = False,
     is_dry_run: bool = False,
 ) -> ReplacementReport:
     """Store the features of `source` for the records that its IDs name.
@@ -73,22 +74,21 @@ def replace_features(
 
     Raises:
         LatticeError: The file is invalid, contradicts a label or patient, gives a record the
-            features of another, or names no stored record. Nothing changes.
+            features of another, names no stored record, or would unblock an erased one.
+            Nothing changes.
     """
     with open_store_for_writing(state) as store:
         index = store.map_index()
-        records = read_records(source, store, index)
-        match = FileMatch(store, index, records, has_stored_features=False)
-        match.require_consistent_repeats()
-        match.require_stored_labels()
-        match.require_stored_patients(match.patient_keys != NO_PATIENT)
+        match = match_new_features(store, index, source)
         if not match.is_stored.any():
             raise LatticeError(ErrorCode.NOT_FOUND, "no row has the ID of a stored record")
         is_replaced = _find_replaced_rows(match)
         conflicts = [find_similar_features(match, is_replaced)]
-        require_no_conflicts(match, conflicts, options, partial(source.read_ids, store.schema))
+        require_no_conflicts(match, conflicts, similarity, partial(source.read_ids, store.schema))
         rows = match.row_indices[is_replaced]
-        batches = [] if clips_extreme_rows else measure_batches(match, source, is_replaced)
+        if len(rows):
+            require_recognizable_erasures(index, match, options)
+        batches = [] if options.clips_extreme_rows else measure_batches(match, source, is_replaced)
         reporter = DelistingReporter(store, index.metadata["label"])
         ended_numbers = _select_ended_segments(reporter, rows, withdraws_evidence)
         if len(rows) and not is_dry_run:
@@ -115,15 +115,6 @@ def replace_features(
     )
 
 
-def compute_least_rho(
-    state: SellerState, index: RecordIndex, rows: IntArray, purpose: Purpose
-) -> float | None:
-    """Return the least that any of `rows` has left for `purpose`, or None if none has a budget."""
-    budget = Accountant(state).get_budget()
-    budget_ids = set(np.unique(index.metadata["budget_batch_id"][rows]).tolist()) - {NO_BUDGET}
-    return min((budget.compute_remaining_rho(key, purpose) for key in budget_ids), default=None)
-
-
 def _find_replaced_rows(match: FileMatch) -> BoolArray:
     """Return the rows of stored records, except those that rounding has barely changed."""
     shown = match.records.identities[match.is_stored]
@@ -135,25 +126,6 @@ def _find_replaced_rows(match: FileMatch) -> BoolArray:
         shown["fingerprint"] != stored["fingerprint"]
     )
     return is_replaced
-
-
-def measure_batches(match: FileMatch, source: SourceFile, is_replaced: BoolArray) -> list[Batch]:
-    """Refuse extreme rows. Return the batches that the file holds whole, with their new scale."""
-    sizes = measure_row_sizes(
-        source, match.store.schema, match.records, match.index.token_scalings[:0]
-    )
-    measured, others = [], []
-    for batch in match.store.state.get_all(Batch):
-        is_member = (batch.start_index <= match.row_indices) & (
-            match.row_indices < batch.stop_index
-        )
-        if 0 < (is_member & match.is_stored).sum() == batch.record_count:
-            extreme_rows.record_batch_scale(batch, sizes, is_member)
-            measured.append(batch)
-        else:
-            others.append(batch)
-    extreme_rows.require_ordinary_rows(sizes.distances, is_replaced, others)
-    return measured
 
 
 def _select_ended_segments(
@@ -177,10 +149,7 @@ def _select_ended_segments(
 
 
 def _stage_features(match: FileMatch, source: SourceFile, is_replaced: BoolArray) -> None:
-    store, index, records = match.store, match.index, match.records
+    store, records = match.store, match.records
     blocks = read_full_width_rows(source, store.schema, records, is_replaced)
     store.stage_replacements((match.row_indices[i], records.rows[i], x) for i, x in blocks)
-    rows = match.row_indices[is_replaced]
-    index.former_identities = np.concatenate([index.former_identities, index.identities[rows]])
-    for name in ("fingerprint", "tokens"):
-        index.identities[name][rows] = records.identities[name][is_replaced]
+    adopt_identities(match, is_replaced)

@@ -14,20 +14,22 @@ from lattice_exchange.protocol.files import sync_path, write_private_file
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.gateway.seller_messages import Welcome
 from lattice_exchange.seller.records.changes.delisting import Delisting, DelistingReporter
-from lattice_exchange.seller.records.changes.feature_replacement import (
+from lattice_exchange.seller.records.changes.new_features import (
+    FeatureOptions,
+    adopt_identities,
     compute_least_rho,
+    match_new_features,
     measure_batches,
+    require_recognizable_erasures,
 )
 from lattice_exchange.seller.records.identifiers import describe_rows
-from lattice_exchange.seller.records.keys import find_members
 from lattice_exchange.seller.records.matching import FileMatch
-from lattice_exchange.seller.records.record_index import NO_PATIENT, RecordIndex
+from lattice_exchange.seller.records.record_index import RecordIndex
 from lattice_exchange.seller.records.record_store import FULL_WIDTH_FILE, ROWS_FILE, RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.source_file import (
     SourceFile,
     read_full_width_rows,
-    read_records,
 )
 from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.database import SellerState
@@ -57,9 +59,9 @@ def change_schema(
     state: SellerState,
     welcome: Welcome,
     source: SourceFile | None,
+    options: FeatureOptions = FeatureOptions(),  # noqa: B008 (immutable)
     *,
     allows_partial: bool = False,
-    clips_extreme_rows: bool = False,
     is_dry_run: bool = False,
 ) -> SchemaChangeReport:
     """Adopt the schema of `welcome`, with the features that `source` has for each stored record.
@@ -71,8 +73,8 @@ def change_schema(
         allows_partial: Proceed even if some listed records cannot pay for another sketch.
 
     Raises:
-        LatticeError: The schema lacks a class, or the file is invalid, lacks a stored record or
-            contradicts its label or patient. Nothing changes.
+        LatticeError: The schema lacks a class, an erased record would be unblocked, or the file is
+            invalid, lacks a stored record or contradicts its label or patient. Nothing changes.
     """
     schema = _decode_schema(welcome)
     with open_store_for_writing(state) as old_store:
@@ -84,9 +86,10 @@ def change_schema(
         match = _match_file(store, index, source)
         if match:
             _require_new_features(match, old_store.schema)
+        require_recognizable_erasures(index, match, options)
         rows = np.flatnonzero(index.is_stored)
         measured = []
-        if match and source and not clips_extreme_rows:
+        if match and source and not options.clips_extreme_rows:
             measured = measure_batches(match, source, match.is_stored)
         delisting = _predict_delisting(old_store)
         if delisting.relistable_count < delisting.delisted_count and not (
@@ -116,7 +119,7 @@ def change_schema(
         sketch_rho=delisting.sketch_rho,
         pilot_rho=compute_least_rho(state, index, rows, "pilot"),
         training_rho=compute_least_rho(state, index, rows, "training"),
-        warnings=(*delisting.warnings, *_describe_unnamed_erasures(index)),
+        warnings=delisting.warnings,
     )
 
 
@@ -146,11 +149,7 @@ def _match_file(
 ) -> FileMatch | None:
     is_missing, match = index.is_stored, None
     if source is not None:
-        records = read_records(source, store, index)
-        match = FileMatch(store, index, records, has_stored_features=False)
-        match.require_consistent_repeats()
-        match.require_stored_labels()
-        match.require_stored_patients(match.patient_keys != NO_PATIENT)
+        match = match_new_features(store, index, source)
         is_missing[match.row_indices[match.is_stored]] = False
     if len(missing_rows := np.flatnonzero(is_missing)):
         (first,) = describe_rows(index, store.state.get_all(Batch), missing_rows[:1])
@@ -178,20 +177,6 @@ def _require_new_features(match: FileMatch, old_schema: Schema) -> None:
         )
 
 
-def _describe_unnamed_erasures(index: RecordIndex) -> list[str]:
-    """Return a warning about the erased records that only their old features identify."""
-    erased = index.erased_records
-    is_unnamed = index.find_unnamed_records(erased["record"])
-    is_unnamed &= ~find_members(erased["patient"], index.erased_patients)
-    if not is_unnamed.any():
-        return []
-    return [
-        f"{is_unnamed.sum()} erased records have no ID, so `add` cannot recognize them under "
-        "another encoder. Run `assign-ids` on a file with their old features before the change, or "
-        "`erase` their record IDs"
-    ]
-
-
 def _predict_delisting(old_store: RecordStore) -> Delisting:
     reporter = DelistingReporter(old_store, old_store.map_metadata()["label"])
     for number in reporter.remaining_rows:
@@ -200,7 +185,7 @@ def _predict_delisting(old_store: RecordStore) -> Delisting:
 
 
 def _write_features(match: FileMatch, source: SourceFile) -> None:
-    store, index, records = match.store, match.index, match.records
+    store, records = match.store, match.records
     row_count, indices = store.count_rows(), np.flatnonzero(match.is_stored)
     blocks = np.array_split(indices, len(indices) // _WRITE_BLOCK_ROW_COUNT + 1)
     for name, rows in (
@@ -208,15 +193,7 @@ def _write_features(match: FileMatch, source: SourceFile) -> None:
         (FULL_WIDTH_FILE, read_full_width_rows(source, store.schema, records, match.is_stored)),
     ):
         store.write_rows(name, row_count, ((match.row_indices[i], x) for i, x in rows))
-    stored, shown = index.identities[match.row_indices[indices]], records.identities[indices]
-    is_former = stored["fingerprint"] != shown["fingerprint"]
-    # The new features of an erased record must block it too, under another ID or without one.
-    is_erased = match.is_erased & find_members(match.record_keys, index.erased_records["record"])
-    index.former_identities = np.concatenate(
-        [index.former_identities, stored[is_former], records.identities[is_erased]]
-    )
-    for name in ("fingerprint", "tokens"):
-        index.identities[name][match.row_indices[indices]] = shown[name]
+    adopt_identities(match, match.is_stored)
 
 
 def _commit_schema(state: SellerState, welcome: Welcome, measured_batches: list[Batch]) -> None:
