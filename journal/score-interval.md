@@ -61,3 +61,21 @@ The threshold's error depends on the negative rows above it, and the factor coun
 fails once that is the threshold. A binormal curve has too light tails: its subgroup coverage was 72 to 93% at 0.999. One function now serves all three intervals,
 and reads nothing of the unsold model but its score. The score's interval became wider: 17 points for 13 at 0.95, and 28 for 20 at 0.99.
 One of the 24 subgroup cells that guided the choice stayed low: MedNIST with a forest at 0.99, 79%.
+
+## Partial AUROC and average precision
+
+The score's interval for `partial_auroc` held in 14 of 20 purchases on real embeddings. Fixed models with normal, mislabelled or heavy-tailed scores showed three causes,
+on 200 pairs of 3,000 rows for each of nine distributions. A cell has the range of the coverage over them, in percent.
+
+| Positive rows of 3,000 | 15 | 70 | 300 | 1,500 | 2,700 |
+| --- | --- | --- | --- | --- | --- |
+| Partial AUROC, before | 66-98 | 68-98 | 84-98 | 79-94 | 47-90 |
+| After | 80-100 | 84-100 | 86-100 | 88-100 | 88-97 |
+| Average precision, before | 82-92 | 81-96 | 78-98 | 64-100 | 40-100 |
+| After | 82-92 | 86-98 | 86-98 | 90-100 | 90-100 |
+
+- Only positive rows had a weight, so the negative rows' sampling error was missing. Their influences now add to the variance of the score and of the gain.
+- Average precision also varies with the share of positive rows. Without that term it held only 84 to 88% of the time for weak models.
+- Wilson's interval allows for one further wrong row, and gave it the weight of one positive row. Partial AUROC reads a fifth of them, so that row weighs five times as much.
+
+The last change makes intervals wide for few positives: 28 points for a nearly perfect score on 70, against 7. No sample of 70 excludes 4% of undetectable positives, which would cost 20 points.

@@ -16,6 +16,9 @@ from lattice_exchange.protocol.specs import (
     OperatingPoint,
 )
 
+# The share of the positive rows, those with the lowest scores, that `partial_auroc` reads.
+PARTIAL_AUROC_TAIL_SHARE = 1 - PARTIAL_AUROC_SENSITIVITY
+
 
 @dataclass(frozen=True)
 class Scorer:
@@ -91,6 +94,26 @@ class Scorer:
             _rank_values(placements[rows], values[: rows.start - rows.stop])
         return placements
 
+    def compute_negative_influences(self, likelihoods: FloatArray) -> FloatArray:
+        """Return how much each negative row lowers `partial_auroc` or `average_precision`.
+
+        Those rows have no weight in `score_rows`, but their sampling error moves both metrics.
+        The result is a single zero for any other metric.
+        """
+        if self.positive_class is None or self.operating_point is not None:
+            return np.zeros(1)
+        scores = _compute_odds(likelihoods, self.positive_class)
+        rows = self.class_slices[self.positive_class]
+        positives, negatives = np.sort(scores[rows]), np.delete(scores, rows)
+        if self.metric == "partial_auroc":
+            heights = _compute_tail_heights(len(positives))
+            losses = heights / heights.sum() / len(negatives)
+        else:
+            true_counts, false_counts = _count_detections(positives, np.sort(negatives))
+            losses = true_counts / (true_counts + false_counts) ** 2 / len(positives)
+        # A negative row costs each positive row that it outranks.
+        return np.asarray(np.r_[0, losses.cumsum()][positives.searchsorted(negatives, "right")])
+
     def find_correct_rows(self, likelihoods: FloatArray) -> BoolArray:
         """Return whether each row's label has the largest likelihood. The lowest class wins a tie.
 
@@ -128,17 +151,27 @@ def _compute_area_values(positives: FloatArray, negatives: FloatArray) -> FloatA
     # Each positive row is one segment of the ROC curve, which is diagonal where scores are tied.
     ranks, slopes = np.arange(len(positives)), (upper - lower) / (last - first) / len(negatives)
     specificities = lower / len(negatives) + (ranks - first) * slopes
-    tail_share = 1 - PARTIAL_AUROC_SENSITIVITY
-    heights = np.clip(tail_share * len(positives) - ranks, 0, 1)
+    heights = _compute_tail_heights(len(positives))
     boundary = specificities[np.count_nonzero(heights) - 1]
     deficits = heights * (boundary - specificities - slopes * heights / 2)
-    return np.asarray(boundary - deficits / tail_share)
+    return np.asarray(boundary - deficits / PARTIAL_AUROC_TAIL_SHARE)
+
+
+def _compute_tail_heights(positive_count: int) -> FloatArray:
+    """Return the share of each positive row, from the lowest score, that `partial_auroc` reads."""
+    heights = PARTIAL_AUROC_TAIL_SHARE * positive_count - np.arange(positive_count)
+    return np.asarray(np.clip(heights, 0, 1))
+
+
+def _count_detections(positives: FloatArray, negatives: FloatArray) -> tuple[IntArray, IntArray]:
+    """Return the true and false positives at each of `positives`. Both arrays are sorted."""
+    true_counts = len(positives) - np.searchsorted(positives, positives)
+    return true_counts, len(negatives) - np.searchsorted(negatives, positives)
 
 
 def _compute_precisions(positives: FloatArray, negatives: FloatArray) -> FloatArray:
     """Return the positive rows' values of `average_precision`. Both arrays are sorted scores."""
-    true_counts = len(positives) - np.searchsorted(positives, positives)
-    false_counts = len(negatives) - np.searchsorted(negatives, positives)
+    true_counts, false_counts = _count_detections(positives, negatives)
     totals = true_counts + false_counts
     # A positive row also raises the precision at each lower threshold.
     influences = np.cumsum(false_counts / totals**2)

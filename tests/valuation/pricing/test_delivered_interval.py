@@ -10,6 +10,7 @@ from lattice_exchange.models.network import apply_layers, compute_softmax
 from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.valuation.estimation.breakdown import Breakdown
 from lattice_exchange.valuation.estimation.fusion.delivery import build_delivered_model
+from lattice_exchange.valuation.pricing.delivered_interval import compute_score_margins
 from lattice_exchange.valuation.types import TaskData
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
@@ -88,3 +89,36 @@ def test_subgroup_intervals_hold_at_each_specificity(specificity):
         is_covered.append((lower <= gains) & (gains <= upper))
 
     assert 0.85 <= np.mean(is_covered) < 1
+
+
+def measure_detection_score(metric, positive_share, separation, wrong_share, random):
+    """Return the score of a fixed model on 3,000 new rows, and the ends of its interval."""
+    labels = np.sort(random.random(3_000) < positive_share).astype(int)
+    is_detectable = labels * (random.random(3_000) >= wrong_share)
+    odds = np.exp(random.normal(size=3_000) + separation * is_detectable)
+    likelihoods = np.stack([np.ones(3_000), odds])
+    scorer = Scorer.from_sorted_labels(labels, metric, OperatingPoint(1))
+    values, score = scorer.score_rows(likelihoods), scorer.compute_score(likelihoods)
+    influences = scorer.compute_negative_influences(likelihoods)
+    down, up = compute_score_margins(scorer, 2, values, influences, score, variance_factor=2.0)
+    return score, score - down, score + up
+
+
+@pytest.mark.parametrize("metric", ["partial_auroc", "average_precision"])
+@pytest.mark.parametrize(
+    ("positive_share", "separation", "wrong_share"),
+    [(0.9, 2.0, 0.0), (0.3, 2.0, 0.0), (0.01, 3.0, 0.03)],
+    ids=["few negatives", "balanced", "few positives, some undetectable"],
+)
+def test_interval_holds_for_detection_metrics(metric, positive_share, separation, wrong_share):
+    random = np.random.default_rng(1)
+
+    scores, lower, upper = np.transpose(
+        [
+            measure_detection_score(metric, positive_share, separation, wrong_share, random)
+            for _ in range(1_000)
+        ]
+    )
+
+    new_scores = np.roll(scores, 1)
+    assert 0.85 <= np.mean((lower <= new_scores) & (new_scores <= upper)) < 0.98

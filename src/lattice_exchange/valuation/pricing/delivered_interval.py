@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lattice_exchange.models.kernels import compute_probabilities
-from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.models.metrics import PARTIAL_AUROC_TAIL_SHARE, Scorer
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.breakdown import (
     compute_threshold_margins,
@@ -45,9 +45,16 @@ def predict_delivered_intervals(
         ("baseline_row_values",),
         lambda: np.mean([*map(scorer.score_rows, task.baseline_probabilities)], axis=0),
     )
+    baseline_influences = session.cache.get_or_compute(
+        ("baseline_negative_influences",),
+        lambda: np.mean([*map(scorer.compute_negative_influences, task.baseline_probabilities)], 0),
+    )
     probabilities = compute_probabilities(fusion.logits)[0]
     values = scorer.score_rows(probabilities)
-    standard_error = _estimate_standard_error(scorer, values - baseline, len(probabilities))
+    influences = scorer.compute_negative_influences(probabilities)
+    standard_error = _estimate_standard_error(
+        scorer, values - baseline, influences - baseline_influences, len(probabilities)
+    )
     variance_factor = compute_variance_factor(task)
     half_width = _STANDARD_ERROR_COUNT * standard_error * math.sqrt(variance_factor)
     expected_gain = fusion.gain - fusion.optimism - selection_bias
@@ -57,9 +64,10 @@ def predict_delivered_intervals(
         compute_threshold_margins(scorer, x, variance_factor) for x in (score, task.baseline_score)
     )
     gain_down, gain_up = np.hypot(half_width, np.hypot(margins, baseline_margins[::-1])).tolist()
-    down, up = np.hypot(
-        _compute_score_margins(scorer, len(probabilities), values, score, variance_factor), margins
+    score_margins = compute_score_margins(
+        scorer, len(probabilities), values, influences, score, variance_factor
     )
+    down, up = np.hypot(score_margins, margins)
     # A student can lose nothing, or about twice `distillation_loss`.
     lower = max(score - math.hypot(down, fusion.distillation_loss), 0)
     upper = min(score + up + fusion.distillation_loss, 100)
@@ -69,22 +77,31 @@ def predict_delivered_intervals(
     )
 
 
-def _compute_score_margins(
-    scorer: Scorer, class_count: int, row_values: FloatArray, score: float, variance_factor: float
+def compute_score_margins(
+    scorer: Scorer,
+    class_count: int,
+    row_values: FloatArray,
+    negative_influences: FloatArray,
+    score: float,
+    variance_factor: float,
 ) -> tuple[FloatArray, FloatArray]:
     """Return the distances from `score` to the ends of its Wilson interval.
 
     Its row count is that of a proportion with the metric's variance.
     """
     mean = float(row_values @ scorer.row_weights)
-    variance = (_estimate_standard_error(scorer, row_values - mean, class_count) / 100) ** 2
+    error = _estimate_standard_error(scorer, row_values - mean, negative_influences, class_count)
     # The variance of one further wrong row keeps the count finite at a score of 100.
     row_weight = float(scorer.row_weights @ scorer.row_weights)
-    row_count = (mean * (1 - mean) + row_weight) / (variance + row_weight**2)
+    if scorer.metric == "partial_auroc":
+        row_weight /= PARTIAL_AUROC_TAIL_SHARE
+    row_count = (mean * (1 - mean) + row_weight) / ((error / 100) ** 2 + row_weight**2)
     return compute_wilson_margins(np.array(score), np.array(row_count / variance_factor))
 
 
-def _estimate_standard_error(scorer: Scorer, differences: FloatArray, class_count: int) -> float:
+def _estimate_standard_error(
+    scorer: Scorer, differences: FloatArray, negative_influences: FloatArray, class_count: int
+) -> float:
     """Return the sampling error, in points, of the metric's mean of the rows' `differences`."""
     if scorer.metric == "accuracy":
         return 100 * float(differences.std()) / math.sqrt(len(differences))
@@ -96,9 +113,12 @@ def _estimate_standard_error(scorer: Scorer, differences: FloatArray, class_coun
         for values in groups
     )
     if scorer.positive_class is not None:
+        negative_count = len(negative_influences)
+        variance += negative_count * negative_influences.var()
+        if scorer.metric == "average_precision":  # It also varies with the share of positive rows.
+            variance += negative_influences.sum() ** 2 * (1 / negative_count + 1 / len(groups[0]))
         return 100 * math.sqrt(variance)
-    variance += (
-        class_count - len(groups)
-    ) * prior_variance  # New rows may have the absent classes.
+    # New rows may have the absent classes.
+    variance += (class_count - len(groups)) * prior_variance
     # Under AUROC a row also moves the values of the other classes' rows.
     return 100 * math.sqrt(variance) / (len(groups) - (scorer.metric == "auroc"))
