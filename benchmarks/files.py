@@ -1,4 +1,4 @@
-"""Time and peak memory of streaming a table from each file format. See docs/reference/files.md."""
+"""Time and peak memory of streaming each file format. See docs/measurements/components.md."""
 
 import multiprocessing
 import re

@@ -1,6 +1,6 @@
 # An independent review of the archive
 
-A reviewer who had not written [the archive](archive.md) compared its code with each claim of [the manual](../docs/operating/recovery.md).
+A reviewer who had not written [the archive](archive.md) compared its code with each claim of [the manual](../docs/operating/backups.md).
 The storage format held. All faults were at its edges: what counts as a confirmation, and what counts as a loss.
 
 ## Faults

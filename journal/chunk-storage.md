@@ -70,3 +70,15 @@ Wrong guess: the upload budget. A sale never charges it.
 - A task whose holders are both lost is restored only by an upload with the same `dtype`, because other bytes have other hashes.
 - A node that is cut from all other nodes cannot prepare or sell a task of which it holds no copy. It answers `unavailable`, and the SDK moves on.
 - The runs shared one disk and one machine, so the growth with nodes follows from the design, and was not measured.
+
+## The cost of each destination
+
+`python -m benchmarks.load.upload_storage DIRECTORY` offers 55 MB/s of chunks, which is 3.5 tasks of 768 features a second, to three nodes and
+three replicas. These are three runs of about 10 s each, on four cores of a busy machine with one disk.
+
+| Chunks go to | Stored, MB/s | Replicas, cores | Nodes, cores | Slowest deposit, s | Copies on disk |
+| --- | --- | --- | --- | --- | --- |
+| Nowhere (idle) | 0 | 0.5 to 0.6 | 0.2 | 0.2 to 0.4 | |
+| The store | 39 to 51 | 1.6 to 1.8 | 0.6 to 0.7 | 0.9 to 1.8 | 4, and the replicas' logs |
+| The nodes' disks | 54 to 55 | 0.6 to 0.8 | 0.9 to 1.3 | 0.3 | 2 |
+| The default: both. Two runs of 20 s, which include the budget's first 256 MiB | 54 to 55 | 1.2 | 1.0 to 1.1 | 0.6 | |

@@ -58,7 +58,7 @@ Without that floor, the first repair would also have charged for an exact repeat
 Line by line cannot be beaten, but charges 160 for A and then both, where each costs 100 and both 120. The adopted formula costs honest buyers what the pooled one does.
 
 **Still open:** a crafted task lowers the list price itself, as before, and can make a further seller's marginal price zero. The quota of free deliveries and the
-task quota bound how often, and a [minimum price](../docs/concepts/payments.md#a-clinics-minimum-price) bounds the list amount but not the discount.
+task quota bound how often, and a [minimum price](../docs/concepts/prices.md#a-clinics-minimum-price) bounds the list amount but not the discount.
 
 ## Other decisions
 

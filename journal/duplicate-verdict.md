@@ -35,7 +35,7 @@ measured in the mean size's unit.
 
 ## What it cost
 
-- A modified node passes with more exact copies: see the table in [audits.md](../docs/concepts/audits.md). At
+- A modified node passes with more exact copies: see the table in [the protocol](../docs/internals/audit-protocol.md#the-private-verdict). At
   20,000 rows, 8 copies were rejected in 20 of 20 trials and 3 copies in none, where most were before.
   Copies with a jitter of 0.2 always passed, so pricing already had to cover any number of copies.
 - A first sketch costs epsilon 3.73 instead of 3.64. The first two sketches of a small seller keep

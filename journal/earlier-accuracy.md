@@ -60,7 +60,7 @@ MLP quotes without pilots on `spherical` have only **73%** coverage.
 
 ## Method 6
 
-Apart from the figures for weighted MLPs, this section predates the corrections for [what the evidence lacks](../docs/concepts/estimates.md#the-method) (step 7), for merged labels in an
+Apart from the figures for weighted MLPs, this section predates the corrections for [what the evidence lacks](../docs/internals/estimator.md#the-method) (step 7), for merged labels in an
 append and for specificities above 0.97. These mainly change MLP quotes for small sellers or under 32 hidden units, and quotes before pilots end.
 
 All requests on two held-out markets, from clusters at `b21cf30`, once each:
@@ -96,7 +96,7 @@ No source is under 85%, but **5 of the 96 figures by market are**, under both me
 ### Unusual sellers
 
 The markets are cut from Gaussians and from embeddings of Fashion-MNIST, GTSRB and plankton, with other seeds than those that the
-[corrections](../docs/concepts/estimates.md#the-method) were fitted on. Most tasks are logistic.
+[corrections](../docs/internals/estimator.md#the-method) were fitted on. Most tasks are logistic.
 
 | Sellers | Quotes a metric | Coverage: accuracy | Balanced | AUROC | Sensitivity |
 |---|---|---|---|---|---|

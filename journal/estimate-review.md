@@ -61,7 +61,7 @@ The largest misses:
 | `spectra` | Logistic, partial AUROC, one seller | Fast | 7.7 | -1.8 | -10.3 to 4.9 |
 | `phases` | MLP, accuracy, one seller | Fast | 24.2 | 15.1 | 8.8 to 21.4 |
 
-On the [market of ISIC 2024's shape](../docs/concepts/pilots.md#rare-classes), an MLP's average precision was quoted 5.7 and 9.1, for a true 48.1 and 45.2.
+On the [market of ISIC 2024's shape](../docs/measurements/deliveries.md#rare-classes), an MLP's average precision was quoted 5.7 and 9.1, for a true 48.1 and 45.2.
 That prediction follows the fused model, and only linear pilots replace the free models' logits for such a class. This is the suspected cause, and was not tested.
 
 ## Invariants

@@ -18,7 +18,7 @@ The checker is outside this repository and imports nothing from it. It reports e
 | --- | --- |
 | No payment is lost or repeated, and debits equal credits | Statements replay, match each answer and receipt, and are linearizable. A minority answers nothing |
 | Commitments and audits | No quote, hold or settlement follows a replacement. Each payout follows an audit that began after its hold |
-| Credit | Each price and split follows [the formula](../docs/concepts/payments.md#credit). Each stated credit and `quote_outdated` fits a journal position within its call |
+| Credit | Each price and split follows [the formula](../docs/concepts/credit.md). Each stated credit and `quote_outdated` fits a journal position within its call |
 | Minimum prices and consent | No line is below its minimum. Nothing settles against a confirmed `approve` |
 | Omissions, refusals and voids | Each reason has a recorded cause |
 | One clock | Quotes, payments, jobs and transfers are dated within 1 s of their calls |

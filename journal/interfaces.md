@@ -157,3 +157,27 @@ also fell between the two runs, which by itself gave about 1.7 times on the othe
 The first start of 400 sellers never finished: 10 or more listed sellers never became ready, and `up` gave up after
 900 s without progress. The load benchmark met the same stall, and traced it to a cancellation that
 the MongoDB driver swallowed. No test with 2 or 3 sellers had shown it.
+
+## Load times of the console
+
+`python -m benchmarks.interfaces.console --concurrent-enrollments 10` starts 400 seller processes,
+60 buyers, one node and three replicas, stores 100,000 payments, and loads each page 15 times in
+headless Chromium over loopback. Times are in milliseconds, on a 32-core AMD EPYC machine that other
+work kept at a load of 25 to 50.
+
+| Page | Median response | Median load | Slowest load |
+| --- | --- | --- | --- |
+| Buyer: overview | 31 | 60 | 66 |
+| Buyer: task, with all 400 sellers | 46 | 199 | 220 |
+| Buyer: quote | 32 | 58 | 150 |
+| Buyer: payment | 34 | 59 | 93 |
+| Buyer: statement | 20 | 46 | 58 |
+| Clinic: overview | 27 | 49 | 59 |
+| Operator: cluster | 64 | 90 | 97 |
+| Operator: sellers, 100 a page | 65 | 124 | 139 |
+| Operator: audits | 13 | 34 | 48 |
+| Operator: ledger | 25 | 49 | 263 |
+| Operator: actions | 14 | 39 | 56 |
+
+In that benchmark, 400 sellers of 2,000 to 4,000 rows start in 126 s and stop in 4 s.
+`scripts/demo` takes 146 s on 2 cores, after 106 s of installation and compilation.

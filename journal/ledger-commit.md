@@ -25,7 +25,7 @@ prototype: batches hold up to 256 commands, and all statement lines of one accou
 share a row. Their gains were not measured separately.
 
 On an idle machine this gives about 1,000 payments a second from one node and 800 from four
-(`docs/internals/ledger.md` has later figures from a busy one). It meets the target, so the elected writer was not built. The cost is latency
+(`docs/measurements/components.md` has later figures from a busy one). It meets the target, so the elected writer was not built. The cost is latency
 when many nodes are busy at once: at 500 a second, p99 is 0.16 s with one node and 1.6 s with eight.
 On a shared machine with a load average of 20 to 50, four nodes reached only 644 a second. The
 expected load is 1.4 a second. If hundreds a second through dozens of nodes become normal, forward

@@ -11,7 +11,7 @@ Tuning used `gtsrb`, `cifar10`, and the synthetic markets that are not marked as
 
 ## Result
 
-The pilots are cheaper, but **deliveries on held-out real sets did not improve**. `benchmarks.delivery.value` on the five markets of [pilots.md](../docs/concepts/pilots.md#value):
+The pilots are cheaper, but **deliveries on held-out real sets did not improve**. `benchmarks.delivery.value` on the five markets of [pilots.md](../docs/measurements/deliveries.md#value):
 
 | Share of pooled training's margin; accuracy, balanced | Before: logistic | MLP | After: logistic | MLP |
 | --- | --- | --- | --- | --- |

@@ -141,7 +141,7 @@ failed. The [duplicate verdict](duplicate-verdict.md) and the
 ## A third review: mixtures, stored counts and later batches
 
 A model that had not written the code derived each sensitivity of the mixture and the stored counts
-again. All agree with `docs/concepts/privacy.md`. The new pilot budgets change only what the exchange asks
+again. All agree with `docs/internals/privacy-mechanisms.md`. The new pilot budgets change only what the exchange asks
 for, and the node charges what it is sent. Each test below failed before its fix.
 
 | Fault | Evidence | Fix |

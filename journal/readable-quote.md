@@ -28,7 +28,7 @@ threshold also varies. Each now has its own variance.
 
 A first version clipped an interval so that the current score plus the gain stayed within 0 and 100. That was wrong, because the
 current model's score also changes on new rows. It held for 94% of both classes and subgroups on five unseen image sets, but only for
-89% and 88% on MedNIST, where scores are near 100. The [published figures](../docs/concepts/delivered-model.md#measured-coverage) are without the clip, on new seeds.
+89% and 88% on MedNIST, where scores are near 100. The [published figures](../docs/measurements/deliveries.md#measured-coverage) are without the clip, on new seeds.
 
 ## Other decisions
 

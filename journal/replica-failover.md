@@ -37,7 +37,7 @@ shorter fetch timeout had never been tried. Paused primary, at a load average of
 | --- | --- | --- |
 | None | 3.3 to 3.6 s in 8 | Not run |
 | Fetcher gives up after 1 s; the driver's connect timeout is 1.5 s, not 2 | 2.5 to 3.0 s in 8 | 2.2 to 2.5 s in 5, **over 12 s in 5** |
-| The primary appends a no-op entry when its log has been idle for 200 ms | See `docs/operating/replication.md` | 2.3 to 2.9 s in 30 |
+| The primary appends a no-op entry when its log has been idle for 200 ms | See `docs/internals/replicas.md` | 2.3 to 2.9 s in 30 |
 
 The two timeouts changed together, because each alone would have left the other as the limit. Under
 load the second row looked finished. But the fetch timeout runs from the last reply, which on an idle

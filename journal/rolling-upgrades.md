@@ -46,3 +46,9 @@ The models of 0.1.0 are now converted by a migration. These readers remain:
 ## MongoDB 8.0
 
 conda-forge still has only 8.0.23, with the kernel restriction of [the earlier decision](mongodb-version.md). The default stays 7.0.34, and the fault tests were not run on 8.0 again.
+
+## The upgrade from 0.3.0
+
+`python -m benchmarks.upgrade DIRECTORY OLD_PYTHON` restarts three replicas, two nodes and 12 sellers, without an archive, while four
+buyers quote and pay. In one run on a busy 32-core machine, the longest time without a quote was 10 s. No call failed, and all 29 payments
+were delivered. It also checks that a seller without an outcome audit spends no sketch or pilot budget, except on its mixture.

@@ -37,7 +37,7 @@ that only favorable validation sets give a sale. The interval still held on 95% 
 
 ## On other markets
 
-The [published figures](../docs/concepts/delivered-model.md#measured-coverage) are for two new seeds. With an unfinished third, there were 338 purchases.
+The [published figures](../docs/measurements/deliveries.md#measured-coverage) are for two new seeds. With an unfinished third, there were 338 purchases.
 The old interval held on 93% of them and the new one on 94%, at a mean width of 8.7 and 6.9 points. So most of the earlier 84% was the measurement's own noise.
 CIFAR-100 rose from 81% to 97% of 32, and the lowest set was binary CIFAR-10, with 86% and 85% of 59.
 Subgroup intervals, which did not change, held on 94% of 1,198, but for sensitivity on 82% of 118. They used the factor of 1.6, as did `deliverable_interval`.

@@ -53,7 +53,7 @@ mixtures. MAE in points, on the 37 and 32 quotes that had finished when the desi
 | The simulation, plus the nearest model's fast less its simulated gain | 2.9 | 3.3 | 6.4 | 3.8 |
 | **The simulation, plus half of that** | 3.2 | 4.5 | 5.4 | 3.2 |
 
-Half was chosen because it improves on the simulation in every column. [The final figures](../docs/concepts/estimates.md#deeper-mlps-and-boosted-trees)
+Half was chosen because it improves on the simulation in every column. [The final figures](../docs/internals/estimator.md#deeper-mlps-and-boosted-trees)
 are from the same markets, and are about as good as the nearest model's fast gain: better for MLPs on real images (1.3 against 2.6),
 and worse on synthetic families. Trees are worst where labels depend on single features. On the tests' market, their uncorrected
 simulation scored 68% where real training scores 94%.

@@ -28,7 +28,7 @@ The exchange builds a second profile from them, which leaves the estimator, pric
 | A separate weight for rare unsketched classes | 4 to 6 of 7 clinics are sold. Gating it by the stored counts would let a report raise a price |
 | Predict from the second profile alone | AUROC 6 to 13 points too low, and 3 of 3 logistic intervals missed. Other pilot shares in the teacher, or no count for the rare class, did not fix it |
 | Move the prediction to the fusion's gain | 18 of 18 simulated intervals held. On clusters, 5 of 6 missed for a clinic whose 130 cancers just entered its sketch |
-| Treat a noisily sketched class alike | The figures in docs/concepts/pilots.md, on new seeds. The constant of 300 rows is a rough calculation for 64 features |
+| Treat a noisily sketched class alike | The figures in docs/measurements/deliveries.md, on new seeds. The constant of 300 rows is a rough calculation for 64 features |
 
 The first generator gave the buyer and the reference set 70 cancers, and their free model beat pooled training. The
 benchmark's has 20, and a shift of the malignant class that all sites share. It was changed after seeing that.

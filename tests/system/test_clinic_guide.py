@@ -1,4 +1,4 @@
-"""A new clinic follows docs/guides/clinic.md on a running cluster, and a buyer sees each effect."""
+"""A new clinic follows its guides on a running cluster, and a buyer sees each effect."""
 
 import json
 import subprocess
@@ -16,6 +16,7 @@ from testing.guides import build_environment, read_code_blocks, run_code
 from testing.waiting import wait_until
 
 SELLER_ID = "north-clinic"
+PAGE_NAMES = ("clinic", "corrections", "erasure", "clinic-maintenance")
 
 
 @pytest.fixture(scope="module")
@@ -28,11 +29,13 @@ def cluster(tmp_path_factory):
 
 
 class GuideRunner:
-    """Runs the guide's blocks in order, in the clinic's directory."""
+    """Runs the guides' blocks in order, in the clinic's directory."""
 
     def __init__(self, directory, variables):
         self.directory, self.environment = directory, build_environment(variables)
-        self.blocks = read_code_blocks("guides/clinic.md", "sh")
+        self.blocks = [
+            block for name in PAGE_NAMES for block in read_code_blocks(f"guides/{name}.md", "sh")
+        ]
 
     def run_next_block(self, expected_command):
         block = self.blocks.pop(0)
@@ -122,12 +125,13 @@ def test_guide(cluster, tmp_path):
         guide.run_next_block("add")
         with pytest.raises(LatticeError, match="commitment_replaced"):
             buyer.settle_quote(quote, idempotency_key="order-2")
+        assert payment.payment_id in guide.run_next_block("budget")
         for command in ("link-ids", "correct-records", "replace-features"):
             guide.run_next_block(command)
         assert guide.run_command("status")["segment_count"] == 2
-        assert payment.payment_id in guide.run_next_block("budget")
         record_count = guide.run_command("status")["record_count"]
         guide.run_next_block("erase")
+        guide.run_next_block("pause")
 
         assert guide.blocks == []
         assert find_quote(buyer, task) is None

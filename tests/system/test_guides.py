@@ -1,4 +1,4 @@
-"""The README and the buyer's guide work as written. test_deployment.py runs the operator's."""
+"""The README and the buyer's guides work as written. test_deployment.py runs the operator's."""
 
 import csv
 import json
@@ -55,14 +55,17 @@ def test_readme_example_pays_for_a_quote(cluster, environment):
 
 
 def test_python_blocks(tmp_path, environment):
-    output = run_guide("guides/buyer.md", "python", tmp_path, environment)
+    page_names = ("buyer", "choosing-sellers", "own-model", "receipts")
+    blocks = [x for name in page_names for x in read_code_blocks(f"guides/{name}.md", "python")]
+
+    output = run_code("\n".join(blocks), "python", tmp_path, environment)
 
     assert "Model you receive" in output
     assert {"deposit", "settlement"} <= read_statement_kinds(tmp_path)
 
 
 def test_shell_blocks(tmp_path, environment):
-    output = run_guide("guides/buyer.md", "sh", tmp_path, environment)
+    output = run_guide("guides/command-line.md", "sh", tmp_path, environment)
 
     assert output.count(json.loads((tmp_path / "quote.json").read_text())["quote_id"]) >= 2
     assert load_estimator(tmp_path / "model.npz").n_features_in_ == 32

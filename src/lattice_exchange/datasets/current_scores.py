@@ -1,4 +1,4 @@
-"""The wire form of the predictions of a buyer's own model. See docs/guides/buyer.md."""
+"""The wire form of the predictions of a buyer's own model. See docs/reference/tasks.md."""
 
 import os
 from collections.abc import Mapping, Sequence

@@ -1,6 +1,6 @@
 """Private counts of records by class, where one unit may have any number of records.
 
-docs/concepts/privacy.md, "Stored counts", derives the sensitivities. Each unit's terms are
+docs/internals/privacy-mechanisms.md derives the sensitivities. Each unit's terms are
 rounded to fixed point before they are summed, so no unit affects another's rounding.
 """
 

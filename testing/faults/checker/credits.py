@@ -73,7 +73,7 @@ def check_credits(
 
 
 def has_correct_price(quote: Quote) -> bool:
-    """Return whether the price and its split follow the formula of docs/concepts/payments.md."""
+    """Return whether the price and its split follow the formula of docs/concepts/credit.md."""
     price_cents, lines = quote.price_cents, quote.lines
     if sum(line.list_cents for line in lines) != quote.list_price_cents:
         return False

@@ -12,7 +12,7 @@ from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from testing.faults.checker.violations import Violation
 from testing.faults.history import Call, History
 
-# The reasons for an omission that make a quote `partial`, from docs/reference/api.md.
+# The reasons for an omission that make a quote `partial`, from docs/reference/quotes.md.
 UNAVAILABILITY_REASONS = frozenset(
     {
         *("offline", "unresponsive", "paused", "buyer_not_approved", "paused_by_operator"),

@@ -3,7 +3,7 @@
 Whether a table passes depends on its records, and the exchange sees whether a proof arrives. So the
 seller adds Gaussian noise to the statistic, and proves only if the sum is far enough below the
 limit. That decision is charged to the budget. Once it is made, the proof fails with negligible
-probability. docs/concepts/audits.md has the derivation.
+probability. docs/internals/audit-protocol.md has the derivation.
 """
 
 import math

@@ -3,7 +3,7 @@
 Each update compares a class's uncounted erased rows with a threshold, by the sparse vector
 technique. Past it, their noisy number is added to the class's public count. A row takes part in one
 sequence of comparisons and in one count, so any number of updates costs `ERASURE_RHO_SHARE` of the
-sketch's rho. docs/concepts/audits.md has the derivation.
+sketch's rho. docs/internals/audit-protocol.md has the derivation.
 """
 
 import math

@@ -2,7 +2,7 @@
 
 The proof commits to Boolean **flag vectors**: an erasure mask for each block, and then slack
 vectors that raise each class's number of ones to its public limit.
-docs/concepts/audits.md specifies it.
+docs/internals/audit-protocol.md specifies it.
 """
 
 from collections.abc import Sequence

@@ -1,1 +1,1 @@
-"""Supervised MongoDB replicas that rejoin safely. See docs/operating/replication.md."""
+"""Supervised MongoDB replicas that rejoin safely. See docs/internals/replicas.md."""

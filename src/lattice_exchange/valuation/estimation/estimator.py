@@ -1,4 +1,4 @@
-"""The gain of one mix on one task. docs/concepts/estimates.md describes the method."""
+"""The gain of one mix on one task. docs/internals/estimator.md describes the method."""
 
 from dataclasses import dataclass
 
