@@ -57,7 +57,26 @@ each side of the threshold at rho 0.25, and a false crossing costs only a margin
 
 It has three costs. The sketch share pays 0.02 more, so a record can be counted five times instead of seven, and a
 lost segment is sketched again at rho 0.03 instead of 0.06. A modified node can stop storing 258 rows a class
-instead of 40, which earns nothing. And the exchange does not learn that a class of under 129 rows was erased.
+instead of 40, which earns nothing. And a class of under 129 rows could not reach the threshold.
+
+### Small classes
+
+A lower threshold is free, since it depends only on public counts. It was first rejected, because noise alone then crosses it, and each crossing
+took a margin M of 43 rows from the class. But the margin only makes the count an upper bound for the proof, and such a class may mask all of its
+rows anyway. So its count needs no margin, and an insignificant one can be dropped.
+
+A NumPy simulation of the counter at rho 0.25, with 20,000 trials and another seed than the choice was made on. Pairs are classes of 80 / 110 records, of which n are tested:
+
+| Threshold, and the count after a crossing | No weight left after erasing the class at once | Weight lost in 52 updates that erase nothing | Weight left after erasing one row every second update |
+| --- | --- | --- | --- |
+| 3M, with the margin (before) | 3% / 18% | 0.4% / 0.4% of classes | 55% / 3% |
+| n + M/2, with the margin | 98% / 98% | 43% / 8% | 0% / 0% |
+| n + M/2, without it | 98% / 98% | 23% / 4% | 2% / 4% |
+| n, dropped up to M/2 | 99.9% / 99.9% | 0.3% / 0.03% | 58% / 13% |
+| **n + M/2, dropped up to M/2** | 98% / 98% | 0.06% / 0.03% | 20% / 6% |
+| n + M/2, summed until significant | 98% / 98% | 0.06% / 0.02% | 8% / 5% |
+
+The last row loses fewer rows of a slow erasure, but needs two more stored values for each class. Every later update repeats the test for the 2% that it missed.
 
 ## Erasing a batch
 

@@ -8,7 +8,7 @@
 | One shared image united two patients | It looks like a corrected ID | `add` now refuses it in an otherwise new file, and in a re-export that lacks the first patient's other records. Test: `test_image_of_another_patient_in_a_new_file_links_neither`. If the patient has no other record, or the file is a short list of changes, both cases are the same file, so it stays open |
 | A restored machine forgot an offline erasure | Nothing outside the machine saw it | No fix is possible without a `checkpoint_file` on other storage |
 | The upgrade does not complete 0.1.0's erasures | Format 1 did not record whether a patient or only their records were erased | Open. A guess would destroy records that were not named |
-| An erased class of under 129 records keeps its weight | The erased counts are private, with that much room | Open. A smaller room costs privacy budget. A threshold below the class's size is free, but in a simulation the noise alone then crossed it within a year of weekly updates for 6% of classes of 110 records and 41% of those of 80, against 0.4%. That would take rare classes from honest clinics |
+| An erased class of under 129 records keeps its weight | The erased counts are private, with that much room | Fixed by a [lower threshold for small classes](../seller-segments.md#small-classes) |
 | `--withdraw` does not refit the market prior | Its sample changed only when the market grew | Fixed: the sample drops each commitment with an ended segment, and is not refilled until the market outgrows it. Each refit rebuilds all profiles, while quotes use the old ones. Test: `tests/exchange/market/test_market_prior.py` |
 | After `erase --batch`, the unit count omits returning patients | No paid noisy size counted them | Fixed. The erasure pays rho 0.0001 for one noisy count of them in each later batch, and later sizes include them. A sum within four deviations of 0 is ignored. Test: `test_unit_count_includes_the_patients_of_an_erased_batch_who_returned` |
 
@@ -23,7 +23,5 @@ In each, two histories need opposite results and leave the node the same input.
 | An erasure of 0.1.0 | `erase --patient`, or `erase --records` with the records stored under that ID. Both only overwrote those rows and raised the same counters. The first must also destroy a record that was stored without the ID, and the second must not |
 | `erase --patient 7` right after an upgrade | The file had `7` twice, or `7` and `007`. Earlier formats stored one hash for both. A refusal would have to cover every patient with two records, whose erasure works today, so it was not built |
 | `erase --patient 007` after an upgrade and an export with `7` | `007` was the old spelling, or is another patient. `erase` fails with `not_found` and names `--normalized-ids` |
-
-`tests/seller/test_known_issues.py` has an expected failure for each open row.
 
 **Cost.** Each record is normalized twice for its tokens.

@@ -8,14 +8,20 @@ import pytest
 
 from lattice_exchange.audit.erasure_proof.counts import ErasureCounter, compute_erasure_limits
 from lattice_exchange.audit.header import ManifestHeader
-from lattice_exchange.audit.parameters import COUNT_RHO_SHARE, ERASURE_RHO_SHARE
+from lattice_exchange.audit.parameters import (
+    COUNT_RHO_SHARE,
+    ERASURE_RHO_SHARE,
+    MIN_TESTED_COUNT,
+    compute_count_margin,
+)
 from lattice_exchange.privacy.accounting import ORDERS
 from lattice_exchange.privacy.noise import sample_geometric
+from lattice_exchange.privacy.sketch_budget import SKETCH_RHO_VALUES
 from tests.audit.harness import create_noise_sampler
 
 
-def build_header(rho):
-    return ManifestHeader("s0", 1, "schema", 8, rho, (0,), (20_000,), 1.25, bytes(32))
+def build_header(rho, tested_count=20_000):
+    return ManifestHeader("s0", 1, "schema", 8, rho, (0,), (tested_count,), 1.25, bytes(32))
 
 
 def compute_crossing_probabilities(header, row_counts):
@@ -72,6 +78,43 @@ def test_limit_covers_the_masked_rows_with_extreme_noise(count_noise_sign):
 
         assert row_count <= compute_erasure_limits(header, [erased_count])[0]
     assert erased_count == pytest.approx(5_000, rel=0.1)
+
+
+def simulate_remaining_shares(record_count, erased_row_counts, trial_count=1_000):
+    """Return the share of a class's weight that is left after the updates, for each trial."""
+    header = build_header(0.25, record_count - compute_count_margin(0.25))
+    random, (tested_count,) = np.random.default_rng(0), header.tested_counts
+    counter = ErasureCounter(header, create_noise_sampler(0), lambda x: int(random.exponential(x)))
+    erased_counts = np.zeros(trial_count, int)
+    for trial in range(trial_count):
+        counted_row_count, noise = 0, counter.draw_threshold_noise()
+        for row_count in erased_row_counts:
+            if (
+                increase := counter.count_rows(0, row_count - counted_row_count, noise)
+            ) is not None:
+                erased_counts[trial] += increase
+                counted_row_count, noise = row_count, counter.draw_threshold_noise()
+    return np.maximum(1 - erased_counts / tested_count, 0)
+
+
+@pytest.mark.parametrize("record_count", [80, 110, 128, 150, 170])
+def test_small_class_loses_its_weight_if_it_is_erased_and_keeps_it_otherwise(record_count):
+    assert (simulate_remaining_shares(record_count, [record_count]) == 0).mean() > 0.95
+    assert simulate_remaining_shares(record_count, range(2, record_count + 1, 2)).mean() < 0.12
+    assert (simulate_remaining_shares(record_count, [0] * 52) == 1).mean() > 0.99
+
+
+@pytest.mark.parametrize("rho", SKETCH_RHO_VALUES)
+def test_class_whose_count_is_no_upper_bound_may_mask_all_of_its_rows(rho):
+    margin = compute_count_margin(rho)
+    for tested_count in range(MIN_TESTED_COUNT, 6 * margin):
+        header = build_header(rho, tested_count)
+        counter = ErasureCounter(header, lambda *_: np.array([-margin]), lambda _: 0)
+        (size,) = header.class_sizes
+
+        assert compute_erasure_limits(header, [counter.count_rows(0, size, 0)]) == [size]
+        if counter.count_rows(0, size, 0) < size:
+            assert compute_erasure_limits(header, [0]) == [size]
 
 
 def test_geometric_noise_has_the_stated_distribution():

@@ -289,6 +289,26 @@ def test_large_erasures_lower_the_credited_size_by_noisy_counts_and_end_nothing(
     assert (gateway.audit_possession(), gateway.checkpoint.spending) == (True, spending)
 
 
+def test_small_class_loses_its_weight_when_it_is_erased(node, gateway, monkeypatch):
+    # The threshold gets no noise. The comparison's offsets the noise of the tested count.
+    monkeypatch.setattr(segment_updates, "sample_geometric", lambda scale: 22 * (scale > 10))
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        add_selection(clinic.state, np.arange(3_000), labels=(np.arange(3_000) < 106).astype(int))
+        clinic.request_commit()
+        gateway.enroll_node()
+        _, tested_count = gateway.sketch.header.tested_counts
+
+        erase_selection(clinic.state, np.arange(106))
+        clinic.wait_for_listing(300)
+
+    erased_counts = gateway.versions[gateway.segments[0].version_id].erased_counts
+    assert erased_counts[0] == 0
+    assert erased_counts[1] >= min(tested_count, 106 - gateway.sketch.header.count_margin)
+    assert gateway.audit_possession() is True
+
+
 def test_segment_without_records_ends(node, gateway, commitment_id):
     with node.open_clinic() as clinic:
         report = erase_selection(clinic.state, np.arange(3_000))

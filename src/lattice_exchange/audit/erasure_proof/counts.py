@@ -1,4 +1,4 @@
-"""Differentially private upper bounds on the erased rows of each class of a segment.
+"""Differentially private counts of the erased rows of each class of a segment.
 
 Each update compares a class's uncounted erased rows with a threshold, by the sparse vector
 technique. Past it, their noisy number is added to the class's public count. A row takes part in one
@@ -51,12 +51,25 @@ class ErasureCounter:
         return self.sample_geometric(self._count_deviation) % (max_noise + 1)
 
     def count_rows(self, class_index: int, row_count: int, threshold_noise: int) -> int | None:
-        """Return a noisy upper bound on the uncounted `row_count`; None below the threshold."""
+        """Return a noisy count of the uncounted `row_count`, or None below the threshold.
+
+        It is an upper bound, except for a class that is too small to reach the usual threshold.
+        Such a class's limit is its whole size, so it has a lower threshold and needs no margin.
+        """
+        margin, usual_threshold = (
+            self.header.count_margin,
+            _compute_threshold(self.header, class_index),
+        )
+        # Half a margin is three deviations. A whole class has about a margin more than is tested.
+        threshold = min(usual_threshold, self.header.tested_counts[class_index] + margin // 2)
         noise = self.sample_geometric(_COMPARISON_SCALE_FACTOR * self._count_deviation)
-        if row_count + noise < _compute_threshold(self.header, class_index) + threshold_noise:
+        if row_count + noise < threshold + threshold_noise:
             return None
-        count_noise = draw_count_noise(self.sample_noise, self.header.rho)
-        return row_count + count_noise + self.header.count_margin
+        noisy_count = row_count + draw_count_noise(self.sample_noise, self.header.rho)
+        if threshold == usual_threshold:
+            return noisy_count + margin
+        # Noise alone passes the lower threshold often, which must cost the class no weight.
+        return noisy_count if noisy_count > margin // 2 else 0
 
     @property
     def _count_deviation(self) -> float:
