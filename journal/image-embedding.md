@@ -9,7 +9,7 @@ Parties hold images and a label sheet, and the product started at features. Wron
 | Question | Choice | Alternatives, which were not built |
 | --- | --- | --- |
 | Storage of the encoder | 2 MiB documents keyed by their hash, listed in the schema. Replication, archive, restore and `ledger verify` cover them | One upload exceeds the 256 MiB body limit. `put_blob` and `get_blob` hold the whole file in a node's memory |
-| Where the graph is checked | In the operator's SDK, and in each party's before it runs or saves the file | At the exchange it needs `onnx` and the whole file there, and a clinic would still have to check. Raw HTTP can therefore publish a file that every party refuses |
+| Where the graph is checked | In the operator's SDK, in a worker of the exchange at publication, and in each party's SDK before it runs or saves the file | Only the SDKs, as at first: raw HTTP could publish for ever a file that every party refused. Only the exchange: a clinic would have to trust it |
 | The encoder's hash in a table | A column, `encoder_id`. Earlier releases ignore names that end in `_id` | Parquet metadata is lost in CSV, and cannot describe a concatenation |
 | Schema hash | Covers the files only if there are any | A new format version would change stored hashes. The cost: a clinic of 0.3.0 computes another hash for a schema with files |
 | Parallelism | One single-threaded call for each core, on one session | Processes would each hold the weights |

@@ -14,12 +14,15 @@ import pandas as pd
 import pytest
 
 from lattice_exchange import LatticeError, OperatorClient
-from lattice_exchange.client.schema_files import fetch_file
+from lattice_exchange.client.schema_files import fetch_file, upload_file
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.datasets.uploads import read_reference_dataset
 from lattice_exchange.exchange.market.schema_files import build_chunk_key
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY
+from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES
+from lattice_exchange.protocol.api_operator import SchemaRequest
 from lattice_exchange.store.config import load_store_config, open_store
 from testing.cli import call_lattice, run_lattice
 from testing.clusters import create_buyer_task, create_test_cluster
@@ -86,16 +89,53 @@ def test_download_of_other_chunks_is_refused(client, chunk_count, expected_messa
         fetch_file(client._transport, file, "an encoder file")
 
 
+def build_invalid_encoder(fault):
+    model = build_encoder_model()
+    if fault == "custom operator":
+        model.graph.node[-1].domain = "com.microsoft"
+    elif fault == "external data":
+        model.graph.initializer[0].data_location = onnx.TensorProto.EXTERNAL
+    else:
+        return b"PK" * 100
+    model.doc_string = "x" * UPLOAD_CHUNK_BYTES  # The graph is then in the second chunk.
+    return model.SerializeToString()
+
+
+@pytest.mark.parametrize("fault", ["custom operator", "external data", "not an ONNX file"])
+def test_exchange_refuses_an_invalid_graph_that_no_sdk_has_checked(cluster, client, fault):
+    with cluster.create_operator_client() as operator:
+        version = 1 + max(x for x in (1, 2) if has_schema(client, x))
+        reference, _ = read_reference_dataset(cluster.market.reference_path, (), None, None)
+        request = SchemaRequest(
+            reference,
+            client.get_schema().class_names,
+            "invalid",
+            "1",
+            schema_version=version,
+            encoder_chunks=upload_file(operator._transport, build_invalid_encoder(fault), version),
+        )
+
+        with pytest.raises(LatticeError, match=f"invalid_file.*{fault}"):
+            operator._transport.call_route(api_routes.PUBLISH_SCHEMA, request)
+
+    assert not has_schema(client, version)
+
+
+def has_schema(client, version):
+    try:
+        client.get_schema(schema_version=version)
+    except LatticeError as error:
+        if error.code != "not_found":
+            raise
+        return False
+    return True
+
+
 @pytest.mark.parametrize("expected_message", ["custom operator", "external data"])
 def test_graph_that_is_not_self_contained_is_neither_published_nor_downloaded(
     cluster, client, monkeypatch, expected_message
 ):
-    model = build_encoder_model()
-    if expected_message == "custom operator":
-        model.graph.node[-1].domain = "com.microsoft"
-    else:
-        model.graph.initializer[0].data_location = onnx.TensorProto.EXTERNAL
-    Path("invalid.onnx").write_bytes(content := model.SerializeToString())
+    Path("invalid.onnx").write_bytes(content := build_invalid_encoder(expected_message))
     monkeypatch.setattr("lattice_exchange.client.base.fetch_file", lambda *_: content)
 
     with (

@@ -14,6 +14,8 @@ def require_self_contained_graph(content: bytes) -> None:
         model = onnx.load_model_from_string(content)
     except DecodeError:
         raise build_file_error("the encoder is not an ONNX file") from None
+    if not model.graph.node:  # Protobuf parses some other files as a model with unknown fields.
+        raise build_file_error("the encoder is not an ONNX file with a graph")
     _check_message(model)
 
 

@@ -1,12 +1,16 @@
 """A schema's encoder and probe files, stored as chunks whose keys are their hashes.
 
-No node holds a whole file in memory, and none parses one.
+Only the worker that checks a new encoder holds a whole file in memory.
 """
 
+import asyncio
 import hashlib
 from collections.abc import Sequence
+from pathlib import Path
+from tempfile import NamedTemporaryFile
 
 from lattice_exchange.datasets.schema import SchemaFile
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import DamagedStoreError, Store
 
@@ -34,6 +38,22 @@ async def read_chunk(store: Store, file: SchemaFile, chunk_index: int) -> bytes:
     if (content := await _find_chunk(store, file.chunk_hashes[chunk_index])) is None:
         raise DamagedStoreError(f"chunk {chunk_index} of file {file.sha256} is missing")
     return content
+
+
+async def require_valid_encoder(store: Store, workers: WorkerPool, file: SchemaFile) -> None:
+    """Raise `invalid_file` unless the uploaded `file` is a self-contained ONNX graph."""
+    with NamedTemporaryFile(suffix=".onnx") as copy:
+        for chunk_index in range(len(file.chunk_hashes)):
+            await asyncio.to_thread(copy.write, await read_chunk(store, file, chunk_index))
+        copy.flush()
+        await workers.run_job(check_encoder_file, Path(copy.name))
+
+
+def check_encoder_file(path: Path) -> None:
+    """Parse the graph, without running it. Runs in a worker, which only then loads `onnx`."""
+    from lattice_exchange.embedding.graph_checks import require_self_contained_graph
+
+    require_self_contained_graph(path.read_bytes())
 
 
 async def _find_chunk(store: Store, chunk_hash: str) -> bytes | None:

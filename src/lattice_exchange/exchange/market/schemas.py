@@ -94,6 +94,10 @@ class SchemaRegistry:
             probe_file=await schema_files.assemble_file(self._store, request.probe_chunks),
         )
         if await self.find_schema(version) is None:
+            if schema.encoder_file:
+                await schema_files.require_valid_encoder(
+                    self._store, self._workers, schema.encoder_file
+                )
             reference, key = msgspec.msgpack.encode(request.reference), build_schema_key(version)
             await put_blob(self._store, _build_reference_key(schema), reference)
             puts = [Put(key, msgspec.msgpack.encode(schema)), *build_puts(schema)]
