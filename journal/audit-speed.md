@@ -49,3 +49,15 @@ The gains here are estimates.
 
 At 256 features and 24 classes the sketch has up to 790,000 entries. OpenDP's exact sampler takes 13
 to 22 µs for each (prototype figure), which is most of the commit time of a small, wide table.
+
+## The cost of each proof
+
+`python -m benchmarks.enrollment` (and `--family spherical` for 256 columns) gives CPU seconds on a shared AMD EPYC core, as the median
+of three tables. The roofline for committing and proving is one point addition for each nonzero entry and mask digit.
+
+| Rows × columns | Commit | Prove | Roofline | Verify | Possession: prove / verify | Manifest / answer, MB |
+|---|---|---|---|---|---|---|
+| 20,000×64 | 0.97 | 0.99 | 0.74 | 0.15 | 0.05/0.03 | 0.11/1.0 |
+| 200,000×64 | 6.2 | 4.7 | 5.3 | 0.40 | 0.07/0.04 | 0.46/2.0 |
+| 2,000,000×64 | 58 | 43 | 73 | 4.7 | 0.15/0.07 | 4.4/3.9 |
+| 200,000×256 | 46 | 25 | 24 | 3.2 | 0.13/0.06 | 1.9/7.5 |

@@ -63,3 +63,15 @@ It was not adopted: it would put preprocessing outside the graph, and change the
 - DICOM with several frames is refused. JPEG Lossless and JPEG-LS need a plugin, and were not run. DICOM was tested only on generated files.
 - Labels are checked against the schema by `add` and `create_task`, not before embedding.
 - The console does not offer the encoder, and `lattice cluster up` publishes none.
+
+## Throughput of the command
+
+`python -m benchmarks.images.throughput encoder.onnx` alternates the whole command with ONNX Runtime on pixels that are already decoded.
+These are three runs of a ResNet-18, on two shared cores of a busy AMD EPYC machine.
+
+| JPEGs | Options | Runtime, images/s | Command, images/s | Share |
+| --- | --- | --- | --- | --- |
+| 600 x 450 | `--images-per-core 1500` | 61 to 64 | 51 to 56 | 84 to 88% |
+| 12 megapixels | `--size 4000 3000 --images-per-core 80` | 27 | 7.4 to 8.1 | 28 to 30% |
+
+On four cores the first row's share was 82 to 90%. Decoding a 12-megapixel JPEG takes longer than computing its features. Each thread holds one decoded image, so `--threads` limits the memory.

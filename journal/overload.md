@@ -157,3 +157,8 @@ One failure: a burst allowance of 2 s for valuations alone starved uploads and t
 saturation, a quote waited 1.2 to 2.3 s on average for its task's preparation, and new tasks had a p99 of 20 s. Now
 every flow has the allowance, uploads go ahead, and those short jobs are urgent. Together with the preference for warm
 nodes, that gave 0.08 s and 10 s, on another machine.
+
+## Shares of the workers
+
+A buyer that asks for more than all of a node's workers gets more than a quarter of them only while enough stay idle for twice the others' load.
+Tasks are prepared in `worker_count` further processes, and half as many again for buyers that have none. On a busy core, a quote gets three times its share.

@@ -157,3 +157,10 @@ over six faults each, with no retry by the buyer.
 | --- | --- | --- |
 | Killed | 3.8 s | 3.9 s |
 | Frozen | 7.2 s | 8.8 s |
+
+## Where a purchase's time goes
+
+With three nodes, three replicas and four sellers on three cores of a busy machine, 16 buyers of logistic models had 6.3 to 7.0 settled
+and 4.4 to 5.2 delivered a second (two periods of 96 purchases). The limit was processor time, 0.5 s a purchase: 0.2 s in the replicas, 0.15 s in the
+nodes' event loops, 0.07 s at the sellers and 0.06 s in workers. A popular seller is no bottleneck, because concurrent purchases share its audit. The command is
+`python -m benchmarks.settlement --seller-count 4 --max-seller-rows 20000 --node-count 3 --worker-count 1 --client-counts 16 16`.

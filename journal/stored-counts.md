@@ -43,3 +43,27 @@ and predictions up to 4.7 points lower for 24 small classes. Label counts now om
   the limit of 0.5, with or without the new weight: noise-free pilots raise the screening estimate. Whether the extra classes contribute was not isolated.
 - The simulated estimate has no correction for unsketched classes.
 - A small erased class keeps its weight: tables without patients have no stored counts, and the counts never lower a sketched one.
+
+## A market of ISIC 2024's shape
+
+`python -m benchmarks.patients DIR --seed 31 --metrics auroc sensitivity partial_auroc average_precision` runs a synthetic cluster with ISIC 2024's shape:
+seven clinics of 149 patients and 57,294 records, of which 6 to 174 are malignant. All 393 entered a pilot. These are gains in points for a task that names all seven, in single runs:
+
+| Model | Metric | Seed | True | Predicted | 90% interval | Free | Delivered | Clinics sold |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Logistic | Partial AUROC | 31 | 27.6 | 27.3 | -26.5 to 58.6 | 24.5 | 28.4 | 4 |
+| Logistic | Partial AUROC | 32 | 11.7 | 15.5 | -39.9 to 38.7 | 12.1 | 15.2 | 3 |
+| Logistic | Average precision | 31 | 17.8 | 4.1 | -21.1 to 26.0 | 4.9 | 8.4 | 4 |
+| Logistic | Average precision | 32 | 9.6 | 6.8 | -21.3 to 18.4 | 10.9 | 11.4 | 4 |
+| Logistic | AUROC | 31 | 9.0 | 7.7 | -8.6 to 17.1 | 7.0 | 8.4 | 4 |
+| Logistic | AUROC | 32 | 6.0 | 5.9 | -33.8 to 20.1 | 4.2 | 5.7 | 4 |
+| Logistic | Sensitivity at 90% specificity | 31 | 19.0 | 15.5 | -24.3 to 43.5 | 14.5 | 16.0 | 5 |
+| Logistic | Sensitivity at 90% specificity | 32 | 14.5 | 12.0 | -48.5 to 41.1 | 12.0 | 13.0 | 1 |
+| MLP | Partial AUROC | 31 | 43.2 | 24.3 | -38.5 to 55.7 | 21.6 | 23.7 | 6 |
+| MLP | Partial AUROC | 32 | 38.1 | 10.3 | -45.0 to 51.2 | 7.0 | 9.7 | 2 |
+| MLP | Average precision | 31 | 48.1 | 5.7 | **-28.1 to 32.5** | 6.3 | 9.4 | 5 |
+| MLP | Average precision | 32 | 45.2 | 9.1 | **-28.0 to 27.6** | 12.2 | None | 0 |
+
+Delivered gains are on the validation rows, and over scikit-learn's baseline, which is about a point from the quote's at most. Most of a delivered gain is free.
+With two smaller mixes and all four metrics, all 24 logistic intervals held, and 22 of 24 for MLPs. They are too wide to guide a purchase.
+**MLP quotes miss most of what pooled training gains from these classes**, and so does the delivered model.

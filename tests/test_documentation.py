@@ -16,6 +16,10 @@ def list_anchors(page):
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
+def list_links(page):
+    return re.findall(r"\]\((?!https?:)([^)\s]+)\)", page.read_text())
+
+
 def is_link_valid(page, link):
     path, _, anchor = link.partition("#")
     target = page.parent / path if path else page
@@ -35,9 +39,14 @@ def existing_test_names():
 
 @parametrize_by_page
 def test_relative_links_resolve(page):
-    links = re.findall(r"\]\((?!https?:)([^)\s]+)\)", page.read_text())
+    assert [link for link in list_links(page) if not is_link_valid(page, link)] == []
 
-    assert [link for link in links if not is_link_valid(page, link)] == []
+
+def test_index_links_to_every_page():
+    index = REPOSITORY_DIRECTORY / "docs" / "README.md"
+    linked_pages = {index.parent / link for link in list_links(index)}
+
+    assert set(index.parent.rglob("*.md")) - linked_pages == {index}
 
 
 @parametrize_by_page

@@ -28,7 +28,7 @@ seller could then choose it.
 **Test.** `tests/system/test_restore_drill.py`, on both engines and with a buyer store.
 
 **Cost.** Each erasure leaves one file for each segment at the clinic, of about a manifest's size: 0.1 MB at 20,000 rows of 64
-columns, and 4.4 MB at 2 million, by the table in `docs/measurements/components.md`. Speed was not measured. The gateway protocol gains one optional field
+columns, and 4.4 MB at 2 million, by the table in `journal/audit-speed.md`. Speed was not measured. The gateway protocol gains one optional field
 and keeps its version. What release 0.2.0 enrolled or erased after a backup cannot be resent, and lost pilots are not run again.
 
 ## A retirement on 0.2.0
