@@ -1,6 +1,8 @@
-# Changing tables
+# Five years of appends and erasures
 
-[The audit protocol](../internals/audit-protocol.md#segments) has the protocol for appends and erasures, and the [clinic's guide](../guides/clinic.md#add-later-exports) the commands.
+These runs predate release 0.3.0 and the later fits of the estimator.
+
+[The audit protocol](../docs/internals/audit-protocol.md#segments) has the protocol for appends and erasures, and the [clinic's guide](../docs/guides/clinic.md#add-later-exports) the commands.
 
 ## Five years
 
@@ -28,7 +30,7 @@ Of the 52 single-seed cells, two miss the ratio (1.52 and 1.68), and one of a ba
 Ratios fall below 1 partly because fresh quotes are 0.6 points too high here. The intervals are
 too wide. All 132 purchases were delivered, no audit failed, and the highest epsilon was 9.29 of 10.
 These are single runs of `10458af`, each about 25 minutes on a shared 32-core server. Real embeddings were
-[only simulated](../../journal/pilot-continuation.md): after five appends, a delivered MLP gained 0.9 points less than from a fresh enrollment.
+[only simulated](pilot-continuation.md): after five appends, a delivered MLP gained 0.9 points less than from a fresh enrollment.
 
 ## Cheats
 
@@ -46,6 +48,6 @@ These are single runs of `10458af`, each about 25 minutes on a shared 32-core se
 | Generated rows, with the real ones erased | 0.83 | 0.71-0.98 |
 
 **Undetected jittered copies miss the target.** A seller that repeats its records gives up their privacy, so its pilots have less
-noise and deliver a better model. [No test that we tried](../../journal/segments.md#overlapping-segments) separates it from an honest, larger seller.
+noise and deliver a better model. [No test that we tried](segments.md#overlapping-segments) separates it from an honest, larger seller.
 
 An update to avoid an audit earns nothing: the payment is voided, and the successor must answer the same seed.
