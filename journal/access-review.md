@@ -20,7 +20,7 @@ keep a replaced key's owner connected, but nodes would then need to agree on the
 - A node copies a revocation in the background, after it is acknowledged. It is lost if the store and every node fail before that.
 - A revoked party, unlike a key, is active again after a restore to an earlier time.
 - An `approved` request cannot be rejected, because its withdrawal may be in progress. Revoking its requester's key prevents its use.
-- A payment that is recovered from its receipt alone still counts against no limit. The receipt would have to sign the names of the charged keys and the month.
+- A payment that is recovered from its receipt counts against no limit if it began before receipts signed the charged keys and the month.
 - The readers of earlier formats [outside `migrations`](rolling-upgrades.md#earlier-formats-outside-migrations) remain.
 
 ## Programs of 0.3.0

@@ -6,8 +6,11 @@ import itertools
 import msgspec
 import pytest
 
+from lattice_exchange.exchange.recovery.receipt_import import ReceiptImporter
+from lattice_exchange.exchange.settlement.issued_documents import build_receipt
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.ledger.spending_rules import get_monthly_spending
 from lattice_exchange.ledger.types import PaymentLine, WithdrawalWindow
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.store.base import RowChanges
@@ -97,6 +100,37 @@ async def test_voids_and_refunds_return_to_the_limit_of_their_own_month(market, 
     assert await list_refusals([market.pay(1, alice=100)]) == ["spending_limit_exceeded"]
     assert await market.get_spending() == {"alice": 100}
     assert (await verify_store(store)).problems == []
+
+
+@pytest.mark.parametrize(
+    ("status", "import_time", "expected_spending"),
+    [("settled", 0, {"alice": 60, "lead": 60}), ("voided", 0, {}), ("settled", FEBRUARY_START, {})],
+)
+async def test_imported_receipt_counts_against_its_keys_in_its_own_month(
+    market, store, tmp_path, status, import_time, expected_spending
+):
+    await write_backup(store, tmp_path / "backup")
+    payment_id = (await market.pay(60, alice=100, lead=None)).payment_id
+    if status == "settled":
+        await market.ledger.settle_payment(payment_id, ["c"])
+    else:
+        await market.ledger.void_payment(payment_id, "test")
+    receipt = build_receipt(await market.ledger.get_payment(payment_id))
+    restored_store = await SqliteStore.open(tmp_path / "restored.sqlite3")
+    await restore_backup(restored_store, tmp_path / "backup")
+    restored = Market(restored_store)
+    restored.now = import_time
+
+    await ReceiptImporter({"": restored_store}).import_receipts([receipt])
+
+    payment, activity = (
+        await restored.ledger.get_payment(payment_id),
+        await restored.ledger.get_activity("b"),
+    )
+    assert (payment.key_name, build_receipt(payment)) == ("alice", receipt)
+    assert get_monthly_spending(activity, import_time)[1] == expected_spending
+    assert (await verify_store(restored_store)).problems == []
+    await restored_store.close()
 
 
 async def test_divided_withdrawal_needs_approval_for_24_hours(market, store):

@@ -69,6 +69,7 @@ def test_lost_payments_are_never_denied_and_are_imported_once(tmp_path):
         assert outcomes == [["imported"], ["already_present", "imported"]]
         for quote, payment in zip((saved_quote, lost_quote), payments, strict=True):
             assert buyer.settle_quote(quote).receipt == payment.receipt
+            assert buyer.get_payment(payment.payment_id).key_name == payment.key_name == "primary"
         delivery = buyer.wait_for_delivery(payments[0])
         assert delivery.status == "delivered"
         with pytest.raises(LatticeError, match="imported from its receipt"):

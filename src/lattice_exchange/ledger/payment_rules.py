@@ -35,6 +35,7 @@ from lattice_exchange.ledger.types import (
     derive_payment_id,
 )
 from lattice_exchange.ledger.validation import MAX_LINE_COUNT, validate_integer, validate_text
+from lattice_exchange.protocol.api_payments import KeyCharge
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
 
@@ -121,9 +122,14 @@ class HoldPayment(msgspec.Struct, frozen=True):
         require_spending_limits(state, self.buyer_id, self.amount_cents, self.monthly_limits)
         require_available_funds(buyer_account, self.amount_cents)
 
-    def create_payment(self, state: LedgerState, escrow_cents: int) -> Payment:
-        """Hold `escrow_cents`, without checking any condition."""
-        payment_id = derive_payment_id(self.quote_id)
+    def create_payment(
+        self, state: LedgerState, escrow_cents: int, month_index: int | None = None
+    ) -> Payment:
+        """Hold `escrow_cents` unconditionally. `month_index` defaults to the current month."""
+        payment_id, key_names = derive_payment_id(self.quote_id), tuple(self.monthly_limits)
+        if month_index is None:
+            month_index = read_monthly_spending(state, self.buyer_id)[0]
+        key_charge = KeyCharge(self.key_name, key_names, month_index) if self.key_name else None
         details = {} if self.key_name is None else {"key_name": self.key_name}
         receipt = append_hold(state, self, escrow_cents, details)
         payment = Payment(
@@ -142,8 +148,9 @@ class HoldPayment(msgspec.Struct, frozen=True):
             quoted_credits=self.positive_credits,
             is_credit_signed=True,
             key_name=self.key_name,
-            charged_key_names=tuple(self.monthly_limits),
-            month_index=read_monthly_spending(state, self.buyer_id)[0],
+            charged_key_names=key_names,
+            month_index=month_index,
+            signed_key_charge=key_charge,
         )
         state.put_row(keys.HELD_PREFIX + payment_id, payment_id)
         for owner_id in (self.buyer_id, None):

@@ -24,6 +24,7 @@ from lattice_exchange.ledger.types import (
     build_buyer_account_id,
     derive_payment_id,
 )
+from lattice_exchange.protocol.api_payments import KeyCharge
 
 IMPORT_VOID_REASON = "reason_lost"
 
@@ -41,6 +42,7 @@ class ImportReceipt(msgspec.Struct, frozen=True):
     status: PaymentStatus
     position: JournalPosition
     is_credit_signed: bool = True
+    key_charge: KeyCharge | None = None
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return self.hold.list_required_keys(rows)
@@ -62,6 +64,7 @@ class ImportReceipt(msgspec.Struct, frozen=True):
             imported_receipt=self.position,
             quoted_credits=self.hold.positive_credits,
             is_credit_signed=self.is_credit_signed,
+            signed_key_charge=self.key_charge,
         )
         if self.status is PaymentStatus.VOIDED:
             return_escrow(state, payment, escrow_cents, IMPORT_VOID_REASON, None)
@@ -81,4 +84,8 @@ class ImportReceipt(msgspec.Struct, frozen=True):
             append_hold(state, hold, escrow_cents, details)
             return replace(voided, void_reason=None, void_seller_id=None)
         state.put_row(keys.build_idempotency_key("import", hold.quote_id), Outcome(hold.quote_id))
-        return hold.create_payment(state, escrow_cents)
+        if (charge := self.key_charge) is None:
+            return hold.create_payment(state, escrow_cents)
+        limits: dict[str, int | None] = dict.fromkeys(charge.charged_key_names)
+        hold = replace(hold, key_name=charge.key_name, monthly_limits=limits)
+        return hold.create_payment(state, escrow_cents, charge.month_index)

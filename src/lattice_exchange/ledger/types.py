@@ -7,6 +7,8 @@ from typing import ClassVar, Generic, NamedTuple, TypeVar
 
 import msgspec
 
+from lattice_exchange.protocol.api_payments import KeyCharge
+
 T = TypeVar("T")
 
 LEDGER_FORMAT_VERSION = 2
@@ -151,6 +153,7 @@ class Payment(msgspec.Struct, frozen=True):
         is_credit_signed: Whether the signed receipt names `quoted_credits`.
         key_name: The API key that paid.
         charged_key_names: The keys whose spending in `month_index` includes the payment.
+        signed_key_charge: What the signed receipt says about its keys, if anything.
     """
 
     payment_id: str
@@ -175,6 +178,7 @@ class Payment(msgspec.Struct, frozen=True):
     key_name: str | None = None
     charged_key_names: tuple[str, ...] = ()
     month_index: int = 0
+    signed_key_charge: KeyCharge | None = None
 
     @property
     def is_purchase_lost(self) -> bool:

@@ -28,6 +28,18 @@ class PaymentLine(msgspec.Struct, frozen=True):
     amount_cents: int
 
 
+class KeyCharge(msgspec.Struct, frozen=True):
+    """The API key that paid, and the keys whose monthly limits the payment counts against.
+
+    Attributes:
+        month_index: The calendar month of the payment in UTC, counted from January 1970.
+    """
+
+    key_name: str
+    charged_key_names: tuple[str, ...]
+    month_index: int
+
+
 class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     """The payload of a signed receipt, issued when a payment reaches its final state.
 
@@ -37,6 +49,7 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
             under release 0.2.0 or earlier.
         credits: The buyer's credit with each seller that the price assumes, in cents, if positive.
             Absent if the payment began before release 0.4.0.
+        key_charge: Absent if the payment began under a release that did not sign it.
     """
 
     format_version: int = 1
@@ -51,6 +64,7 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     replica_count: int
     quorum_size: int | msgspec.UnsetType = msgspec.UNSET
     credits: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    key_charge: KeyCharge | msgspec.UnsetType = msgspec.UNSET
 
 
 class Payment(msgspec.Struct, frozen=True, kw_only=True):
@@ -60,7 +74,8 @@ class Payment(msgspec.Struct, frozen=True, kw_only=True):
         void_reason: A stable code. `void_message` says the same in a sentence.
         void_seller_id: The seller that caused the void, if one did.
         task_id: Null for a payment that release 0.1.0 stored.
-        key_name: The API key that paid. Null before release 0.4.0, and for an imported receipt.
+        key_name: The API key that paid. Null before release 0.4.0, and for an imported receipt
+            without a `key_charge`.
     """
 
     payment_id: str

@@ -188,4 +188,6 @@ def _build_command(receipt: Receipt, task_id: str | None, credits: dict[str, int
         is_quorum_signed=receipt.quorum_size is not msgspec.UNSET,
     )
     is_credit_signed = receipt.credits is not msgspec.UNSET
-    return ImportReceipt(hold, PaymentStatus(receipt.status), position, is_credit_signed)
+    return ImportReceipt(
+        hold, PaymentStatus(receipt.status), position, is_credit_signed, receipt.key_charge or None
+    )

@@ -130,4 +130,5 @@ def build_receipt(payment: Payment) -> Receipt:
         replica_count=position.replica_count,
         quorum_size=position.quorum_size if position.is_quorum_signed else msgspec.UNSET,
         credits=(payment.quoted_credits or {}) if payment.is_credit_signed else msgspec.UNSET,
+        key_charge=payment.signed_key_charge or msgspec.UNSET,
     )
