@@ -41,7 +41,6 @@ and predictions up to 4.7 points lower for 24 small classes. Label counts now om
 - `simulation.evidence.select_enrolled_rows` still trains simulated pilots on sketched classes only, unlike a node. Removing it shifts
   the random stream of `test_simulated_cheats.py`, whose seed 2 then draws another site. There `masked-updates` has an excess gain of 2.3 against
   the limit of 0.5, with or without the new weight: noise-free pilots raise the screening estimate. Whether the extra classes contribute was not isolated.
-- The simulated estimate has no correction for unsketched classes.
 - A small erased class keeps its weight: tables without patients have no stored counts, and the counts never lower a sketched one.
 
 ## A market of ISIC 2024's shape
@@ -67,3 +66,11 @@ seven clinics of 149 patients and 57,294 records, of which 6 to 174 are malignan
 Delivered gains are on the validation rows, and over scikit-learn's baseline, which is about a point from the quote's at most. Most of a delivered gain is free.
 With two smaller mixes and all four metrics, all 24 logistic intervals held, and 22 of 24 for MLPs. They are too wide to guide a purchase.
 **MLP quotes miss most of what pooled training gains from these classes**, and so does the delivered model.
+
+### Both estimates
+
+The simulated estimate had never run on this market. On seed 31 it was 6 to 25 points too low for logistic regression, where the fast estimate was at most 8 off, because a drawn table
+has no real rows of the rare class. It now moves to the fusion's gain by the same share. On seed 33, one mix really lost up to 18 points, which the fusion cannot predict, and the simulation alone was not scored there.
+
+The MLP's two misses were both above the interval. The fusion reads only linear pilots for an unsketched class, so nothing bounds the non-linear gain. The upper end now moves towards a score of 100
+by the share of the metric that rests on such classes. That has no constant. On the new seeds 33 and 34, all 96 intervals of both estimates held.

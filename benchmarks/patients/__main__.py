@@ -60,6 +60,13 @@ def measure_true_scores(market, seller_ids: tuple[str, ...], model: ModelSpec):
     return measure_scores(*splits, sellers, model, operating_point=OPERATING_POINT)
 
 
+def format_prediction(quote, true_gain: float) -> str:
+    """Return the predicted gain and its interval, and whether that contains `true_gain`."""
+    lower, upper = quote.gain_interval
+    verdict = "holds" if lower <= true_gain <= upper else "MISSES"
+    return f"{quote.predicted_gain} [{lower}, {upper}] {verdict}"
+
+
 def print_purchase(
     cluster: LocalCluster, seller_ids: tuple[str, ...], model: ModelSpec, metric
 ) -> None:
@@ -74,6 +81,7 @@ def print_purchase(
     with cluster.create_client(BUYER_ID) as client:
         task = create_buyer_task(cluster, client, model=model, metric=metric, **options)
         quote, delivered = client.request_quote(task, seller_ids=list(seller_ids)), "none"
+        simulated = client.request_quote(task, seller_ids=list(seller_ids), estimate="simulated")
         if quote.lines:
             estimator = client.fetch_estimator(client.settle_quote(quote))
             features, labels = load_rows(cluster.market.get_buyer_path(BUYER_ID, "validation"))
@@ -81,11 +89,10 @@ def print_purchase(
             classes = estimator.classes_.astype(int)
             scores = score_probabilities(probabilities, classes, labels, OPERATING_POINT)
             delivered = f"{scores.get_score(metric) - baseline:.1f}"
-    lower, upper = quote.gain_interval
     print(
         f"{model.kind} {metric} {seller_ids[0]}+{len(seller_ids) - 1}: baseline {baseline:.1f}, "
-        f"true {pooled - baseline:.1f}, predicted {quote.predicted_gain} [{lower}, {upper}] "
-        f"{'holds' if lower <= pooled - baseline <= upper else 'MISSES'}, free {quote.free_gain}, "
+        f"true {pooled - baseline:.1f}, predicted {format_prediction(quote, pooled - baseline)}, "
+        f"simulated {format_prediction(simulated, pooled - baseline)}, free {quote.free_gain}, "
         f"deliverable {quote.deliverable_gain}, delivered {delivered}, sold {len(quote.lines)}",
         flush=True,
     )

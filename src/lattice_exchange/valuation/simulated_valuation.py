@@ -10,6 +10,7 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.estimation.estimator import Estimate
+from lattice_exchange.valuation.estimation.unsketched_classes import include_unsketched_classes
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
@@ -93,7 +94,8 @@ class SimulatedValuator:
             )
 
         if model.has_fast_estimate:
-            return simulate_model(model, 0, 1)
+            mix = session.estimate_mix(profiles, is_final=True).mix
+            return include_unsketched_classes(session.fusion, mix, simulate_model(model, 0, 1))
         nearest = simulate_model(model.get_nearest_fast_model(), 0, _NEAREST_WORK_SHARE)
         offset = session.task.baseline_score - self._baseline_score
         simulated = shift_gains(simulate_model(model, _NEAREST_WORK_SHARE, 1), offset)

@@ -62,6 +62,15 @@ def test_later_rare_class_is_piloted_predicted_and_delivered(tmp_path):
                 "the mixture is stored",
             )
             spent_epsilon = clinic.list_budgets()[0].spent_epsilon
+        simulated = client.request_quote(task, ["s0000"], estimate="simulated")
+        mlp_task = create_buyer_task(
+            cluster,
+            client,
+            model=ModelSpec("mlp", 16),
+            metric="average_precision",
+            positive_label=1,
+        )
+        mlp_quote = client.request_quote(mlp_task, ["s0000"])
         estimator = client.fetch_estimator(client.settle_quote(quote))
 
     truth = measure_true_gain(train, validation, [moles, cancers], ModelSpec("logistic_regression"))
@@ -72,6 +81,8 @@ def test_later_rare_class_is_piloted_predicted_and_delivered(tmp_path):
     )
     assert quote.gain_interval[0] <= truth.get_gain("auroc") <= quote.gain_interval[1]
     assert quote.predicted_gain == pytest.approx(truth.get_gain("auroc"), abs=4)
+    assert simulated.predicted_gain == pytest.approx(truth.get_gain("auroc"), abs=4)
+    assert mlp_quote.baseline_score + mlp_quote.gain_interval[1] > 99
     assert 100 * area > quote.baseline_score + quote.free_gain + 3
 
 

@@ -77,7 +77,7 @@ class TaskSession:
                 mix = self._optimize_weights(mix)
             predicted = self.include_stored_rows(mix) if is_final else mix
             estimate = self._get_estimate(predicted, stage)
-            if predicted is not mix:
+            if is_final:
                 estimate = include_unsketched_classes(self.fusion, mix, estimate)
             self._mixes[key] = EstimatedMix(mix, estimate)
         return self._mixes[key]

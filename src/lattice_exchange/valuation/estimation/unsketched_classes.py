@@ -21,19 +21,23 @@ def include_unsketched_classes(fusion: TaskFusion, mix: Mix, estimate: Estimate)
 
     No surrogate knows the features of such a class. Only pilots have read them, and the fusion
     measures those. The interval spans both estimates, since no corpus has calibrated this one.
+    The fusion reads only linear pilots for such a class, so no evidence bounds what an MLP learns.
     """
     task = fusion.task
     if not (share := _compute_unsketched_share(task, mix)):
         return estimate
     change = share * (fusion.fuse_sellers(mix.profiles).gain - estimate.predicted_gain)
     gain, (lower, upper) = estimate.predicted_gain + change, estimate.gain_interval
+    lower, upper = lower + min(change, 0), upper + max(change, 0)
+    if task.model.kind == "mlp":
+        upper += share * max(100 - task.baseline_score - upper, 0)
     score = (task.baseline_score + gain) / 100
     row_count = sum(profile.get_stored_profile().moments.row_count for profile in mix.profiles)
     row_values = adjust_row_values(estimate.row_values, task.scorer.row_weights, score)
     return replace(
         estimate,
         predicted_gain=gain,
-        gain_interval=(lower + min(change, 0), upper + max(change, 0)),
+        gain_interval=(lower, upper),
         row_values=row_values,
         row_accuracies=estimate.row_accuracies
         if task.scorer.metric in RANKING_METRICS
@@ -43,7 +47,9 @@ def include_unsketched_classes(fusion: TaskFusion, mix: Mix, estimate: Estimate)
 
 
 def _compute_unsketched_share(task: PreparedTask, mix: Mix) -> float:
-    """Return 0 if the class balance decides the score, which the fusion does not imitate."""
+    """Return 0 without stored counts, or if the score rests on the class balance of training."""
+    if not any(profile.stored_profile for profile in mix.profiles):
+        return 0.0
     scorer = task.scorer
     is_balanced = (scorer.metric, task.model.class_weight) == ("balanced_accuracy", "balanced")
     if not (is_balanced or scorer.metric in RANKING_METRICS):
