@@ -63,3 +63,13 @@ those runs, but not in these paths. The next design should shrink a profile, whi
 - After only the sellers restarted, under load, they were quotable in 58 s. The target is 30. Each machine imports 108 Python processes beside its load.
 - **The lost site missed its target.** Of 16,467 quotes, 30 ended in HTTP 429, 15 were refused for their sellers, and 13 were unfinished. The load was 65% of the peak, which leaves the survivors no spare capacity.
 - Settlement took 6 s at the median at that load, against 1 to 1.5 s when idle. The cause is not known. These clusters had no archiver.
+
+## Second series: questions
+
+The first series left the floors missed, and its causes have since been changed on one machine. Only many machines can show:
+
+1. With default settings, what share of 32 cores' throughput per core remains with 4,000 sellers, for five minutes?
+2. Does twice that load leave 85% of the peak, and is latency normal 30 s after it ends?
+3. What do a lost site, the loss of half of the nodes and a restart of all sellers cost now?
+
+The reference needs 32 cores of the same machines. The large market needs about 320, because 4,000 real sellers do not fit on fewer.
