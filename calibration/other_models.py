@@ -29,6 +29,7 @@ from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.simulated_valuation import SimulatedValuator
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
 from lattice_exchange.valuation.simulation.other_models import INTERVAL_FACTORS
+from lattice_exchange.valuation.simulation.runs import TaskRows
 from lattice_exchange.valuation.valuator import Valuator
 
 MARKET_NAMES = (
@@ -135,14 +136,14 @@ def simulate_training(
     def load_releases(profile: SellerProfile) -> SellerReleases:
         return get_releases(simulation, profile.seller_id)
 
-    outcomes = []
+    data = simulation.build_task_data(baseline)
+    task_rows, outcomes = TaskRows.from_task(context, data), []
     for metric in metrics:
         point = training.operating_point if metric == "sensitivity" else None
         scorer = Scorer.from_sorted_labels(task.scorer.labels, metric, point)
         score = float(np.mean([*map(scorer.compute_score, task.baseline_probabilities)]))
         valuator = Valuator(replace(task, scorer=scorer, baseline_score=score))
-        data = replace(simulation.build_task_data(baseline), metric=metric, operating_point=point)
-        simulator = SimulatedValuator(valuator, context, data, load_releases)
+        simulator = SimulatedValuator(valuator, task_rows, data.model, load_releases)
         estimate = simulator.simulate_mix(profiles, lambda _: None)
         fast = valuator.session.estimate_mix(profiles, is_final=True).estimate
         outcomes.append(

@@ -16,6 +16,7 @@ from lattice_exchange.simulation.evidence import PILOT_RHO, simulate_mixture
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
+from lattice_exchange.valuation.simulation.generator import TableGenerator
 from lattice_exchange.valuation.simulation.runs import TaskRows, TrainingRuns, run_trainings
 from lattice_exchange.valuation.statistics.segments import add_sketches
 
@@ -39,7 +40,8 @@ def get_training_runs(simulation: MarketSimulation, request: Request) -> Trainin
         baseline = list_tasks(simulation.market)[key.task_index].baseline
         data = simulation.build_task_data(baseline, key.split)
         task_rows = TaskRows.from_task(simulation.context, data)
-        return run_trainings(task_rows, data.model, request.mix, load_releases, seed=seed)
+        generator = TableGenerator(task_rows.public, load_releases)
+        return run_trainings(task_rows, data.model, request.mix, generator, seed=seed)
 
     return simulation.get_or_compute(f"runs/{seed:08x}", train_models)
 

@@ -12,7 +12,7 @@ from scipy import special, stats
 from benchmarks.cheating.recording_seller import RecordedRound
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.mixtures.clustering import Clustering
-from lattice_exchange.mixtures.geometry import MixtureSpace, clip_rows, sum_groups
+from lattice_exchange.mixtures.geometry import MixtureSpace, clip_rows, sum_groups, unpack_triangle
 from lattice_exchange.mixtures.payload import Mixture, MixturePayload, decode_mixture
 from lattice_exchange.models.clipping import TrainingRows, run_forward_pass, sum_clipped_gradients
 from lattice_exchange.models.input_map import InputMap
@@ -164,7 +164,9 @@ def score_assigned_points(
     scores *= CENTER_SCORE_WEIGHT
     scores += score_means(labels, label_counts, mixture.label_shifts, mixture.label_deviations)
     if mixture.covariance is not None:
-        unexplained = mixture.covariance * mixture.counts.sum() - weighted.T @ offsets
+        unexplained = (
+            unpack_triangle(mixture.covariance) * mixture.counts.sum() - weighted.T @ offsets
+        )
         variance = 2 * (mixture.covariance_deviation * mixture.counts.sum()) ** 2
         scores += np.vecdot(offsets @ unexplained, offsets) / variance
     return scores

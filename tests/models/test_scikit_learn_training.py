@@ -9,6 +9,7 @@ from lattice_exchange.exchange.tasks.task_validation import validate_new_task
 from lattice_exchange.models.scikit_learn_training import fit_estimator
 from lattice_exchange.simulation.ground_truth import fit_models
 from lattice_exchange.valuation.simulated_valuation import train_baseline
+from lattice_exchange.valuation.simulation.runs import TaskRows
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.types import TaskData
 
@@ -38,8 +39,9 @@ def test_baseline_matches_the_ground_truth(model, max_difference):
     expected = fit_models(train, [], model, seeds=(0,)).predict_probabilities(sorted_features)[0]
     reference = train[0], np.arange(256) % 3
     context = build_context(fit_transform(*reference), *reference, 3)
+    task_rows = TaskRows.from_task(context, TaskData(*train, *validation, model))
 
-    probabilities = train_baseline(context, TaskData(*train, *validation, model)).mean(axis=0)
+    probabilities = train_baseline(task_rows.buyer, model).mean(axis=0)
 
     assert not probabilities[1].any()
     assert np.abs(probabilities[[0, 2]] - expected.T).mean() < max_difference

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from lattice_exchange.datasets.transform import fit_transform
+from lattice_exchange.exchange.workers.cache_files import load_object, save_object
 from lattice_exchange.mixtures.geometry import MixtureSpace
 from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.simulation.evidence import (
@@ -18,7 +19,9 @@ from lattice_exchange.simulation.evidence import (
 from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.simulation import training
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
+from lattice_exchange.valuation.simulation.generator import TableGenerator
 from lattice_exchange.valuation.simulation.runs import TaskRows
 from lattice_exchange.valuation.simulation.simulator import simulate_mix
 from lattice_exchange.valuation.statistics.context import build_context
@@ -76,7 +79,8 @@ def simulate_task(name, seller_ids, *, mixture_count=1, **options):
 
     mix = [profiles[seller_id] for seller_id in seller_ids]
     task_rows, model = TaskRows.from_task(CONTEXT, TASKS[name]), TASKS[name].model
-    return simulate_mix(task_rows, model, get_session(name), mix, load_releases, **options)
+    generator = TableGenerator(task_rows.public, load_releases)
+    return simulate_mix(task_rows, model, get_session(name), mix, generator, **options)
 
 
 def measure_true_gain(name, seller_ids):
@@ -141,3 +145,26 @@ def test_an_invalid_or_contradicting_mixture_is_ignored():
 
     assert swapped.select_mixture(space) is not None
     assert replace(swapped, mixtures=(*clean.mixtures, truncated)).select_mixture(space) is None
+
+
+def test_stored_task_rows_and_an_earlier_mix_do_not_change_the_estimate(tmp_path):
+    (profiles, releases), data = get_listings(), TASKS["logistic"]
+    save_object(TaskRows.from_task(CONTEXT, data), tmp_path / "rows")
+    task_rows = load_object(tmp_path / "rows")
+    generator = TableGenerator(task_rows.public, lambda profile: releases[profile.seller_id])
+    simulate = functools.partial(simulate_mix, task_rows, data.model, get_session("logistic"))
+    simulate(list(profiles.values()), generator)
+
+    estimate = simulate([profiles["clean"]], generator)
+
+    assert estimate.learning_curve == simulate_task("logistic", ["clean"]).learning_curve
+
+
+@pytest.mark.parametrize("max_value_count", [1_000_000, 40_000_000])
+def test_shortened_mlp_trainings_are_near_real_training(monkeypatch, max_value_count):
+    monkeypatch.setattr(training, "_MAX_STEP_WEIGHT_PRODUCT", 0)
+    monkeypatch.setattr(training, "_MAX_VALUE_COUNT", max_value_count)
+
+    estimate = simulate_task("mlp", ["clean"])
+
+    assert estimate.predicted_gain == pytest.approx(measure_true_gain("mlp", ["clean"]), abs=2.5)

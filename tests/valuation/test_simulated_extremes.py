@@ -19,6 +19,7 @@ from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.simulation import coordinates, training
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
+from lattice_exchange.valuation.simulation.generator import TableGenerator
 from lattice_exchange.valuation.simulation.runs import TaskRows, run_trainings
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.types import TaskData
@@ -44,13 +45,10 @@ def assert_simulation_is_accurate(
         releases[key] = SellerReleases(evidence[key][0], tuple(map(encode_mixture, mixtures)))
     mix = Mix.from_profiles(build_simulated_market(context, evidence).profiles.values(), 60)
     data = TaskData(*TRAIN, *VALIDATION, ModelSpec())
+    task_rows = TaskRows.from_task(context, data)
+    generator = TableGenerator(task_rows.public, lambda profile: releases[profile.seller_id])
 
-    runs = run_trainings(
-        TaskRows.from_task(context, data),
-        data.model,
-        mix,
-        lambda profile: releases[profile.seller_id],
-    )
+    runs = run_trainings(task_rows, data.model, mix, generator)
 
     accuracy = 100 * np.mean(runs.whole.argmax(axis=0) == np.sort(VALIDATION[1]))
     expected = measure_scores(TRAIN, VALIDATION, sellers, data.model).accuracy

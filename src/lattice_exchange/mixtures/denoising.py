@@ -1,7 +1,6 @@
 """Post-processing of noisy counts and covariances. Nothing here reads a record."""
 
 import math
-from collections.abc import Callable
 
 import numpy as np
 
@@ -11,21 +10,25 @@ MARGINS = np.array([-1, -0.3, 0.25, 0.75, 1.3, 2, 2.7, 3.5, 4.4, 5.5, 7, 9, 12, 
 _MIN_VARIANCE_RATIO = 0.2
 
 
-def denoise_covariance(
-    noisy: FloatArray,
-    deviation: float,
-    prior: FloatArray,
-    decompose: Callable[[FloatArray], tuple[FloatArray, FloatArray]] = np.linalg.eigh,
-) -> FloatArray:
-    """Apply the rotation-invariant estimator for Wigner noise to `noisy - prior`.
+def denoise_covariance(noisy: FloatArray, deviation: float, prior: FloatArray) -> FloatArray:
+    """Apply `shrink_eigenvalues` to `noisy - prior`.
 
     The result is at least `_MIN_VARIANCE_RATIO` times `prior` in every direction.
-
-    Args:
-        decompose: Returns the eigenvalues and eigenvectors of a symmetric matrix.
     """
     width = len(prior)
-    eigenvalues, axes = decompose(noisy - prior)
+    eigenvalues, axes = np.linalg.eigh(noisy - prior)
+    shrunk = shrink_eigenvalues(eigenvalues, deviation)
+    ridge = 1e-5 * np.trace(prior) / width * np.eye(width, dtype=prior.dtype)
+    lower = np.linalg.cholesky(prior + ridge)
+    whitened_axes = np.linalg.solve(lower, axes)
+    changes, axes = np.linalg.eigh((whitened_axes * shrunk) @ whitened_axes.T)
+    factor = lower @ axes
+    return np.asarray((factor * np.maximum(1 + changes, _MIN_VARIANCE_RATIO)) @ factor.T)
+
+
+def shrink_eigenvalues(eigenvalues: FloatArray, deviation: float) -> FloatArray:
+    """Apply the rotation-invariant estimator for Wigner noise of `deviation` in each entry."""
+    width = len(eigenvalues)
     variance, gaps = deviation**2 * width, eigenvalues[:, None] - eigenvalues
     shrunk = eigenvalues - 2 * variance * np.mean(gaps / (gaps**2 + deviation**2), axis=1)
     # The estimator is unstable inside the noise's spectrum, so a Wiener factor applies there.
@@ -33,12 +36,7 @@ def denoise_covariance(
     energy = float(np.sum(eigenvalues**2) - np.sum(shrunk[~is_bulk] ** 2))
     excess = max(energy - variance * (width + 3), 0)
     shrunk[is_bulk] = eigenvalues[is_bulk] * excess / (excess + variance * width)
-    ridge = 1e-5 * np.trace(prior) / width * np.eye(width, dtype=prior.dtype)
-    lower = np.linalg.cholesky(prior + ridge)
-    whitened_axes = np.linalg.solve(lower, axes)
-    changes, axes = decompose((whitened_axes * shrunk) @ whitened_axes.T)
-    factor = lower @ axes
-    return np.asarray((factor * np.maximum(1 + changes, _MIN_VARIANCE_RATIO)) @ factor.T)
+    return np.asarray(shrunk)
 
 
 def denoise_confusion(counts: FloatArray, deviation: float) -> FloatArray:

@@ -1,5 +1,6 @@
 """The coordinates in which a mixture's noise is isotropic, and array operations on them."""
 
+import math
 from dataclasses import dataclass
 from typing import Self
 
@@ -83,6 +84,14 @@ def count_pairs(
     """Return the contingency table of two arrays of indices."""
     cells = first.astype(np.int64) * shape[1] + second
     return np.bincount(cells, weights, shape[0] * shape[1]).reshape(shape).astype(float)
+
+
+def unpack_triangle(triangle: FloatArray) -> FloatArray:
+    """Return the symmetric matrix with the lower `triangle`, which is in row-major order."""
+    width = math.isqrt(2 * len(triangle))
+    matrix, is_lower = np.zeros((width, width), triangle.dtype), np.tri(width, dtype=bool)
+    matrix[is_lower] = matrix.T[is_lower] = triangle
+    return matrix
 
 
 def compute_matrix_power(matrix: FloatArray, exponent: float) -> FloatArray:

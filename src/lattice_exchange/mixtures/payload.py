@@ -19,7 +19,7 @@ _DTYPE = np.dtype("<f4")
 
 
 class MixturePayload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A `Mixture`. Arrays are little-endian float32, and `covariance` is a lower triangle."""
+    """A `Mixture`. Arrays are little-endian float32."""
 
     classes: tuple[int, ...]
     component_classes: tuple[int, ...]
@@ -47,7 +47,8 @@ class Mixture:
         centers: Shape (component_count, width).
         label_shifts: Shape (len(classes), width). Each label's mean offset from `centers`.
         variances: Each component's mean squared distance from its center and label shift.
-        covariance: The pooled second moment of those offsets after clipping, if it was released.
+        covariance: The lower triangle of the pooled second moment of those offsets after clipping,
+            if it was released.
     """
 
     classes: IntArray
@@ -79,7 +80,7 @@ def encode_mixture(mixture: Mixture) -> MixturePayload:
     def encode_array(values: FloatArray, minimum: float = -MAX_MAGNITUDE) -> bytes:
         return values.clip(minimum, MAX_MAGNITUDE).astype(_DTYPE).tobytes()
 
-    covariance = np.zeros((0, 0)) if mixture.covariance is None else mixture.covariance
+    covariance = np.zeros(0) if mixture.covariance is None else mixture.covariance
     return MixturePayload(
         classes=tuple(mixture.classes.tolist()),
         component_classes=tuple(mixture.component_classes.tolist()),
@@ -90,7 +91,7 @@ def encode_mixture(mixture: Mixture) -> MixturePayload:
         label_shifts=encode_array(mixture.label_shifts),
         label_deviations=encode_array(mixture.label_deviations, MIN_MAGNITUDE),
         variances=encode_array(mixture.variances, MIN_MAGNITUDE),
-        covariance=encode_array(covariance[np.tril_indices(len(covariance))]),
+        covariance=encode_array(covariance),
         covariance_deviation=min(max(mixture.covariance_deviation, MIN_MAGNITUDE), MAX_MAGNITUDE),
     )
 
@@ -137,9 +138,7 @@ def decode_mixture(payload: MixturePayload, space: MixtureSpace, class_count: in
 
     covariance, width = None, space.width
     if payload.covariance:
-        covariance, is_lower = np.zeros((width, width), np.float32), np.tri(width, dtype=bool)
-        triangle = decode_array("covariance", width * (width + 1) // 2)
-        covariance[is_lower] = covariance.T[is_lower] = triangle
+        covariance = decode_array("covariance", width * (width + 1) // 2)
     return Mixture(
         np.array(classes),
         np.array(payload.component_classes),

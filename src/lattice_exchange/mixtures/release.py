@@ -149,7 +149,8 @@ def _release_components(mechanism: Mechanism, table: _AssignedTable, radius: flo
     covariance, covariance_deviation = None, 0.0
     if has_covariance:
         noisy, deviation = mechanism.release_moment(_COVARIANCE_SHARE, moment, radius)
-        covariance, covariance_deviation = noisy / counts.sum(), float(deviation / counts.sum())
+        covariance = noisy[np.tril_indices(width)] / counts.sum()
+        covariance_deviation = float(deviation / counts.sum())
     return Mixture(
         table.classes,
         table.clustering.classes,

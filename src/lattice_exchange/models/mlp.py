@@ -30,6 +30,7 @@ def train_mlp(
     rng: np.random.Generator,
     row_weights: FloatArray | None = None,
     samples_rows: bool = False,
+    epoch_count: int | None = None,
 ) -> FloatArray:
     """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights.
 
@@ -37,7 +38,8 @@ def train_mlp(
         features: Shape (row_count, dimension), float32.
         row_weights: Sample weights. As in scikit-learn, each batch is divided by its own weight.
         samples_rows: See `row_sampling`. It saves 12% at 768 features, and little on narrow rows.
-            It was compared with exact training only on buyers' tables (journal/task-cost.md).
+            It was compared with exact training on buyers' and drawn tables (journal/task-cost.md).
+        epoch_count: Replaces `count_epochs`.
     """
     row_count = len(features)
     parameters = initialize_parameters(architecture, rng)
@@ -45,7 +47,7 @@ def train_mlp(
     for weights, _ in split_layers(penalties, architecture):
         weights[:] = l2_penalty * min(BATCH_SIZE, row_count) / row_count
     masses = np.eye(architecture.class_count, dtype=np.float32)[labels]
-    epochs = np.arange(count_epochs(row_count))
+    epochs = np.arange(epoch_count or count_epochs(row_count))
     batch_sizes = np.diff(np.arange(0, row_count, BATCH_SIZE), append=row_count)
     learning_rates = np.where(epochs < len(epochs) - len(epochs) // 4, *LEARNING_RATES)
     network = PackedMlp(parameters, architecture)

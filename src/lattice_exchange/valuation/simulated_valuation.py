@@ -14,38 +14,39 @@ from lattice_exchange.valuation.estimation.unsketched_classes import include_uns
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
+from lattice_exchange.valuation.simulation.generator import TableGenerator
 from lattice_exchange.valuation.simulation.other_models import correct_estimate, shift_gains
-from lattice_exchange.valuation.simulation.runs import TaskRows, build_buyer_set
+from lattice_exchange.valuation.simulation.runs import TaskRows
 from lattice_exchange.valuation.simulation.simulator import simulate_mix
-from lattice_exchange.valuation.statistics.context import MarketContext
-from lattice_exchange.valuation.types import TaskData, Valuation
+from lattice_exchange.valuation.simulation.training import train_other_model
+from lattice_exchange.valuation.simulation.training_set import TrainingSet
+from lattice_exchange.valuation.types import Valuation
 from lattice_exchange.valuation.valuator import Valuator, round_interval
 
 _MLP_SEED_COUNT = 3
 _NEAREST_WORK_SHARE = 0.2
 
 
-def train_baseline(context: MarketContext, data: TaskData) -> FloatArray:
-    """Train `data.model` on the buyer's rows. See `PreparedTask.baseline_probabilities`.
+def train_baseline(rows: TrainingSet, model: ModelSpec) -> FloatArray:
+    """Train `model` on the buyer's `rows`. See `PreparedTask.baseline_probabilities`.
 
     The seed of boosted trees only selects rows for early stopping, so they are trained once.
     """
-    rows = build_buyer_set(context, data)
-    seeds = range(1 if data.model.boosting else _MLP_SEED_COUNT)
-    return np.stack([rows.predict(data.model, np.random.default_rng(seed)) for seed in seeds])
+    seeds = range(1 if model.boosting else _MLP_SEED_COUNT)
+    return np.stack([train_other_model(model, rows, np.random.default_rng(seed)) for seed in seeds])
 
 
 @dataclass(frozen=True)
 class SimulatedValuator:
-    """Simulates `data.model`. `valuator` is that of the nearest model with a fast estimate.
+    """Simulates `model`. `valuator` is that of the nearest model with a fast estimate.
 
     The seed is fixed and the rounding is that of the fast estimate, so a repeated request reveals
     nothing more of the evidence.
     """
 
     valuator: Valuator
-    context: MarketContext
-    data: TaskData
+    task_rows: TaskRows
+    model: ModelSpec
     load_releases: Callable[[SellerProfile], SellerReleases]
 
     def simulate_valuation(
@@ -56,7 +57,7 @@ class SimulatedValuator:
     ) -> Valuation:
         """Return `valuation` with the gains of `profiles`, and of those that it sells."""
         valuation = replace(valuation, fast_offered_gain=valuation.offered_gain)
-        if not self.data.model.has_fast_estimate:
+        if not self.model.has_fast_estimate:
             valuation = self._replace_baseline(valuation)
         if not profiles:
             return valuation
@@ -79,17 +80,17 @@ class SimulatedValuator:
     def simulate_mix(
         self, profiles: Sequence[SellerProfile], report_progress: Callable[[float], None]
     ) -> Estimate:
-        """Return the unrounded gain over `data.model` trained on the buyer's rows alone."""
-        session, model = self.valuator.session, self.data.model
+        """Return the unrounded gain over `model` trained on the buyer's rows alone."""
+        session, model = self.valuator.session, self.model
 
         def simulate_model(model: ModelSpec, start: float, end: float) -> Estimate:
             return simulate_mix(
-                self._task_rows,
+                self.task_rows,
                 model,
                 session,
                 profiles,
-                self.load_releases,
-                is_corrected=self.data.model.has_fast_estimate,
+                self._generator,
+                is_corrected=self.model.has_fast_estimate,
                 report_progress=lambda share: report_progress(start + share * (end - start)),
             )
 
@@ -103,17 +104,17 @@ class SimulatedValuator:
         return correct_estimate(model, simulated, nearest, fast)
 
     @cached_property
-    def _task_rows(self) -> TaskRows:
-        return TaskRows.from_task(self.context, self.data)
+    def _generator(self) -> TableGenerator:
+        return TableGenerator(self.task_rows.public, self.load_releases)
 
     @cached_property
     def _baseline_probabilities(self) -> FloatArray:
         session = self.valuator.session
-        if self.data.model.has_fast_estimate:
+        if self.model.has_fast_estimate:
             return session.task.baseline_probabilities
         return session.cache.get_or_compute(
-            ("simulated_baseline", msgspec.json.encode(self.data.model).decode()),
-            lambda: train_baseline(self.context, self.data),
+            ("simulated_baseline", msgspec.json.encode(self.model).decode()),
+            lambda: train_baseline(self.task_rows.buyer, self.model),
         )
 
     @cached_property

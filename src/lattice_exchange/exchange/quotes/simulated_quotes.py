@@ -1,11 +1,11 @@
 """Quotes whose gains come from simulated training. The fast estimate sets their mix and price."""
 
-import asyncio
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, MutableMapping
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import TypeVar, TypeVarTuple
 
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -13,13 +13,20 @@ from lattice_exchange.exchange.market.mixture_store import MixtureStore
 from lattice_exchange.exchange.quotes import simulation_jobs
 from lattice_exchange.exchange.quotes.quote_service import QuoteDraft, QuoteService
 from lattice_exchange.exchange.quotes.simulation_inputs import SimulationInputs
+from lattice_exchange.exchange.tasks.file_cache import create_file_cache
+from lattice_exchange.exchange.tasks.task_service import CachedTask
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.exchange.workers.progress_file import read_progress
 from lattice_exchange.protocol.api_quotes import QuoteRequest
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.valuation.types import Valuation
 
+ArgumentsT = TypeVarTuple("ArgumentsT")
+ResultT = TypeVar("ResultT")
+
 _PROGRESS_INTERVAL_SECONDS = 1.0
+# A task of 768 features and 10,000 training rows takes 90 MB.
+_MAX_TASK_ROWS_BYTES = 4 * 2**30
 
 
 @dataclass
@@ -33,6 +40,9 @@ class SimulatedQuoteService:
 
     def __post_init__(self) -> None:
         self._inputs = SimulationInputs(self.evidence, self.mixtures, self.cache_directory)
+        self._rows_files: MutableMapping[str, CacheFile] = create_file_cache(
+            _MAX_TASK_ROWS_BYTES, lambda file: file
+        )
 
     def acquire_slot(self, buyer_id: str) -> AbstractAsyncContextManager[None]:
         """Wait until this node can start a simulation for `buyer_id`."""
@@ -73,22 +83,42 @@ class SimulatedQuoteService:
         seller_ids = draft.selection.available_ids
         if draft.request.is_search:
             seller_ids = tuple(line.seller_id for line in draft.valuation.lines)
-        upload, release_files = await asyncio.gather(
-            self.quotes.tasks.load_upload(task),
-            self._inputs.load_releases(seller_ids, snapshot),
-        )
+        release_files = await self._inputs.load_releases(seller_ids, snapshot)
+        rows_file = await self._get_rows_file(draft.cached)
         run_job = partial(
-            self.quotes.workers.run_at_idle_priority,
-            task.buyer_id,
-            os.fspath(draft.cached.file),
+            self._run_job,
+            draft.cached,
             simulation_jobs.simulate_valuation,
             snapshot.files,
             draft.cached.file,
-            upload,
+            rows_file,
             task.model,
             release_files,
             draft.valuation,
             progress_file,
-            validation_row_count=task.validation_row_count,
         )
         return await snapshot.run_with_profiles(seller_ids, run_job)
+
+    async def _get_rows_file(self, cached: CachedTask) -> CacheFile:
+        """Concurrent first simulations each write one, so that none depends on another's job."""
+        key = os.fspath(cached.file)
+        if (file := self._rows_files.get(key)) is None or not file.exists():
+            upload = await self.quotes.tasks.load_upload(cached.task)
+            file = self.cache_directory.allocate_file("simulation")
+            await self._run_job(cached, simulation_jobs.write_task_rows, upload, file)
+            self._rows_files[key] = file
+        return file
+
+    async def _run_job(
+        self,
+        cached: CachedTask,
+        function: Callable[[*ArgumentsT], ResultT],
+        *arguments: *ArgumentsT,
+    ) -> ResultT:
+        return await self.quotes.workers.run_at_idle_priority(
+            cached.task.buyer_id,
+            os.fspath(cached.file),
+            function,
+            *arguments,
+            validation_row_count=cached.task.validation_row_count,
+        )

@@ -1,34 +1,37 @@
 """A table's components, each with the local covariance and the tails of nearby public rows."""
 
-import math
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import ndtri
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.simulation.public_rows import Partition, PublicRows
-from lattice_exchange.valuation.simulation.row_operations import (
-    add_product,
-)
-from lattice_exchange.valuation.statistics.gaussian import multiply_triangular
+from lattice_exchange.valuation.simulation.row_operations import measure_directions
 
 _MIN_NORM_COUNT = 20
-_NORMAL_QUANTILES = ndtri((np.arange(256) + 0.5) / 256).astype(np.float32)
-_NORMAL_PAIRS = np.dstack(np.meshgrid(_NORMAL_QUANTILES, _NORMAL_QUANTILES)).view(np.int64).ravel()
 
 
 class Shape(NamedTuple):
     """The distribution of a component's offsets.
 
+    Its directions have the pooled covariance, plus the Gram matrix of the local directions. Each
+    of those is a public row, less the mean of its cell, times a factor.
+
     Attributes:
-        factor: Its Gram matrix is added to the pooled covariance, which gives the directions.
+        indices: The public rows.
+        cells: Each one's index in `cell_means`, which has two rows.
+        cell_sums: For each cell, the sum of the local directions times their factors.
+        trace: That of the Gram matrix.
         norms: A sample of the offsets' norms.
     """
 
-    factor: FloatArray
+    indices: IntArray
+    factors: FloatArray
+    cells: IntArray
+    cell_means: FloatArray
+    cell_sums: FloatArray
+    trace: float
     norms: FloatArray
 
 
@@ -41,73 +44,50 @@ class Component(NamedTuple):
     shape: Shape
 
 
-@dataclass(frozen=True)
-class DrawnTable:
-    """A sample of a seller's table. Conditioning changes `rows` in place.
-
-    Attributes:
-        classes: Each row's true class.
-        components: Each row's component, in increasing order.
-    """
-
-    rows: FloatArray
-    labels: IntArray
-    classes: IntArray
-    components: IntArray
-    centers: FloatArray
-
-
 def build_shapes(public: PublicRows, partition: Partition) -> list[Shape]:
     """Return the shape of each group. A small group gets the norms of all rows."""
-    scales, group_count = np.sqrt(public.weights / public.pooled_row_count), len(partition.masses)
-    groups, shapes = public.measure_offsets(partition, partition.groups, group_count, scales), []
-    all_norms = np.concatenate([norms[norms > 0] for _, norms in groups])
-    all_norms = all_norms if len(all_norms) else np.ones(1, np.float32)
-    for factor, group_norms in groups:
-        is_large = np.count_nonzero(group_norms) >= _MIN_NORM_COUNT
-        norms = group_norms[group_norms > 0] if is_large else all_norms
-        shapes.append(Shape(factor, norms))
+    scales = np.sqrt(public.weights / public.pooled_row_count, dtype=np.float32)
+    norms, factors, sums = measure_directions(
+        public.rows, partition.cell_means, partition.cells, scales
+    )
+    norms *= partition.compute_norm_corrections()
+    groups = np.where(factors > 0, partition.groups, len(partition.masses))
+    all_norms = norms[groups < len(partition.masses)]
+    all_norms, shapes = all_norms if len(all_norms) else np.ones(1, np.float32), []
+    for group in range(len(partition.masses)):
+        indices, cells = np.flatnonzero(groups == group), slice(2 * group, 2 * group + 2)
+        shapes.append(
+            Shape(
+                indices,
+                factors[indices],
+                partition.cells[indices] % 2,
+                partition.cell_means[cells],
+                sums[cells],
+                float(np.sum(scales[indices] ** 2)),
+                norms[indices] if len(indices) >= _MIN_NORM_COUNT else all_norms,
+            )
+        )
     return shapes
 
 
-def draw_table(
-    public: PublicRows,
-    components: Sequence[Component],
-    label_counts: FloatArray,
-    rng: np.random.Generator,
-) -> DrawnTable:
-    """Draw `label_counts` rows of each label, up to rounding, by systematic sampling."""
-    expected = np.array([component.label_counts for component in components])
-    expected *= label_counts / np.maximum(expected.sum(axis=0), 1e-30)
-    totals = np.floor(np.cumsum(expected.T) + rng.random())
-    counts = np.diff(totals, prepend=0).astype(int).reshape(expected.T.shape).T
-    indices, labels = np.divmod(
-        np.repeat(np.arange(counts.size), counts.ravel()), len(label_counts)
-    )
-    rows = draw_normals(len(labels), len(public.covariance_factor), rng)
-    rows = multiply_triangular(rows, public.covariance_factor, overwrites_rows=True)
-    blocks = np.split(rows, np.cumsum(counts.sum(axis=1))[:-1])
-    for block, (_, _, center, shape) in zip(blocks, components, strict=True):
-        _add_combinations(block, shape.factor, rng)
-        norms = rng.choice(shape.norms, len(block))
-        block *= (norms / np.sqrt(np.vecdot(block, block) + 1e-20))[:, None]
-        block += center
-    classes = np.array([component.true_class for component in components])
-    centers = np.array([component.center for component in components], np.float32)
-    return DrawnTable(rows, labels, classes[indices], indices, centers)
+def build_pooled_shape(public: PublicRows) -> Shape:
+    """Return the shape without local directions."""
+    indices, zeros = np.zeros(0, np.int64), np.zeros((2, public.rows.shape[1]), np.float32)
+    return Shape(indices, zeros[0, :0], indices, zeros, zeros, 0, public.cluster_norms)
 
 
-def _add_combinations(rows: FloatArray, factor: FloatArray, rng: np.random.Generator) -> None:
-    """Add normal rows whose covariance is the Gram matrix of `factor`."""
-    # With more rows to draw than columns, a square factor repays its decomposition.
-    if min(len(factor), len(rows)) > 2 * factor.shape[1]:
-        factor = np.asarray(np.linalg.qr(factor, mode="r"))
-    if len(factor):
-        add_product(rows, draw_normals(len(rows), len(factor), rng), factor)
-
-
-def draw_normals(row_count: int, width: int, rng: np.random.Generator) -> FloatArray:
-    """Draw from 256 quantiles of the normal distribution, several times faster than NumPy's."""
-    pair_count = math.ceil(row_count * width / 2)
-    values = _NORMAL_PAIRS.take(rng.integers(2**16, size=pair_count, dtype=np.uint16), mode="wrap")
-    return values.view(np.float32)[: row_count * width].reshape(row_count, width)
+def compute_offset_covariance(
+    public: PublicRows, shapes: Sequence[Shape], shares: FloatArray
+) -> FloatArray:
+    """Return the covariance of offsets, of which `shares` have each of `shapes`."""
+    pooled_trace = float(np.trace(public.covariance))
+    weights = shares * [np.mean(x.norms**2) / (pooled_trace + x.trace) for x in shapes]
+    row_weights, halves = np.zeros(len(public.rows), np.float32), []
+    for shape, weight in zip(shapes, weights.tolist(), strict=True):
+        squares = weight * shape.factors**2
+        row_weights[shape.indices] += squares
+        totals = np.bincount(shape.cells, squares, 2).astype(np.float32)[:, None]
+        halves.append(weight * shape.cell_sums + totals / 2 * shape.cell_means)
+    rows = public.rows * np.sqrt(row_weights)[:, None]
+    cross = np.vstack([shape.cell_means for shape in shapes]).T @ np.vstack(halves)
+    return np.asarray(float(weights.sum()) * public.covariance + rows.T @ rows - cross - cross.T)

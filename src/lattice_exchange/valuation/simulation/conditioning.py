@@ -1,28 +1,20 @@
 """Moves drawn rows until their statistics agree with the released ones, up to the noise."""
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
-from scipy.linalg import eigh
 from scipy.ndimage import uniform_filter1d
-from scipy.optimize import nnls
 
-from lattice_exchange.mixtures.denoising import denoise_covariance
 from lattice_exchange.mixtures.geometry import clip_rows, sum_groups
-from lattice_exchange.mixtures.payload import Mixture
-from lattice_exchange.models.compilation import pack_floats
 from lattice_exchange.models.input_map import get_input_scale
+from lattice_exchange.models.kernels import apply_linear_model
 from lattice_exchange.models.network import compute_softmax, split_layers
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.models import PilotModel
-from lattice_exchange.valuation.simulation.components import DrawnTable
 from lattice_exchange.valuation.simulation.public_rows import PublicRows
-from lattice_exchange.valuation.simulation.row_operations import (
-    add_product,
-    add_vectors,
-    transform_rows,
-)
+from lattice_exchange.valuation.simulation.row_operations import add_product
+from lattice_exchange.valuation.simulation.sampler import DrawnTable
+from lattice_exchange.valuation.simulation.transport import compute_transport
 from lattice_exchange.valuation.statistics.sketch import (
     clip_inputs,
     compute_clipping_scales,
@@ -83,55 +75,11 @@ def match_second_moments(tables: Sequence[DrawnTable], sketch: ReleasedSketch) -
         block = inputs[indices]
         source = (block.T @ block + dimension * scatter) / (len(block) + dimension)
         own = shrink_symmetric_matrix(change - common, variance)
-        inputs[indices] = block @ _compute_transport(source, common + own)
+        inputs[indices] = block @ compute_transport(source, common + own)
     inputs += means
     bounds = np.cumsum([len(table.labels) for table in tables])[:-1]
     for table, part in zip(tables, np.split(inputs, bounds), strict=True):
         table.rows[:, :dimension] = part
-
-
-def match_covariance(
-    public: PublicRows, tables: Sequence[DrawnTable], mixtures: Sequence[Mixture]
-) -> None:
-    """Transport the offsets from the centers to the shape of the covariance of `mixtures`."""
-    parts = [(x, float(x.counts.sum())) for x in mixtures if x.covariance is not None]
-    if not parts or not (row_count := sum(len(table.rows) for table in tables)):
-        return
-    total, encode_points = sum(size for _, size in parts), public.coordinates.encode_points
-    released = np.sum([size / total * np.asarray(x.covariance) for x, size in parts], axis=0)
-    released = encode_points(encode_points(released).T)
-    deviation = math.hypot(*(size / total * x.covariance_deviation for x, size in parts))
-    for table in tables:
-        add_vectors(table.rows, table.centers, table.components, -1)
-    source = np.sum([x.rows.T @ x.rows for x in tables], axis=0) / row_count
-    prior = _regress_covariance(public, released, source)
-    target = denoise_covariance(released, deviation, prior, decompose=_decompose_matrix)
-    matrix = _compute_transport(source, target * np.trace(source) / np.trace(target) - source)
-    for table in tables:
-        transform_rows(table.rows, matrix)
-        add_vectors(table.rows, table.centers, table.components)
-
-
-def _decompose_matrix(matrix: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """NumPy would convert to float64, which takes twice as long."""
-    values, axes = eigh(pack_floats(matrix), driver="evd", check_finite=False)
-    return values, axes
-
-
-def _regress_covariance(public: PublicRows, released: FloatArray, source: FloatArray) -> FloatArray:
-    """Return the positive definite combination of known matrices that is nearest to `released`."""
-    priors = [source, *public.source_covariances]
-    for band in public.bands:
-        priors.append(np.zeros_like(source))
-        priors[-1][band, band] = np.diag(source.diagonal()[band])
-    design = np.reshape(priors, (len(priors), -1))
-    gram = (design @ design.T).astype(float)
-    lower = np.linalg.cholesky(gram + np.diag(1e-4 * gram.diagonal() + 1e-12))
-    coefficients = nnls(lower.T, np.linalg.solve(lower, design @ released.ravel()))[0]
-    fitted = (coefficients.astype(np.float32) @ design).reshape(source.shape)
-    variances, axes = _decompose_matrix(fitted)
-    floors = 0.5 * np.sum(axes * (source @ axes), axis=0)
-    return np.asarray((axes * np.maximum(variances, floors + 1e-4 * floors.mean())) @ axes.T)
 
 
 def match_pilot(public: PublicRows, table: DrawnTable, pilot: PilotModel) -> None:
@@ -139,33 +87,38 @@ def match_pilot(public: PublicRows, table: DrawnTable, pilot: PilotModel) -> Non
 
     The gradient is linear only in displacements that keep the pilot's logits, so these do.
     """
-    rows, labels = table.rows, table.labels
-    ((weights, biases),) = split_layers(pilot.parameters, pilot.architecture)
-    weights = np.vstack([weights, public.coordinates.convert_residual_weights(pilot)])
-    listed, targets = np.unique(labels, return_inverse=True)
+    rows, coordinates, dimension = table.rows, public.coordinates, public.coordinates.dimension
+    listed, targets = np.unique(table.labels, return_inverse=True)
     if len(listed) < 2:
         return
+    weights = coordinates.convert_residual_weights(pilot)
+    ((weights[:dimension], biases),) = split_layers(pilot.parameters, pilot.architecture)
     weights, biases = weights[:, listed], biases[listed]
-    dimension = public.coordinates.dimension
     # The pilot has seen clipped model inputs, so `rows` holds those until its gradient is known.
     inputs, contrasts = rows[:, :dimension].copy(), np.diff(weights)
     rows[:, :dimension] = clip_inputs(inputs)
-    logits, mean = rows @ weights + biases, np.full(len(rows), 1 / len(rows), np.float32) @ rows
+    mean = np.full(len(rows), 1 / len(rows), np.float32) @ rows
+    products = apply_linear_model(np.column_stack([weights, mean]), rows).T
+    logits = products[:, :-1] + biases
     errors = -compute_softmax(logits, axis=1)
-    errors[np.arange(len(labels)), targets] += 1
-    squared_norms = np.vecdot(rows, rows) - 2 * (rows @ mean) + mean @ mean
+    errors[np.arange(len(rows)), targets] += 1
+    squared_norms = np.vecdot(rows, rows) - 2 * products[:, -1] + mean @ mean
     norms = np.sqrt(squared_norms.clip(min=0))[:, None] + np.float32(1e-6)
     clip_norm = _PILOT_CLIP_RATIO * float(np.sqrt(np.mean(norms**2)))
     errors = clip_rows(errors * norms, clip_norm) / norms
     # The gradient is that of centered rows, so a shift of the whole table does not change it.
     errors -= errors.mean(axis=0)
-    gradient = errors.T @ rows
-    margins = np.diff(logits) + (inputs - rows[:, :dimension]) @ contrasts[:dimension]
+    clipped_parts = inputs - rows[:, :dimension]
+    margins = np.diff(logits) + clipped_parts @ contrasts[:dimension]
     margins -= margins.mean(axis=0)
+    gradient, margin_sums = np.split(np.hstack([errors, margins]).T @ rows, [len(listed)])
+    margin_sums[:, :dimension] += margins.T @ clipped_parts
     rows[:, :dimension] = inputs
-    lift = np.linalg.pinv(margins.T @ margins, 1e-5, hermitian=True) @ (margins.T @ rows)
-    differences, variances = gradient @ contrasts @ lift - gradient, np.zeros(len(listed))
+    lift = np.linalg.pinv(margins.T @ margins, 1e-5, hermitian=True) @ margin_sums
+    differences = coordinates.encode_points(gradient @ contrasts @ lift - gradient)
+    variances = np.zeros(len(listed))
     left, right = _compute_displacements(table, errors, differences, variances, public.bands)
+    right = coordinates.decode_rows(right)
     right -= right @ contrasts @ lift
     lengths = np.sqrt(np.vecdot(left @ (right.astype(float) @ right.T), left).clip(min=0))
     add_product(rows, left * (clip_norm / np.maximum(lengths, clip_norm))[:, None], right)
@@ -224,14 +177,3 @@ def _denoise_change(change: FloatArray, variance: float, covariance: FloatArray)
     corrections = uniform_filter1d(np.sum(axes * (change @ axes), axis=0), len(axes) // 16 + 1)
     smooth = (axes * corrections) @ axes.T
     return np.asarray(smooth + shrink_symmetric_matrix(change - smooth, variance))
-
-
-def _compute_transport(source: FloatArray, change: FloatArray) -> FloatArray:
-    """Return the map of rows from the covariance `source` to `source + change`.
-
-    The variance along any direction changes by a factor of 1/5 to 5.
-    """
-    ridge = 1e-3 * float(np.trace(source)) / len(source) + 1e-9
-    source = (source + ridge * np.eye(len(source))).astype(np.float32)
-    ratios, axes = eigh(change.astype(np.float32), source, check_finite=False)
-    return np.asarray((axes * np.sqrt(np.clip(1 + ratios, 0.2, 5))) @ (axes.T @ source))

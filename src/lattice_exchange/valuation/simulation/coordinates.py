@@ -1,4 +1,4 @@
-"""The coordinates in which tables are drawn."""
+"""The coordinates in which the components of tables are described."""
 
 from dataclasses import dataclass
 from typing import Self
@@ -11,7 +11,7 @@ from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.statistics.context import MarketContext
 
-# Drawing a row costs the square of this, and conditioning a table its cube.
+# Matching a mix's covariance costs the cube of this.
 MAX_WIDTH = 1_024
 
 
@@ -22,14 +22,16 @@ class Coordinates:
     Attributes:
         residual_axes: Orthonormal columns, in order of decreasing variance.
         encoding: Maps features minus `mean` to rows.
-        decoding: Its inverse, as far as rows describe the features.
+        input_decoding: Maps model inputs to features minus `mean`.
+        residual_decoding: The factors that map a point's residuals to the rest of those features.
     """
 
     space: MixtureSpace
     residual_axes: FloatArray
     mean: FloatArray
     encoding: FloatArray
-    decoding: FloatArray
+    input_decoding: FloatArray
+    residual_decoding: FloatArray
 
     @classmethod
     def from_context(cls, context: MarketContext) -> Self:
@@ -40,11 +42,14 @@ class Coordinates:
         projection = transform.projection * get_input_scale(transform.dimension)
         axes = _find_residual_axes(context)
         encoding = np.hstack([projection, scales * axes * space.residual_scale], dtype=np.float32)
-        decoding = np.vstack(
-            [np.linalg.pinv(projection * deviations), axes.T / space.residual_scale]
+        return cls(
+            space,
+            axes[: space.residual_width],
+            transform.mean,
+            encoding,
+            np.linalg.pinv(projection * deviations) * deviations.T,
+            deviations[: space.residual_width, 0] / space.residual_scale,
         )
-        decoding = (decoding * deviations.T).astype(np.float32)
-        return cls(space, axes[: space.residual_width], transform.mean, encoding, decoding)
 
     @property
     def dimension(self) -> int:
@@ -60,10 +65,16 @@ class Coordinates:
         inputs, residuals = np.split(points, [self.dimension], axis=1)
         return np.hstack([inputs, residuals @ self.residual_axes])
 
+    def decode_rows(self, rows: FloatArray) -> FloatArray:
+        """Return the points of `rows`."""
+        inputs, residuals = np.split(rows, [self.dimension], axis=1)
+        return np.hstack([inputs, residuals @ self.residual_axes.T], dtype=np.float32)
+
     def convert_residual_weights(self, model: FullWidthModel) -> FloatArray:
-        """Return the weights of the residual path of `model` on a row's trailing coordinates."""
-        axes = self.residual_axes[: len(model.residual_weights)]
-        return np.asarray(axes.T @ model.residual_weights / self.space.residual_scale)
+        """Return the weights of the residual path of `model` on all coordinates of a point."""
+        weights = np.zeros((self.space.width, model.architecture.class_count), np.float32)
+        weights[self.dimension :][: len(model.residual_weights)] = model.residual_weights
+        return np.asarray(weights / self.space.residual_scale)
 
 
 def _find_residual_axes(context: MarketContext) -> FloatArray:

@@ -2,14 +2,12 @@
 
 import contextlib
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 
 from lattice_exchange.mixtures.geometry import MixtureSpace
 from lattice_exchange.mixtures.payload import Mixture, MixturePayload, decode_mixture
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.statistics.sketch import NoisyMoments, decode_sketch
 from lattice_exchange.valuation.types import ReleasedSketch
 
@@ -41,14 +39,6 @@ class SellerReleases:
         moments = decode_sketch(self.sketch)
         consistent = (x for x in mixtures if _is_consistent(x, moments))
         return max(consistent, key=lambda x: float(np.sum(1 / x.label_deviations)), default=None)
-
-
-class SellerEvidence(NamedTuple):
-    """One seller of a mix."""
-
-    profile: SellerProfile
-    sketch: ReleasedSketch
-    mixture: Mixture | None
 
 
 def _is_consistent(mixture: Mixture, sketch: NoisyMoments) -> bool:

@@ -1,81 +1,104 @@
 """Draws a sample of each seller's table, and conditions it on the seller's evidence."""
 
-from collections.abc import Callable, Iterator, Sequence
-from functools import cached_property
+from collections.abc import Callable, Iterator
+from functools import cached_property, partial
+from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 
-from lattice_exchange.mixtures.geometry import count_pairs
+from lattice_exchange.mixtures.payload import Mixture
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.simulation.components import Component, DrawnTable, draw_table
+from lattice_exchange.valuation.simulation.components import Component, compute_offset_covariance
 from lattice_exchange.valuation.simulation.conditioning import (
-    match_covariance,
     match_pilot,
     match_second_moments,
     match_sums,
 )
-from lattice_exchange.valuation.simulation.evidence import SellerEvidence, SellerReleases
+from lattice_exchange.valuation.simulation.evidence import SellerReleases
 from lattice_exchange.valuation.simulation.mixture_components import build_mixture_components
 from lattice_exchange.valuation.simulation.public_components import PublicComponents
 from lattice_exchange.valuation.simulation.public_rows import PublicRows
-from lattice_exchange.valuation.simulation.row_operations import (
-    add_vectors,
-    sum_rows,
-)
+from lattice_exchange.valuation.simulation.sampler import DrawnTable, RowSampler
+from lattice_exchange.valuation.simulation.transport import compute_mixture_transport
 from lattice_exchange.valuation.statistics.segments import add_sketches
+from lattice_exchange.valuation.types import ReleasedSketch
 
 ReleaseLoader = Callable[[SellerProfile], SellerReleases]
 
-# Covariances are matched for groups of sellers, whose samples have about this many rows.
+# The sketches' covariances are matched for groups of sellers, whose samples have about this size.
 _GROUP_ROW_COUNT = 12_000
 
 
-class TableGenerator:
-    """Draws tables for one task."""
+class SellerModel(NamedTuple):
+    """What a seller's table is drawn from. Public clusters serve the labels without a mixture."""
 
-    def __init__(self, public: PublicRows, rng: np.random.Generator) -> None:
-        self._public, self._rng = public, rng
+    profile: SellerProfile
+    sketch: ReleasedSketch
+    mixture: Mixture | None
+    components: list[Component]
+    label_shifts: FloatArray | None
+
+    def compute_component_shares(self) -> FloatArray:
+        """Return each component's share of the rows."""
+        counts = np.array([component.label_counts for component in self.components])
+        shares = counts / np.maximum(counts.sum(axis=0), 1e-30) @ self.profile.moments.counts
+        return np.asarray(shares / shares.sum())
+
+
+class TableGenerator:
+    """Draws tables for one task. Its mixes share the sellers' models, which are deterministic."""
+
+    def __init__(self, public: PublicRows, load_releases: ReleaseLoader) -> None:
+        self._public, self._load_releases = public, load_releases
+        self._sellers: dict[str, SellerModel] = {}
 
     def draw_tables(
-        self, profiles: Sequence[SellerProfile], load_releases: ReleaseLoader, sample_share: float
-    ) -> Iterator[tuple[SellerEvidence, DrawnTable]]:
-        """Yield `sample_share` of the rows of each of `profiles`, in their order."""
-        sizes = sample_share * np.array([profile.moments.row_count for profile in profiles])
+        self, mix: Mix, sample_share: float, rng: np.random.Generator
+    ) -> Iterator[tuple[SellerModel, DrawnTable]]:
+        """Yield `sample_share` of the rows of each seller of `mix`, in its order."""
+        sellers = list(map(self._get_seller_model, mix.profiles))
+        transport = self._compute_transport(sellers, mix.seller_masses)
+        # Only the tables with a mixture are transported to the covariance of the mixtures.
+        is_transported = [bool(seller.mixture) and transport is not None for seller in sellers]
+        create_sampler = partial(RowSampler, self._public, rng=rng)
+        samplers = {x: create_sampler(transport if x else None) for x in sorted({*is_transported})}
+        sizes = sample_share * mix.row_counts
         group_count = max(int(sizes.sum() / _GROUP_ROW_COUNT), 1)
         groups = ((np.cumsum(sizes) - sizes / 2) / sizes.sum() * group_count).astype(int)
         for group in np.unique(groups):
-            sellers = []
-            for index in np.flatnonzero(groups == group).tolist():
-                releases = load_releases(profiles[index])
-                mixture = releases.select_mixture(self._public.coordinates.space)
-                sellers.append(SellerEvidence(profiles[index], releases.sketch, mixture))
-            tables = self._draw_group(sellers, sample_share)
-            self._condition_group(sellers, tables)
-            yield from zip(sellers, tables, strict=True)
+            indices = np.flatnonzero(groups == group).tolist()
+            members = [sellers[index] for index in indices]
+            tables = [
+                samplers[is_transported[index]].draw_table(
+                    x.components, sample_share * x.profile.moments.counts, x.label_shifts
+                )
+                for index, x in zip(indices, members, strict=True)
+            ]
+            self._condition_group(members, tables)
+            yield from zip(members, tables, strict=True)
 
     @cached_property
     def _public_components(self) -> PublicComponents:
         return PublicComponents(self._public)
 
-    def _draw_group(self, sellers: list[SellerEvidence], sample_share: float) -> list[DrawnTable]:
-        """Draw tables that have the covariance and the label means of the sellers' mixtures."""
-        drawn = [self._draw_table(seller, sample_share) for seller in sellers]
-        shifted = [(table, shifts) for table, shifts in drawn if shifts is not None]
-        mixtures = [seller.mixture for seller in sellers if seller.mixture]
-        match_covariance(self._public, [table for table, _ in shifted], mixtures)
-        for table, shifts in shifted:
-            counts = count_pairs(table.labels, table.components, (len(shifts), len(table.centers)))
-            sums = sum_rows(table.rows, table.labels, len(shifts)) - counts @ table.centers
-            means = sums / np.maximum(counts.sum(axis=1, keepdims=True), 1)
-            add_vectors(table.rows, shifts - means, table.labels)
-        return [table for table, _ in drawn]
+    @cached_property
+    def _residual_regression(self) -> FloatArray:
+        """Maps a change of the model inputs to the expected change of a point's residuals."""
+        coordinates, dimension = self._public.coordinates, self._public.coordinates.dimension
+        covariance = coordinates.decode_rows(self._public.covariance[:dimension])
+        return np.asarray(np.linalg.solve(covariance[:, :dimension], covariance[:, dimension:]))
 
-    def _draw_table(
-        self, seller: SellerEvidence, sample_share: float
-    ) -> tuple[DrawnTable, FloatArray | None]:
-        """Return a table and any label shifts. Public clusters serve labels without a mixture."""
-        profile, mixture = seller.profile, seller.mixture
+    def _get_seller_model(self, profile: SellerProfile) -> SellerModel:
+        if profile.evidence_id not in self._sellers:
+            self._sellers[profile.evidence_id] = self._build_seller_model(profile)
+        return self._sellers[profile.evidence_id]
+
+    def _build_seller_model(self, profile: SellerProfile) -> SellerModel:
+        releases = self._load_releases(profile)
+        mixture = releases.select_mixture(self._public.coordinates.space)
         components: list[Component] = []
         shifts, is_missing = None, profile.moments.counts > 0
         if mixture is not None:
@@ -86,21 +109,39 @@ class TableGenerator:
                 x._replace(label_counts=x.label_counts * is_missing)
                 for x in self._public_components.fit_components(profile.moments, profile.pilots)
             ]
-        label_counts = sample_share * profile.moments.counts
-        return draw_table(self._public, components, label_counts, self._rng), shifts
+        return SellerModel(profile, releases.sketch, mixture, components, shifts)
 
-    def _condition_group(self, sellers: list[SellerEvidence], tables: list[DrawnTable]) -> None:
+    def _compute_transport(
+        self, sellers: list[SellerModel], masses: FloatArray
+    ) -> FloatArray | None:
+        """Return the map of offsets to the mixtures' covariance, or None if they have none."""
+        has_covariance = [bool(x.mixture and x.mixture.covariance is not None) for x in sellers]
+        if not (sellers := list(compress(sellers, has_covariance))):
+            return None
+        shares = masses[has_covariance] / masses[has_covariance].sum()
+        pairs = zip(sellers, shares, strict=True)
+        source = compute_offset_covariance(
+            self._public,
+            [component.shape for seller in sellers for component in seller.components],
+            np.hstack([share * seller.compute_component_shares() for seller, share in pairs]),
+        )
+        mixtures = [seller.mixture for seller in sellers if seller.mixture]
+        return compute_mixture_transport(self._public, source, mixtures, shares)
+
+    def _condition_group(self, sellers: list[SellerModel], tables: list[DrawnTable]) -> None:
         public, dimension = self._public, self._public.coordinates.dimension
-        starts = [table.rows[:, :dimension].copy() for table in tables]
+        starts = [
+            None if seller.mixture else table.rows[:, :dimension].copy()
+            for seller, table in zip(sellers, tables, strict=True)
+        ]
         for seller, table in zip(sellers, tables, strict=True):
             match_sums(public, table, seller.sketch)
         match_second_moments(tables, add_sketches([seller.sketch for seller in sellers]))
-        covariance = public.covariance[:dimension]
-        regression = np.linalg.solve(covariance[:, :dimension], covariance[:, dimension:])
         for seller, table, start in zip(sellers, tables, starts, strict=True):
             match_sums(public, table, seller.sketch)
-            if seller.mixture is None:
-                table.rows[:, dimension:] += (table.rows[:, :dimension] - start) @ regression
+            if start is not None:
+                changes = table.rows[:, :dimension] - start
+                table.rows[:, dimension:] += changes @ self._residual_regression
             # Without dropped columns, the sketch determines a linear model better than a pilot.
             if (pilot := seller.profile.pilots.linear) and len(pilot.residual_weights):
                 match_pilot(public, table, pilot)

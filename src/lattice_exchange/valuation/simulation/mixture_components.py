@@ -9,7 +9,7 @@ from lattice_exchange.mixtures.geometry import count_pairs, sum_groups
 from lattice_exchange.mixtures.payload import Mixture
 from lattice_exchange.models.compilation import pack_floats
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.valuation.simulation.components import Component, Shape, build_shapes
+from lattice_exchange.valuation.simulation.components import Component, build_shapes
 from lattice_exchange.valuation.simulation.public_rows import Partition, PublicRows
 
 
@@ -30,12 +30,8 @@ def build_mixture_components(
     label_shifts = np.zeros((public.class_count, centers.shape[1]), np.float32)
     label_shifts[mixture.classes] = shifts
     shapes = [
-        Shape(factor, norms * np.sqrt(variance / np.mean(norms**2)))
-        for (factor, norms), variance in zip(
-            build_shapes(public, partition),
-            mixture.variances,
-            strict=True,
-        )
+        shape._replace(norms=shape.norms * np.sqrt(variance / np.mean(shape.norms**2)))
+        for shape, variance in zip(build_shapes(public, partition), mixture.variances, strict=True)
     ]
     classes = mixture.classes[mixture.component_classes]
     return list(

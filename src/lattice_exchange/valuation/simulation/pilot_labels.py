@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from lattice_exchange.models.kernels import apply_linear_model
 from lattice_exchange.models.network import compute_logits, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.pilots.coordinator import LabelCounts
@@ -20,9 +21,11 @@ def compute_pilot_logits(
     coordinates: Coordinates, pilot: PilotModel, rows: FloatArray
 ) -> FloatArray:
     """Return logits of shape (class_count, row_count), with `rows` clipped as a seller's are."""
-    inputs, residuals = np.split(rows, [coordinates.dimension], axis=1)
-    logits = compute_logits(pilot.parameters, pilot.architecture, clip_inputs(inputs))
-    return np.asarray(logits + (residuals @ coordinates.convert_residual_weights(pilot)).T)
+    inputs = clip_inputs(rows[:, : coordinates.dimension])
+    logits = compute_logits(pilot.parameters, pilot.architecture, inputs)
+    if len(pilot.residual_weights):
+        logits += apply_linear_model(coordinates.convert_residual_weights(pilot), rows)
+    return logits
 
 
 def read_accuracy(histogram: LabelCounts) -> float:

@@ -9,7 +9,11 @@ from lattice_exchange.models.label_counts import MARGIN_EDGES
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.pilots.coordinator import LabelCounts
 from lattice_exchange.valuation.pilots.models import SellerPilots
-from lattice_exchange.valuation.simulation.components import Component, Shape, build_shapes
+from lattice_exchange.valuation.simulation.components import (
+    Component,
+    build_pooled_shape,
+    build_shapes,
+)
 from lattice_exchange.valuation.simulation.public_rows import PublicRows
 from lattice_exchange.valuation.statistics.moments import ClassMeans
 from lattice_exchange.valuation.statistics.sketch import compute_clipping_scales
@@ -30,8 +34,7 @@ class PublicComponents:
         covariance = public.covariance * np.mean(public.cluster_norms**2)
         means = _shrink_cluster_means(public, covariance.diagonal())
         self._centers = np.vstack([means, *[public.rows.mean(axis=0)] * len(absent)])
-        pooled_shape = Shape(public.rows[:0], public.cluster_norms)
-        self._shapes = build_shapes(public, clusters) + [pooled_shape] * len(absent)
+        self._shapes = build_shapes(public, clusters) + [build_pooled_shape(public)] * len(absent)
         self._inputs = self._centers[:, :dimension].astype(float)
         self._ridge = 0.1 * covariance[:dimension, :dimension] + 1e-4 * np.eye(dimension)
         self._contraction = float(compute_clipping_scales(public.rows[:, :dimension]).mean())

@@ -2,21 +2,19 @@
 
 from dataclasses import dataclass
 from functools import cached_property
-from typing import NamedTuple
 
 import numpy as np
+from scipy.linalg import qr
 
 from lattice_exchange.mixtures.geometry import sum_groups
 from lattice_exchange.models.compilation import pack_floats
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
-from lattice_exchange.valuation.simulation.coordinates import Coordinates
-from lattice_exchange.valuation.simulation.row_operations import (
-    compute_directions,
-    sum_rows,
-)
+from lattice_exchange.valuation.simulation.coordinates import MAX_WIDTH, Coordinates
+from lattice_exchange.valuation.simulation.row_operations import measure_directions, sum_rows
 
 _CLUSTER_ROW_COUNT, _LLOYD_ROUND_COUNT = 100, 8
 _DIAGONAL_ROWS_PER_COLUMN = 2
+_POOL_ROW_COUNT = MAX_WIDTH
 _RESIDUAL_BAND_EDGES = (0, 64, 192, 448)
 
 
@@ -48,17 +46,10 @@ class Partition:
         """The weighted mean of each group's rows."""
         return pack_floats(self.source_sums.sum(axis=0) / np.maximum(self.masses, 1e-9)[:, None])
 
-
-class Offsets(NamedTuple):
-    """One group's rows, relative to the means of their cells.
-
-    Attributes:
-        directions: The offsets, scaled to given norms.
-        norms: Their own norms, corrected for the fitted mean.
-    """
-
-    directions: FloatArray
-    norms: FloatArray
+    def compute_norm_corrections(self) -> FloatArray:
+        """Return the factor that corrects the norm of each row's offset for its cell's mean."""
+        sizes = np.bincount(self.cells)[self.cells].astype(np.float32)
+        return np.sqrt(sizes / np.maximum(sizes - 1, 1))
 
 
 @dataclass(frozen=True)
@@ -101,7 +92,7 @@ class PublicRows:
     @cached_property
     def cluster_norms(self) -> FloatArray:
         """The norms of the rows' offsets from the means of `clusters`."""
-        return np.concatenate([offsets.norms for offsets in self._cluster_offsets])
+        return self._compute_directions(self.clusters[0], np.ones(len(self.rows)))[1]
 
     @cached_property
     def classes(self) -> Partition:
@@ -118,8 +109,8 @@ class PublicRows:
         """The within-cluster covariances of the reference set's and the buyer's directions."""
         clusters = self.clusters[0]
         partition = self.partition_rows(clusters.groups, len(clusters.means))
-        sources = self.measure_offsets(partition, self.is_buyer, 2, np.sqrt(self.weights))
-        scatters = (x.directions.T @ x.directions for x in sources)
+        directions = self._compute_directions(partition, np.sqrt(self.weights))[0]
+        scatters = (x.T @ x for x in (directions[~self.is_buyer], directions[self.is_buyer]))
         return [x / max(float(np.trace(x)), 1e-9) for x in scatters]
 
     @cached_property
@@ -133,15 +124,19 @@ class PublicRows:
         return np.asarray(((1 - share) * reference + share * buyer + diagonal) / (1 + ratio))
 
     @cached_property
-    def covariance_factor(self) -> FloatArray:
-        """The transposed Cholesky factor of `covariance`."""
-        return np.linalg.cholesky(self.covariance.astype(float)).T.astype(np.float32)
+    def pooled_directions(self) -> FloatArray:
+        """Rows that resemble a normal sample, and whose second moment is exactly `covariance`."""
+        shape = _POOL_ROW_COUNT, len(self.covariance)
+        normals = np.random.default_rng(0).standard_normal(shape, np.float32)
+        axes = qr(normals, mode="economic", check_finite=False)[0]
+        return pack_floats(axes @ np.linalg.cholesky(len(axes) * self.covariance.astype(float)).T)
 
     @cached_property
     def pooled_row_count(self) -> float:
         """The weight of `covariance` in a group's own, in rows (Ledoit and Wolf, 2004)."""
-        parts = [offsets.directions for offsets in self._cluster_offsets]
-        directions = np.vstack(parts)
+        clusters = self.clusters[0]
+        directions = self._compute_directions(clusters, np.ones(len(self.rows)))[0]
+        parts = [directions[clusters.groups == group] for group in range(len(clusters.means))]
         # Centering gives the rows of a cluster a mean inner product of -1 / (size - 1).
         total = sum(
             np.sum((x @ x.T) ** 2) - len(x) ** 2 / (len(x) - 1) for x in parts if len(x) > 1
@@ -151,6 +146,12 @@ class PublicRows:
             directions
         ) ** 2
         return 1 / max(float(within - overall), 1e-6)
+
+    def compute_statistics(self) -> None:
+        """Compute the cached properties, so that a stored copy includes them."""
+        for name, value in vars(PublicRows).items():
+            if isinstance(value, cached_property):
+                getattr(self, name)
 
     def partition_rows(
         self, groups: IntArray, group_count: int, *, by_source: bool = True
@@ -165,26 +166,12 @@ class PublicRows:
         cell_means = pack_floats(sum_rows(self.rows, cells, cell_count) / sizes)
         return Partition(groups, masses, sums, cells, cell_means)
 
-    def measure_offsets(
-        self,
-        partition: Partition,
-        groups: IntArray | BoolArray,
-        group_count: int,
-        scales: FloatArray,
-    ) -> list[Offsets]:
-        """Return the `Offsets` of each of `groups`. `scales` has each row's new norm."""
-        sizes = np.bincount(partition.cells)[partition.cells].astype(np.float32)
-        corrections, scales = np.sqrt(sizes / np.maximum(sizes - 1, 1)), pack_floats(scales)
-        offsets = []
-        for group in range(group_count):
-            indices = np.flatnonzero(groups == group)
-            directions, norms = compute_directions(
-                self.rows, indices, partition.cell_means, partition.cells, scales
-            )
-            offsets.append(Offsets(directions, norms * corrections[indices]))
-        return offsets
-
-    @cached_property
-    def _cluster_offsets(self) -> list[Offsets]:
-        clusters, ones = self.clusters[0], np.ones(len(self.rows))
-        return self.measure_offsets(clusters, clusters.groups, len(clusters.means), ones)
+    def _compute_directions(
+        self, partition: Partition, scales: FloatArray
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return the offsets from the cells' means with the norms `scales`, and their own norms."""
+        means, cells = partition.cell_means, partition.cells
+        norms, factors, _ = measure_directions(self.rows, means, cells, pack_floats(scales))
+        directions = np.subtract(self.rows, means[cells])
+        directions *= factors[:, None]
+        return directions, norms * partition.compute_norm_corrections()

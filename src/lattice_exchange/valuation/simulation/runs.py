@@ -10,18 +10,17 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.market.mix import Mix
-from lattice_exchange.valuation.simulation.components import DrawnTable
 from lattice_exchange.valuation.simulation.coordinates import Coordinates
-from lattice_exchange.valuation.simulation.evidence import SellerEvidence
-from lattice_exchange.valuation.simulation.generator import ReleaseLoader, TableGenerator
+from lattice_exchange.valuation.simulation.generator import SellerModel, TableGenerator
 from lattice_exchange.valuation.simulation.pilot_labels import (
     compute_pilot_logits,
     draw_pilot_labels,
     read_accuracy,
 )
 from lattice_exchange.valuation.simulation.public_rows import PublicRows
+from lattice_exchange.valuation.simulation.sampler import DrawnTable
 from lattice_exchange.valuation.simulation.task_rows import FeatureDecoder, sample_public_rows
-from lattice_exchange.valuation.simulation.training import get_row_limit
+from lattice_exchange.valuation.simulation.training import get_row_limit, train_models
 from lattice_exchange.valuation.simulation.training_set import TrainingSet
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.tasks.class_groups import get_class_groups
@@ -33,6 +32,7 @@ ProgressReporter = Callable[[float], None]
 
 PARTIAL_SHARE = 0.25
 _MIN_BUYER_ROW_COUNT = 2_000
+_TRAINING_PROGRESS = (0.5, 0.9, 1.0)
 
 
 class TableChecks(NamedTuple):
@@ -70,9 +70,8 @@ class TrainingRuns:
     checks: TableChecks
 
 
-def build_buyer_set(context: MarketContext, data: TaskData) -> TrainingSet:
+def _build_buyer_set(context: MarketContext, data: TaskData, scaler: Scaler) -> TrainingSet:
     """Return the buyer's own rows, with the validation rows sorted by label."""
-    scaler = Scaler.from_features(data.train_features)
     order = np.argsort(data.validation_labels, kind="stable")
     return TrainingSet(
         scaler.standardize_features(data.train_features),
@@ -96,15 +95,17 @@ class TaskRows:
     def from_task(cls, context: MarketContext, data: TaskData) -> Self:
         """Sample and encode the real rows. The result is deterministic."""
         public, features = sample_public_rows(context, data, np.random.default_rng(0))
-        decoder = FeatureDecoder(public, features, Scaler.from_features(data.train_features))
-        return cls(build_buyer_set(context, data), public, decoder, get_class_groups(context, data))
+        public.compute_statistics()
+        scaler = Scaler.from_features(data.train_features)
+        buyer, groups = _build_buyer_set(context, data, scaler), get_class_groups(context, data)
+        return cls(buyer, public, FeatureDecoder(public, features, scaler), groups)
 
 
 def run_trainings(
     task_rows: TaskRows,
     model: ModelSpec,
     mix: Mix,
-    load_releases: ReleaseLoader,
+    generator: TableGenerator,
     *,
     seed: int = 0,
     report_progress: ProgressReporter = lambda _: None,
@@ -120,9 +121,7 @@ def run_trainings(
     capacity = len(buyer.labels) + math.ceil(share * mix.seller_row_count) + len(mix.profiles)
     features, sizes = np.empty((capacity, width), np.float32), [len(buyer.labels)]
     features[: sizes[0]], labels, checks = buyer.features, [np.stack([buyer.labels] * 2)], []
-    for seller, table in TableGenerator(public, rng).draw_tables(
-        mix.profiles, load_releases, share
-    ):
+    for seller, table in generator.draw_tables(mix, share, rng):
         table_checks, pilot_labels = _apply_pilots(
             public.coordinates, seller, table, rng, is_relabelled=is_relabelled
         )
@@ -135,20 +134,21 @@ def run_trainings(
     masses = np.repeat(np.append(mix.buyer_mass, mix.seller_masses) / np.maximum(sizes, 1), sizes)
     rows = replace(buyer, features=features[: sum(sizes)], labels=drawn_labels, masses=masses)
     is_partial = (rng.random(len(masses)) < PARTIAL_SHARE) | (np.arange(len(masses)) < sizes[0])
-    partial = rows.select_rows(np.flatnonzero(is_partial)).predict(model, rng)
-    report_progress(0.55)
-    whole = relabelled = rows.predict(model, rng)
-    mean_checks = TableChecks(*np.average(checks, axis=0, weights=mix.seller_masses).tolist())
-    if is_relabelled:
-        report_progress(0.8)
-        relabelled = replace(rows, labels=pilot_labels).predict(model, rng)
+    partial_rows = rows.select_rows(np.flatnonzero(is_partial))
+    results: list[FloatArray] = []
+    for probabilities in train_models(
+        model, partial_rows, rows, pilot_labels, rng, is_sample=share < 1
+    ):
+        report_progress(_TRAINING_PROGRESS[len(results)])
+        results.append(probabilities)
     report_progress(1.0)
-    return TrainingRuns(whole, partial, relabelled, share, mean_checks)
+    mean_checks = TableChecks(*np.average(checks, axis=0, weights=mix.seller_masses).tolist())
+    return TrainingRuns(results[1], results[0], results[-1], share, mean_checks)
 
 
 def _apply_pilots(
     coordinates: Coordinates,
-    seller: SellerEvidence,
+    seller: SellerModel,
     table: DrawnTable,
     rng: np.random.Generator,
     *,

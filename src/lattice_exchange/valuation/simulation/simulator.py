@@ -10,7 +10,7 @@ from lattice_exchange.valuation.estimation.estimator import Estimate, adjust_row
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.simulation.constants import load_simulation_constants
-from lattice_exchange.valuation.simulation.generator import ReleaseLoader
+from lattice_exchange.valuation.simulation.generator import TableGenerator
 from lattice_exchange.valuation.simulation.measurements import measure_runs
 from lattice_exchange.valuation.simulation.runs import (
     PARTIAL_SHARE,
@@ -25,7 +25,7 @@ def simulate_mix(
     model: ModelSpec,
     session: TaskSession,
     profiles: Sequence[SellerProfile],
-    load_releases: ReleaseLoader,
+    generator: TableGenerator,
     *,
     is_corrected: bool = True,
     seed: int = 0,
@@ -42,7 +42,7 @@ def simulate_mix(
     fast, task = session.estimate_mix(profiles, is_final=True), session.task
     mix = session.include_stored_rows(fast.mix)
     runs = run_trainings(
-        task_rows, model, mix, load_releases, seed=seed, report_progress=report_progress
+        task_rows, model, mix, generator, seed=seed, report_progress=report_progress
     )
     scorer, baseline = task.scorer, task.baseline_score
     partial, whole = map(scorer.compute_score, (runs.partial, runs.whole))

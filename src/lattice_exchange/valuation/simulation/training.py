@@ -1,18 +1,32 @@
-"""Trains the buyer's model by the procedure that quotes predict."""
+"""Trains the buyer's model by the procedure that quotes predict.
+
+Each function returns probabilities of shape (class_count, validation_row_count).
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
 from lattice_exchange.models.logistic import LogisticTrainer
-from lattice_exchange.models.mlp import train_mlp
+from lattice_exchange.models.mlp import BATCH_SIZE, count_epochs, train_mlp
 from lattice_exchange.models.network import Architecture, compute_softmax
 from lattice_exchange.models.scikit_learn_training import fit_estimator
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.simulation import other_models
-from lattice_exchange.valuation.tasks.baseline import evaluate_network
+from lattice_exchange.valuation.simulation.training_set import TrainingSet
+from lattice_exchange.valuation.tasks.baseline import MIN_SAMPLED_WIDTH, evaluate_network
 
 _MAX_VALUE_COUNT = 40_000_000
-_LOSS_TOLERANCE = 1e-5
+_LOSS_TOLERANCE = 1e-4
+# Above this many steps times first-layer weights, an MLP's trainings are shortened.
+_MAX_STEP_WEIGHT_PRODUCT = 100_000_000
+# Fewer epochs overfit less and so raise a score, and fewer rows lower it. The relabelled training's
+# two shares cancel each other (journal/simulation-cost.md).
+_PARTIAL_EPOCH_SHARE, _SAMPLE_EPOCH_SHARE = 1 / 3, 2 / 3
+_RELABELLED_EPOCH_SHARE, _RELABELLED_ROW_SHARE = 1 / 2, 3 / 4
 
 
 def get_row_limit(model: ModelSpec, feature_count: int, class_count: int) -> int:
@@ -24,41 +38,90 @@ def get_row_limit(model: ModelSpec, feature_count: int, class_count: int) -> int
     return min(row_limit, other_models.get_row_limit(model, feature_count, class_count))
 
 
-def predict_validation_rows(
+def train_models(
     model: ModelSpec,
-    features: FloatArray,
-    labels: IntArray,
-    row_weights: FloatArray | None,
-    validation_features: FloatArray,
+    partial: TrainingSet,
+    whole: TrainingSet,
+    pilot_labels: IntArray,
     rng: np.random.Generator,
-    sample_share: float,
-) -> FloatArray:
-    """Train `model`, and return its probabilities of shape (class_count, validation_row_count).
-
-    Args:
-        features: Standardized float32 rows.
-        labels: Every index up to the largest one occurs.
-        row_weights: They have a mean of 1, and include the class weights.
-        sample_share: `len(features)` over the number of rows that they represent.
-    """
+    *,
+    is_sample: bool,
+) -> Iterator[FloatArray]:
+    """Train on `partial` and on `whole`. An MLP with a fast estimate also takes `pilot_labels`."""
     if not model.has_fast_estimate:
-        estimator = fit_estimator(model, features, labels, row_weights, rng, sample_share)
-        return np.asarray(estimator.predict_proba(validation_features.astype(np.float64)).T)
-    class_count, l2_penalty = int(labels.max()) + 1, model.l2_penalty * sample_share
-    if model.kind == "logistic_regression":
-        architecture = Architecture(features.shape[1], 0, class_count)
-        trainer = LogisticTrainer(features, labels, class_count)
+        return (train_other_model(model, rows, rng) for rows in (partial, whole))
+    if model.kind == "mlp":
+        return _train_mlps(model, partial, whole, pilot_labels, rng, is_sample)
+    return _train_logistic_models(model, partial, whole)
+
+
+def train_other_model(model: ModelSpec, rows: TrainingSet, rng: np.random.Generator) -> FloatArray:
+    """Train a `model` that has no fast estimate."""
+    classes, targets = np.unique(rows.labels, return_inverse=True)
+    weights = rows.compute_row_weights(model)
+    estimator = fit_estimator(model, rows.features, targets, weights, rng, rows.sample_share)
+    probabilities = estimator.predict_proba(rows.validation_features.astype(np.float64))
+    return rows.expand_classes(classes, probabilities.T)
+
+
+def _train_logistic_models(
+    model: ModelSpec, partial: TrainingSet, whole: TrainingSet
+) -> Iterator[FloatArray]:
+    """The second fit starts from the first, and shares its preconditioner."""
+    classes, axes, weights = np.unique(whole.labels), None, None
+    architecture = Architecture(whole.features.shape[1], 0, len(classes))
+    for rows in (partial, whole):
+        targets, row_weights = classes.searchsorted(rows.labels), rows.compute_row_weights(model)
+        trainer = LogisticTrainer(rows.features, targets, len(classes), axes)
+        axes, l2_penalty = trainer.axes, model.l2_penalty * rows.sample_share
         # A strong penalty needs the exact fit, which is then fast.
-        if l2_penalty > len(labels):
+        if l2_penalty > len(targets):
             weights = trainer.fit_weights(l2_penalty, row_weights)
         else:
             weights = trainer.approach_minimum(
-                l2_penalty, row_weights, loss_tolerance=_LOSS_TOLERANCE
+                l2_penalty, row_weights, initial_weights=weights, loss_tolerance=_LOSS_TOLERANCE
             )
-        parameters = weights.T.ravel()
-    else:
-        architecture = Architecture(features.shape[1], model.hidden_units, class_count)
-        parameters = train_mlp(
-            architecture, features, labels, l2_penalty=l2_penalty, rng=rng, row_weights=row_weights
-        )
-    return compute_softmax(evaluate_network(architecture, parameters, validation_features))
+        logits = evaluate_network(architecture, weights.T.ravel(), rows.validation_features)
+        yield rows.expand_classes(classes, compute_softmax(logits))
+
+
+def _train_mlps(
+    model: ModelSpec,
+    partial: TrainingSet,
+    whole: TrainingSet,
+    pilot_labels: IntArray,
+    rng: np.random.Generator,
+    is_sample: bool,
+) -> Iterator[FloatArray]:
+    """The training on `whole` is shortened only if that `is_sample` of the mix."""
+    row_count, width = whole.features.shape
+    step_count = count_epochs(row_count) * math.ceil(row_count / BATCH_SIZE)
+    is_shortened = step_count * width * model.hidden_units > _MAX_STEP_WEIGHT_PRODUCT
+    yield _train_mlp(model, partial, _PARTIAL_EPOCH_SHARE if is_shortened else 1, rng)
+    yield _train_mlp(model, whole, _SAMPLE_EPOCH_SHARE if is_shortened and is_sample else 1, rng)
+    relabelled, epoch_share = replace(whole, labels=pilot_labels), 1.0
+    if is_shortened:
+        indices = np.flatnonzero(rng.random(row_count) < _RELABELLED_ROW_SHARE)
+        relabelled = replace(relabelled, masses=whole.masses / _RELABELLED_ROW_SHARE)
+        relabelled = relabelled.select_rows(indices)
+        epoch_share = _RELABELLED_EPOCH_SHARE * count_epochs(row_count) / count_epochs(len(indices))
+    yield _train_mlp(model, relabelled, epoch_share, rng)
+
+
+def _train_mlp(
+    model: ModelSpec, rows: TrainingSet, epoch_share: float, rng: np.random.Generator
+) -> FloatArray:
+    classes, targets = np.unique(rows.labels, return_inverse=True)
+    architecture = Architecture(rows.features.shape[1], model.hidden_units, len(classes))
+    parameters = train_mlp(
+        architecture,
+        rows.features,
+        targets,
+        l2_penalty=model.l2_penalty * rows.sample_share,
+        rng=rng,
+        row_weights=rows.compute_row_weights(model),
+        samples_rows=architecture.dimension >= MIN_SAMPLED_WIDTH,
+        epoch_count=round(epoch_share * count_epochs(len(targets))),
+    )
+    logits = evaluate_network(architecture, parameters, rows.validation_features)
+    return rows.expand_classes(classes, compute_softmax(logits))

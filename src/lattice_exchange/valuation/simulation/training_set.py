@@ -7,7 +7,6 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation.simulation.training import predict_validation_rows
 
 
 @dataclass(frozen=True)
@@ -24,29 +23,29 @@ class TrainingSet:
     validation_features: FloatArray
     class_count: int
 
+    @property
+    def sample_share(self) -> float:
+        """The number of rows over the number that they represent."""
+        return len(self.labels) / float(self.masses.sum())
+
     def select_rows(self, indices: IntArray) -> Self:
         """Return the training rows at `indices`, with their masses."""
         return replace(
             self,
-            features=self.features[indices],
+            features=self.features.take(indices, axis=0),
             labels=self.labels[indices],
             masses=self.masses[indices],
         )
 
-    def predict(self, model: ModelSpec, rng: np.random.Generator) -> FloatArray:
-        """Train `model`. Return its probabilities, of shape (class_count, validation_row_count)."""
-        classes, targets = np.unique(self.labels, return_inverse=True)
+    def compute_row_weights(self, model: ModelSpec) -> FloatArray | None:
+        """Return weights with a mean of 1 that include the class weights, or None if all are 1."""
         weights = self.masses
         if model.class_weight is not None:
-            weights = weights / np.bincount(targets, weights)[targets]
-        probabilities = np.zeros((self.class_count, len(self.validation_features)), np.float32)
-        probabilities[classes] = predict_validation_rows(
-            model,
-            self.features,
-            targets,
-            (weights / weights.mean()).astype(np.float32) if np.ptp(weights) else None,
-            self.validation_features,
-            rng,
-            len(targets) / float(self.masses.sum()),
-        )
-        return probabilities
+            weights = weights / np.bincount(self.labels, weights)[self.labels]
+        return (weights / weights.mean()).astype(np.float32) if np.ptp(weights) else None
+
+    def expand_classes(self, classes: IntArray, probabilities: FloatArray) -> FloatArray:
+        """Return the `probabilities` of `classes`, with a row of zeros for each other class."""
+        expanded = np.zeros((self.class_count, len(self.validation_features)), np.float32)
+        expanded[classes] = probabilities
+        return expanded

@@ -42,9 +42,7 @@ def _get_normal_rows(dimension: int) -> FloatArray:
     return np.random.default_rng(0).standard_normal((_NORMAL_ROW_COUNT, dimension), np.float32)
 
 
-def multiply_triangular(
-    rows: FloatArray, upper: FloatArray, *, overwrites_rows: bool = False
-) -> FloatArray:
+def multiply_triangular(rows: FloatArray, upper: FloatArray) -> FloatArray:
     """Return `rows @ upper` in float32, skipping the zeros of the triangular matrix."""
-    products: FloatArray = strmm(1.0, upper, rows.T, trans_a=1, overwrite_b=overwrites_rows).T
+    products: FloatArray = strmm(1.0, upper, rows.T, trans_a=1).T
     return products

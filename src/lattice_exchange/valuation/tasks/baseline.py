@@ -28,7 +28,7 @@ TrainedNetworks = dict[Hashable, Network]
 """A cache for the tasks that have the same training rows, class groups and model."""
 
 _ABSENT_CLASS_LOGIT = -30.0
-_MIN_SAMPLED_WIDTH = 512
+MIN_SAMPLED_WIDTH = 512
 
 
 @dataclass(frozen=True)
@@ -148,7 +148,7 @@ def train_baseline(rows: FreeRows, model: ModelSpec, seed: int) -> FreeModel:
             l2_penalty=model.l2_penalty,
             rng=np.random.default_rng(seed),
             row_weights=row_weights,
-            samples_rows=architecture.dimension >= _MIN_SAMPLED_WIDTH,
+            samples_rows=architecture.dimension >= MIN_SAMPLED_WIDTH,
         )
 
     return rows.build_model(spec, *rows.get_or_train(("baseline", seed), train_network))
