@@ -79,3 +79,20 @@ on 200 pairs of 3,000 rows for each of nine distributions. A cell has the range 
 - Wilson's interval allows for one further wrong row, and gave it the weight of one positive row. Partial AUROC reads a fifth of them, so that row weighs five times as much.
 
 The last change makes intervals wide for few positives: 28 points for a nearly perfect score on 70, against 7. No sample of 70 excludes 4% of undetectable positives, which would cost 20 points.
+
+On new seeds of four real sets, the partial AUROC's interval then held in all 39 purchases, and that of average precision in 41 of 44.
+
+## The earlier published figures
+
+These are from seeds 21 and 22 with mild cameras, four metrics and an earlier allowance for the threshold of sensitivity.
+
+| Embeddings | Classes | Subgroups | Score |
+| --- | --- | --- | --- |
+| Blood cells | 96% of 304, 18.5 | 94% of 126, 13.6 | 92% of 38, 6.9 |
+| CIFAR-100 | 92% of 740, 40.5 | 91% of 104, 11.9 | 97% of 32, 8.6 |
+| GTSRB | 92% of 741, 32.2 | 96% of 116, 15.3 | 97% of 37, 8.5 |
+| CIFAR-10 | 96% of 470, 20.6 | 95% of 150, 12.0 | 98% of 47, 6.7 |
+| CIFAR-10, classes 3, 4 and 8 against the rest | 97% of 90, 8.7 | 86% of 180, 14.1 | 91% of 45, 7.8 |
+| MedNIST | 97% of 150, 8.7 | 99% of 94, 7.6 | 100% of 25, 1.7 |
+| Plankton, 100 largest classes | 98% of 560, 40.0 | 95% of 84, 17.0 | 100% of 28, 12.6 |
+| All | 95% of 3,055, 30.7 | 93% of 854, 13.1 | 96% of 252, 7.6 |
