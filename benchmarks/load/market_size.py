@@ -1,7 +1,7 @@
 """What a large market costs a local cluster: disk, start-up, rankings and cache misses.
 
 The sellers are scripted sessions, whose evidence from `benchmarks.load.large_market` is written to
-the store as a node would write it. One request runs at a time.
+the store as a node would write it. One request runs at a time, and then the wide workload runs.
 """
 
 import argparse
@@ -11,7 +11,7 @@ import resource
 import shutil
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -21,6 +21,10 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.gateway.sessions import ScriptedSession, start_sessions
 from benchmarks.load import large_market, resources, workload
+from benchmarks.load.runner.api_client import MarketClients
+from benchmarks.load.runner.driver import LoadDriver, Rates
+from benchmarks.load.runner.faults import SellerFaults, list_sellers_by_popularity
+from benchmarks.load.runner.report import summarize_period
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.parameters import DEFAULT_DUPLICATE_ALLOWANCE
 from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, Sketch
@@ -34,7 +38,7 @@ from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.privacy.sketch_budget import SKETCH_RHO_VALUES
-from lattice_exchange.protocol.api_operator import AdmissionRequest
+from lattice_exchange.protocol.api_operator import AdmissionRequest, Quota, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.message_types import Message
 from lattice_exchange.protocol.gateway.seller_messages import Policy, Refusal, RefusalCode
@@ -45,7 +49,7 @@ from lattice_exchange.simulation.market_directory import MarketDirectory, format
 from lattice_exchange.store.config import open_store
 from lattice_exchange.valuation.types import ReleasedSketch
 
-_BUYER_IDS = ("b0000", "b0001", "b0002")
+_BUYER_IDS = tuple(f"b{index:04d}" for index in range(6))
 _LISTING_BATCH_SIZE = 32
 _POLL_INTERVAL_SECONDS = 0.2
 
@@ -165,6 +169,28 @@ class Measurement:
             if quote_count:
                 self._measure_quotes(client, task.task_id, quote_count, label)
 
+    async def measure_load(self, quotes_per_hour: float, duration_seconds: float) -> None:
+        """Run the wide workload on all nodes, and print the CPU time and the fetches of a quote."""
+        cluster, state = self._cluster, self._cluster.state
+        rates = Rates(
+            quotes_per_hour / 3_600, workload.QUOTES_PER_TASK["wide"], workload_name="wide"
+        )
+        with closing(MarketClients(state)) as clients:
+            clients.operator.update_settings(
+                SettingsUpdate(default_quota=Quota(tasks_per_day=10**6))
+            )
+            seller_ids = await list_sellers_by_popularity(clients)
+            faults = SellerFaults(state, seller_ids, 0)
+            driver = LoadDriver(state, cluster.market, clients, faults, seller_ids, seed=0)
+            await driver.create_tasks("load", concurrency=2)
+            with self.record_step("load") as figures:
+                before = resources.measure_resources(state, cluster.state_directory)
+                with self._record_profile_loads(figures):
+                    observations = await driver.run_period(rates, duration_seconds, 60)
+                after = resources.measure_resources(state, cluster.state_directory)
+                figures |= summarize_period(observations, duration_seconds, before, after)
+                figures["violations"] = driver.checker.violations
+
     def measure_start(self, name: str, *, is_empty: bool) -> None:
         """Restart the node, and time its first answers."""
         self._cluster.stop_process(self._node.id)
@@ -184,8 +210,11 @@ class Measurement:
                 figures[f"{name}_megabytes"] = round(sum(sizes) / 1e6)
 
     def _measure_quotes(self, client: Client, task_id: str, count: int, label: str) -> None:
-        random, latencies, before = np.random.default_rng(0), [], self._read_metrics()
-        with self.record_step(f"{label}_named_quotes") as figures:
+        random, latencies = np.random.default_rng(0), []
+        with (
+            self.record_step(f"{label}_named_quotes") as figures,
+            self._record_profile_loads(figures),
+        ):
             for _ in range(count):
                 size = int((workload.MAX_MIX_SIZE + 1) ** random.random())
                 indices = random.choice(self._seller_count, size, replace=False).tolist()
@@ -193,8 +222,13 @@ class Measurement:
                 client.request_quote(task_id, list(map(format_seller_id, indices)))
                 latencies.append(time.monotonic() - started_at)
             figures["p50"], figures["p99"] = np.quantile(latencies, (0.5, 0.99)).round(3).tolist()
-            loads = {x: y for x, y in self._read_metrics().items() if "profile_loads_total" in x}
-            figures |= {name: value - before.get(name, 0) for name, value in loads.items()}
+
+    @contextmanager
+    def _record_profile_loads(self, figures: dict[str, object]) -> Iterator[None]:
+        before = self._read_metrics()
+        yield
+        loads = {x: y for x, y in self._read_metrics().items() if "profile_loads_total" in x}
+        figures |= {name: value - before.get(name, 0) for name, value in loads.items()}
 
     def _read_cpu_seconds(self) -> dict[str, float]:
         return resources.measure_host(
@@ -237,6 +271,8 @@ def main() -> None:
     add("--replicas", type=int, choices=(1, 3), default=3)
     add("--workers", type=int, default=8, help="of each node")
     add("--quotes", type=int, default=200, help="named quotes of each model kind")
+    add("--rate", type=float, default=36_000, help="quotes an hour of the wide workload")
+    add("--seconds", type=float, default=300, help="duration of the wide workload")
     add("--settings", default="{}", help="JSON with further fields of ExchangeConfig")
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -256,6 +292,7 @@ def main() -> None:
                 measurement.wait_until_offered()
             for index, model in enumerate(workload.MODELS):
                 measurement.measure_task(_BUYER_IDS[index], index, arguments.quotes, model.kind)
+            asyncio.run(measurement.measure_load(arguments.rate, arguments.seconds))
             measurement.measure_disk()
             measurement.measure_start("restart", is_empty=False)
             measurement.measure_start("empty_start", is_empty=True)
