@@ -37,7 +37,7 @@ from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.store.base import Store
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
-from lattice_exchange.valuation.statistics.distance import Embedding
+from lattice_exchange.valuation.statistics.distance import Embedding, QuantizedEmbedding
 from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates
 from lattice_exchange.valuation.tasks.task import PreparedTask, prepare_task
 from lattice_exchange.valuation.types import TaskData
@@ -189,7 +189,7 @@ class ProfileGenerator:
     def draw_profile(self, index: int) -> SellerProfile:
         """Return a new table of the seller with `index`."""
         profile = self._templates[index % len(self._templates)]
-        fingerprint, points = profile.fingerprint, profile.embedding.points.copy()
+        fingerprint, points = profile.fingerprint, profile.embedding.points
         means, weighted = self._displace(fingerprint.means), fingerprint.weighted_covariances
         points[:, : means.values.shape[2]] += (means.values - fingerprint.means.values)[:, 0]
         return replace(
@@ -204,7 +204,9 @@ class ProfileGenerator:
                 weighted_covariances=weighted
                 and replace(weighted, estimates=self._displace(weighted.estimates)),
             ),
-            embedding=Embedding(points, np.sum(points**2, axis=1, dtype=np.float64)),
+            quantized_embedding=QuantizedEmbedding.from_embedding(
+                Embedding(points, np.sum(points**2, axis=1, dtype=np.float64))
+            ),
         )
 
     def draw_copy(self, source: SellerProfile, index: int) -> SellerProfile:

@@ -40,7 +40,9 @@ async def publish_entries(
     for indices in split_into_blocks(range(count)):
         profiles = list(map(generator.draw_profile, indices))
         # Only their IDs are read again, and their arrays would take 600 KB each.
-        listings.list_profiles(*(replace(x, fingerprint=None, embedding=None) for x in profiles))
+        listings.list_profiles(
+            *(replace(x, fingerprint=None, quantized_embedding=None) for x in profiles)
+        )
         for profile in profiles:
             key = profile.seller_id
             inputs = listings.create_query(listings.catalogue.listings[key]).inputs

@@ -26,6 +26,7 @@ from lattice_exchange.exchange.workers.fork_server import build_worker_environme
 from lattice_exchange.exchange.workers.shared_cache import (
     LOCAL_CACHE_BYTES,
     SharedCache,
+    SharedTables,
     TaskResultCache,
     create_cache_memory,
 )
@@ -38,6 +39,7 @@ from lattice_exchange.simulation.evidence import (
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.market.table_cache import TABLE_CACHE
 from lattice_exchange.valuation.pricing.screening import Screening, screen_market
 from lattice_exchange.valuation.statistics.context import MarketContext, build_context
 from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
@@ -136,6 +138,8 @@ def main() -> None:
     generator = workload.RequestGenerator(list(market.profiles), random)
     with create_cache_memory(_CACHE_BYTES) as memory:
         cache = SharedCache(memory.fileno(), LOCAL_CACHE_BYTES)
+    with create_cache_memory(_CACHE_BYTES) as memory:  # That of a node with eight workers.
+        TABLE_CACHE.shared_lookup = SharedTables(memory.fileno()).get_or_compute
     replay = Replay(context, market, generator, cache, directory.root)
     buyer_ids = arguments.buyers or directory.list_buyer_ids()[:6]
     for slot in workload.create_slots(directory, buyer_ids, random):

@@ -1,5 +1,6 @@
 """The synthetic rows, the loss on them and the site density, against their definitions."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -113,3 +114,33 @@ def test_site_density_is_that_of_the_most_likely_listed_class():
         multivariate_normal.logpdf(rows, MEANS[2], covariance) + np.log(0.25),
     )
     np.testing.assert_allclose(densities, expected + DIMENSION / 2 * np.log(2 * np.pi), atol=5e-3)
+
+
+def test_a_classs_rows_are_pairs_of_its_mean_plus_and_minus_a_deviation():
+    table = build_profile("a", [9_000, 1, 1_000]).synthetic_table
+
+    for label in (0, 2):
+        rows = table.restore_inputs()[table.labels == label]
+        midpoints = (rows[:-1:2] + rows[1::2]) / 2
+        assert np.abs(midpoints - MEANS[label]).max() <= STEP / 2 + 1e-6
+        np.testing.assert_allclose(np.cov(rows.T), COVARIANCE, atol=0.06)
+
+
+def test_second_moment_is_that_of_the_drawn_rows():
+    table = build_profile("a", [9_000, 4_000, 1_000]).synthetic_table
+    masses = unpack_blocks(table.masses, CLASS_COUNT).T
+
+    expected = QuantizedTable.from_rows(table.restore_inputs(), table.labels, masses)
+
+    np.testing.assert_array_equal(table.inputs, expected.inputs)
+    np.testing.assert_allclose(table.second_moment, expected.second_moment, atol=2e-4)
+
+
+def test_a_changed_source_is_not_cached_under_the_tables_digest():
+    table = build_profile("a", [123, 456, 789]).synthetic_table
+    damaged = replace(table, source=table.source._replace(means=MEANS + 1))
+
+    with pytest.raises(OSError, match="changed"):
+        damaged.restore_inputs()
+
+    np.testing.assert_array_equal(table.inputs, table.source.draw_inputs())

@@ -43,8 +43,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
             (journal/archive.md).
         worker_count: Valuation processes; each uses at most one core.
         result_cache_bytes_per_worker: Shared memory for intermediate results of valuations. It is
-            allocated at start-up.
-        profile_cache_bytes: Disk space for sellers' profiles, of which each takes about 1.3 MB at
+            allocated at start-up, with a quarter as much for sellers' synthetic tables.
+        profile_cache_bytes: Disk space for sellers' profiles, of which each takes about 0.5 MB at
             768 features. The others are fetched from other nodes, or built, when they are needed.
         max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
         request_timeout_seconds: Deadline of a synchronous quote or ranking.

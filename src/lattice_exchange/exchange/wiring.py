@@ -89,7 +89,7 @@ from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
 from lattice_exchange.exchange.worker_setup import initialize_worker
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, compute_code_fingerprint
-from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
+from lattice_exchange.exchange.workers.shared_cache import TABLE_CACHE_SHARE, create_cache_memory
 from lattice_exchange.exchange.workers.worker_pool import NodeLoad, WorkerPool
 from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.ledger.keys import CATALOGUE_PREFIX, UNDELIVERED_PREFIX
@@ -546,8 +546,9 @@ async def open_node(
         node.signer.require_valid_key()
         stack.push_async_callback(node.archive.close)
         cache_bytes = config.worker_count * config.result_cache_bytes_per_worker
-        cache_memory = stack.enter_context(create_cache_memory(cache_bytes))
-        setup = WorkerSetup(initialize_worker, (cache_memory.fileno(),))
+        sizes = cache_bytes, round(TABLE_CACHE_SHARE * cache_bytes)
+        memories = [stack.enter_context(create_cache_memory(size)) for size in sizes]
+        setup = WorkerSetup(initialize_worker, tuple(memory.fileno() for memory in memories))
         await stack.enter_async_context(node.workers.start_workers(setup))
         stack.push_async_callback(node.market_caches.close)
         for close in (node.peers.close, node.owners.close, node.valuations.replicas.close):

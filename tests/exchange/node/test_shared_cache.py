@@ -5,12 +5,14 @@ import multiprocessing
 import os
 import random
 
+import numpy as np
 import pytest
 
 from lattice_exchange.exchange.workers.shared_cache import (
     MAX_SMALL_ENTRY_BYTES,
     RingBuffer,
     SharedCache,
+    SharedTables,
     TaskResultCache,
     create_cache_memory,
 )
@@ -145,3 +147,12 @@ def test_concurrent_writers_never_cause_a_wrong_value(descriptor):
         process.join()
 
     assert [process.exitcode for process in processes] == [0] * 4
+
+
+def test_second_worker_reads_a_table_without_drawing_it(descriptor):
+    table = np.arange(100_000).astype(np.int8)
+    SharedTables(descriptor).get_or_compute(build_digest(0), lambda: table)
+
+    actual = SharedTables(descriptor).get_or_compute(build_digest(0), fail_on_computation)
+
+    np.testing.assert_array_equal(actual, table, strict=True)

@@ -1,5 +1,7 @@
 """An estimate and a fusion share one evaluation of each pilot, whichever of them runs first."""
 
+import pickle
+
 import numpy as np
 import pytest
 
@@ -44,3 +46,16 @@ def test_results_do_not_depend_on_which_user_evaluates_the_pilots(market, task):
 
     np.testing.assert_array_equal(second.fusion.get_terms(profile), terms)
     assert second.screen_seller(profile).predicted_gain == gain
+
+
+def test_a_nodes_profile_is_small_and_gives_the_same_estimate(market, task):
+    profile = market.snapshot.profiles["clinic"]
+    content = pickle.dumps(profile.remove_index_inputs())
+
+    actual, expected = (
+        TaskSession(task).estimate_mix([x], is_final=True).estimate
+        for x in (pickle.loads(content), profile)
+    )
+
+    assert actual.predicted_gain == pytest.approx(expected.predicted_gain, abs=1e-4)
+    assert len(content) < profile.synthetic_table.inputs.nbytes

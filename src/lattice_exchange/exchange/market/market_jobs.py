@@ -83,7 +83,7 @@ def write_profile(sources: ProfileSources, output_file: FilePath) -> IndexEntry:
 
 def save_profile(profile: SellerProfile, output_file: FilePath) -> IndexEntry:
     """Save what valuations read of `profile`, and return its entry in the index."""
-    save_object(profile.remove_copy_evidence(), output_file)
+    save_object(profile.remove_index_inputs(), output_file)
     return IndexEntry.from_profile(profile, output_file)
 
 

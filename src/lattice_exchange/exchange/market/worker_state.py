@@ -11,9 +11,11 @@ from lattice_exchange.exchange.workers.scheduler import AFFINITY_CACHE_SIZE
 from lattice_exchange.exchange.workers.shared_cache import (
     LOCAL_CACHE_BYTES,
     SharedCache,
+    SharedTables,
     TaskResultCache,
 )
 from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.market.table_cache import TABLE_CACHE
 from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.valuator import Valuator
 
@@ -33,10 +35,12 @@ class MarketFiles:
     market: FilePath
 
 
-def attach_shared_cache(descriptor: int) -> None:
-    """Make the valuators of this process share their results through the file `descriptor`."""
+def attach_shared_caches(result_descriptor: int, table_descriptor: int | None) -> None:
+    """Make this process share its results and its synthetic tables through these files."""
     global _shared_cache
-    _shared_cache = SharedCache(descriptor, LOCAL_CACHE_BYTES)
+    _shared_cache = SharedCache(result_descriptor, LOCAL_CACHE_BYTES)
+    if table_descriptor is not None:
+        TABLE_CACHE.shared_lookup = SharedTables(table_descriptor).get_or_compute
 
 
 @lru_cache(maxsize=4)

@@ -35,6 +35,8 @@ _RETAINED_SIXTEENTHS, _SMALL_SIXTEENTHS = 2, 3
 # Holds the arrays of a typical request, which reads each of them several times.
 LOCAL_CACHE_BYTES = 20 << 20
 _OBJECT_OVERHEAD_BYTES = 1_024
+# The size of `SharedTables`, as a share of the size of the `SharedCache`.
+TABLE_CACHE_SHARE = 0.25
 
 _DIGEST_BYTES = 16
 _HEADER = struct.Struct(f"<{_DIGEST_BYTES}sIQ")
@@ -151,6 +153,21 @@ class SharedCache:
     def _store_locally(self, key: CacheKey, value: object, payload_bytes: int) -> None:
         if (size_bytes := payload_bytes + _OBJECT_OVERHEAD_BYTES) <= self._local_entries.maxsize:
             self._local_entries[key] = value, size_bytes
+
+
+class SharedTables:
+    """Sellers' synthetic tables, which do not depend on a task, in the file `descriptor`."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._entries = RingBuffer(memoryview(mmap.mmap(descriptor, 0, _MAP_FLAGS)))
+
+    def get_or_compute(self, digest: bytes, compute: Callable[[], ValueT]) -> ValueT:
+        """Implement `SharedLookup`."""
+        if (payload := self._entries.read_entry(digest)) is not None:
+            return cast(ValueT, decode_content(payload))
+        value = compute()
+        self._entries.write_entry(digest, b"".join(encode_chunks(value)))
+        return value
 
 
 @dataclass(frozen=True)

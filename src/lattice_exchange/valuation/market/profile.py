@@ -16,7 +16,7 @@ from lattice_exchange.valuation.market.appended_errors import estimate_appended_
 from lattice_exchange.valuation.market.label_confusion import build_confused_teachers
 from lattice_exchange.valuation.market.label_errors import ErrorRates, estimate_error_rates
 from lattice_exchange.valuation.market.pilot_mixing import PilotMixing
-from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, draw_synthetic_table
+from lattice_exchange.valuation.market.synthetic_table import SyntheticTable, draw_synthetic_table
 from lattice_exchange.valuation.market.teachers import (
     Teacher,
     build_pilot_teachers,
@@ -40,7 +40,11 @@ from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gai
 from lattice_exchange.valuation.statistics.clones import is_reference_copy
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.statistics.density import SiteDensity
-from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
+from lattice_exchange.valuation.statistics.distance import (
+    Embedding,
+    QuantizedEmbedding,
+    embed_moments,
+)
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, build_fingerprint
 from lattice_exchange.valuation.statistics.moments import ClassMeans, ClassMoments
 from lattice_exchange.valuation.statistics.quadratic_classifier import RANKS, QuadraticClassifier
@@ -111,11 +115,11 @@ class SellerProfile:
     linear_untrained_share: float
     mlp_untrained_share: float
     sketch_error_rate: float
-    embedding: Embedding
+    quantized_embedding: QuantizedEmbedding
     density: SiteDensity
     teachers: dict[ModelKind, Teacher]
     pilot_mixings: dict[ModelKind, PilotMixing]
-    synthetic_table: QuantizedTable
+    synthetic_table: SyntheticTable
     quadratic_classifier: QuadraticClassifier
     error_rates: ErrorRates | None
     appended_error_share: float
@@ -125,17 +129,26 @@ class SellerProfile:
     sketch_model: FullWidthModel
     stored_profile: "SellerProfile | None" = None
 
+    @property
+    def embedding(self) -> Embedding:
+        """That of the denoised moments."""
+        return self.quantized_embedding.restore_embedding()
+
     def get_stored_profile(self) -> "SellerProfile":
         """Return the profile of the whole table, for a prediction that decides no price or rank."""
         return self.stored_profile or self
 
-    def remove_copy_evidence(self) -> "SellerProfile":
-        """Return the profile without the arrays that only the clone test reads."""
+    def remove_index_inputs(self) -> "SellerProfile":
+        """Return the profile without the arrays that only the index and the clone test read.
+
+        A valuation gets the teachers' residual logits from `pilot_mixings`.
+        """
         return replace(
             self,
             fingerprint=self.fingerprint.remove_covariances(),
             table_splits=(),
-            stored_profile=self.stored_profile and self.stored_profile.remove_copy_evidence(),
+            teachers={kind: x.remove_residual_weights() for kind, x in self.teachers.items()},
+            stored_profile=self.stored_profile and self.stored_profile.remove_index_inputs(),
         )
 
     def get_sold_pilots(self) -> SellerPilots:
@@ -218,7 +231,7 @@ def build_seller_profile(
             seller_pilots, sketch, pilot_sketches or {}
         ),
         sketch_error_rate=sketch_error_rate,
-        embedding=embed_moments(moments),
+        quantized_embedding=QuantizedEmbedding.from_embedding(embed_moments(moments)),
         density=SiteDensity.from_moments(moments),
         teachers=teachers,
         pilot_mixings={

@@ -12,9 +12,7 @@ from lattice_exchange.valuation.statistics.distance import (
     compute_distances,
     shorten_embedding,
 )
-
-_MAX_CODE = np.iinfo(np.int8).max
-_MIN_WEIGHT_RANGE = 1e-20
+from lattice_exchange.valuation.statistics.quantized_arrays import QuantizedRows
 
 
 class SellerIndex(NamedTuple):
@@ -29,7 +27,7 @@ class SellerIndex(NamedTuple):
         points: Those of `shorten_embedding`.
     """
 
-    weight_codes: NDArray[np.int8]
+    weight_codes: NDArray[np.signedinteger]
     weight_steps: FloatArray
     biases: FloatArray
     class_row_counts: FloatArray
@@ -49,11 +47,10 @@ class SellerIndex(NamedTuple):
         for model in teacher.models:
             layer[: dimension + 1] += model.parameters.reshape(dimension + 1, class_count)
             layer[dimension + 1 :][: len(model.residual_weights)] += model.residual_weights
-        weights = np.delete(layer, dimension, axis=0).T[None]
-        steps = np.abs(weights).max(axis=2, initial=_MIN_WEIGHT_RANGE) / _MAX_CODE
+        weights = QuantizedRows.from_values(np.delete(layer, dimension, axis=0).T[None], np.int8)
         return cls(
-            weight_codes=np.ascontiguousarray(np.rint(weights / steps[..., None]), np.int8),
-            weight_steps=steps,
+            weight_codes=weights.codes,
+            weight_steps=weights.steps,
             biases=layer[None, dimension].copy(),
             class_row_counts=np.array([profile.row_count * profile.moments.shares]),
             operator_gains=np.array([profile.get_sold_operator_gain()]),

@@ -79,6 +79,11 @@ class Teacher:
         """Return the probabilities of `compute_projected_logits`."""
         return compute_softmax(self.compute_projected_logits(BlockedRows.from_rows(inputs)))
 
+    def remove_residual_weights(self) -> Self:
+        """Return the teacher of the projected columns alone."""
+        models = (replace(x, residual_weights=x.residual_weights[:0]) for x in self.models)
+        return replace(self, models=tuple(models))
+
 
 def build_teachers(
     moments: ClassMoments,

@@ -22,6 +22,7 @@ from lattice_exchange.models.compilation import (
 )
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.statistics.moments import ClassMoments
+from lattice_exchange.valuation.statistics.quantized_arrays import QuantizedTriangles
 from lattice_exchange.valuation.statistics.sketch import MIN_VARIANCE
 
 
@@ -30,31 +31,37 @@ class SiteDensity:
     """One Gaussian per class, with a shared covariance.
 
     Attributes:
-        whitening_layer: The inverse upper Cholesky factor of that covariance, and zero biases.
+        whitening: The inverse lower Cholesky factor of that covariance.
         class_layer: From whitened rows to each class's log density, less their quadratic term.
     """
 
-    whitening_layer: FloatArray
+    whitening: QuantizedTriangles
     class_layer: FloatArray
 
     @classmethod
     def from_moments(cls, moments: ClassMoments) -> Self:
         """Build the density of the classes present in `moments`."""
-        covariance, is_present = moments.compute_within_covariance(), moments.counts > 0
-        floor = MIN_VARIANCE + 1e-6 * float(np.trace(covariance))
-        factor = cholesky(covariance + floor * np.eye(len(covariance), dtype=np.float32))
-        whitening = strtri(factor)[0]
+        triangle = QuantizedTriangles.from_matrices(compute_whitening(moments).T, np.int16)
+        whitening, is_present = triangle.restore_matrices().T, moments.counts > 0
         means = moments.means[is_present] @ whitening
         offsets = np.log(moments.shares[is_present]) - np.vecdot(means, means) / 2
-        return cls(
-            pack_floats(np.vstack([whitening, np.zeros(len(whitening))])),
-            pack_floats(np.vstack([means.T, offsets - np.log(np.diag(factor)).sum()])),
-        )
+        offsets += np.log(np.diag(whitening)).sum()
+        return cls(triangle, pack_floats(np.vstack([means.T, offsets])))
 
     def compute_log_density(self, rows: BlockedRows) -> FloatArray:
         """Return the log density of each row under its most likely class."""
-        densities = _compute_log_densities(rows.blocks, self.whitening_layer, self.class_layer)
+        layer = np.zeros((rows.dimension + 1, rows.dimension), np.float32)
+        layer[:-1] = self.whitening.restore_matrices().T
+        densities = _compute_log_densities(rows.blocks, layer, self.class_layer)
         return densities.ravel()[: rows.row_count]
+
+
+def compute_whitening(moments: ClassMoments) -> FloatArray:
+    """Return the inverse upper Cholesky factor of the classes' shared covariance."""
+    covariance = moments.compute_within_covariance()
+    floor = MIN_VARIANCE + 1e-6 * float(np.trace(covariance))
+    factor = cholesky(covariance + floor * np.eye(len(covariance), dtype=np.float32))
+    return pack_floats(strtri(factor)[0])
 
 
 @compile_kernel

@@ -7,16 +7,18 @@ and Lim, 2019). It is Euclidean in (mean, root), so it needs no transport plan a
 
 import math
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.statistics.moments import ClassMoments, compute_matrix_roots
+from lattice_exchange.valuation.statistics.quantized_arrays import QuantizedRows
 
 # The entries of a root that `shorten_embedding` keeps. Up to 32 features, that is all of them.
 _SHORT_ROOT_SIZE = 528
+_ENTRIES_PER_STEP = 128
 
 
 @dataclass(frozen=True)
@@ -30,6 +32,30 @@ class Embedding:
 
     points: FloatArray
     squared_norms: FloatArray
+
+
+class QuantizedEmbedding(NamedTuple):
+    """An `Embedding` whose roots have 8 bits, in rows of `_ENTRIES_PER_STEP` entries."""
+
+    means: FloatArray
+    roots: QuantizedRows
+    squared_norms: FloatArray
+
+    @classmethod
+    def from_embedding(cls, embedding: Embedding) -> Self:
+        """Round `embedding`."""
+        means, roots = _split_points(embedding.points)
+        groups = _group_entries(roots, _ENTRIES_PER_STEP)
+        quantized = QuantizedRows.from_values(groups, np.int8)
+        parts = means, quantized.restore_values().reshape(len(means), -1)
+        return cls(means.copy(), quantized, np.sum(np.hstack(parts) ** 2, axis=1, dtype=np.float64))
+
+    def restore_embedding(self) -> Embedding:
+        """Return the rounded embedding."""
+        class_count, dimension = self.means.shape
+        roots = self.roots.restore_values().reshape(class_count, -1)
+        points = np.hstack([self.means, roots[:, : dimension * (dimension + 1) // 2]])
+        return Embedding(points, self.squared_norms)
 
 
 class Transport(NamedTuple):
@@ -74,13 +100,11 @@ def shorten_embedding(embedding: Embedding) -> Embedding:
     The means stay. The roots' entries are summed in groups with random signs (a count sketch),
     and the result has 16 bits. A short `embedding` is returned as it is.
     """
-    class_count, size = embedding.points.shape
-    means, roots = np.hsplit(embedding.points, [(math.isqrt(8 * size + 9) - 3) // 2])
+    means, roots = _split_points(embedding.points)
     if roots.shape[1] <= _SHORT_ROOT_SIZE:
         return embedding
     signs = np.random.default_rng(0).choice(np.array([-1, 1], np.float32), roots.shape[1])
-    roots = np.pad(roots * signs, ((0, 0), (0, -roots.shape[1] % _SHORT_ROOT_SIZE)))
-    points = np.hstack([means, roots.reshape(class_count, -1, _SHORT_ROOT_SIZE).sum(axis=1)])
+    points = np.hstack([means, _group_entries(roots * signs, _SHORT_ROOT_SIZE).sum(axis=1)])
     points = points.astype(np.float16)
     return Embedding(points, np.sum(points.astype(np.float64) ** 2, axis=1))
 
@@ -103,3 +127,14 @@ def compute_distances(stacked: Embedding, other: Embedding, class_shares: FloatA
     if not np.isfinite(squared_distances).all():
         raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the Wasserstein distance is not finite")
     return np.asarray(np.sqrt(np.maximum(squared_distances, 0.0)))
+
+
+def _split_points(points: FloatArray) -> list[FloatArray]:
+    """Return the means and the roots."""
+    return np.hsplit(points, [(math.isqrt(8 * points.shape[1] + 9) - 3) // 2])
+
+
+def _group_entries(roots: FloatArray, group_size: int) -> FloatArray:
+    """Return shape (class_count, group_count, group_size). The last group ends with zeros."""
+    padded = np.pad(roots, ((0, 0), (0, -roots.shape[1] % group_size)))
+    return padded.reshape(len(roots), -1, group_size)

@@ -8,7 +8,7 @@ import numpy as np
 from scipy.linalg import eigh
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.valuation.statistics.density import SiteDensity
+from lattice_exchange.valuation.statistics.density import compute_whitening
 from lattice_exchange.valuation.statistics.moments import measure_moments
 
 RANKS = (0, 2, 8)
@@ -38,7 +38,7 @@ class QuadraticClassifier(NamedTuple):
     ) -> Self:
         """Fit `rows`. `class_counts` has the prior weight of each class."""
         moments, dimension = measure_moments(rows, labels, len(class_counts)), rows.shape[1]
-        whitening = SiteDensity.from_moments(moments).whitening_layer[:-1]
+        whitening = compute_whitening(moments)
         axis_count = min(axis_count, dimension)
         weights = np.zeros((len(class_counts), 1 + axis_count, dimension), np.float32)
         biases = np.zeros(weights.shape[:2], np.float32)
