@@ -70,7 +70,7 @@ async def measure_index(
         return result
 
     async def compute_features() -> None:
-        parts = list(map(FeatureBuilder(session).get_features, load_market(snapshot.files).blocks))
+        parts = FeatureBuilder(session).list_features(load_market(snapshot.files))
         next(
             Screening(
                 SellerFeatures.select_sellers(parts, sorted(snapshot.profiles))

@@ -127,7 +127,7 @@ async def test_random_changes_give_the_summary_and_features_of_a_full_build(clus
         )
         seller_ids = [key for key in expected.profiles if random.random() < 0.8]
         features, expected_features = (
-            SellerFeatures.select_sellers(list(map(builder.get_features, x.blocks)), seller_ids)
+            SellerFeatures.select_sellers(builder.list_features(x), seller_ids)
             for x in (market, expected)
         )
         np.testing.assert_allclose(features.values, expected_features.values, atol=1e-3)

@@ -9,12 +9,12 @@ import resource
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import wraps
-from typing import ParamSpec, TypeVar, overload
+from typing import ParamSpec, TypeVar, cast, overload
 
 from cachetools import LRUCache
 from cachetools.func import ttl_cache
 
-from lattice_exchange.exchange.workers.cache_files import load_object
+from lattice_exchange.exchange.workers.cache_files import OnDemandObject
 from lattice_exchange.valuation.market.market import Market, MarketSummary
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
@@ -22,8 +22,8 @@ from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
 ParametersT = ParamSpec("ParametersT")
 ResultT = TypeVar("ResultT")
 
-# Every job checks each mapping for damage, twice.
-_MAX_MAPPED_PROFILE_COUNT = 512
+# Each takes about 30 KB of a worker's own memory.
+_MAX_MAPPED_PROFILE_COUNT = 1_024
 _RELEASE_INTERVAL_SECONDS = 1.0
 
 
@@ -35,8 +35,8 @@ def _compute_mapping_limit() -> int:
     return min(_MAX_MAPPED_PROFILE_COUNT, descriptor_limit // 2)
 
 
-_mapped_profiles: LRUCache[str, SellerProfile] = LRUCache(_compute_mapping_limit())
-_mapped_blocks: dict[str, ProfileBlock] = {}
+_mapped_profiles: LRUCache[str, OnDemandObject] = LRUCache(_compute_mapping_limit())
+_mapped_blocks: dict[str, OnDemandObject] = {}
 
 
 @dataclass(frozen=True)
@@ -94,15 +94,15 @@ class _LazyProfiles(Mapping[str, SellerProfile]):
 
     def __getitem__(self, seller_id: str) -> SellerProfile:
         path = self._paths[seller_id]
-        if (profile := _mapped_profiles.get(path)) is None:
-            try:
-                profile = _mapped_profiles[path] = load_object(path)
-            except OSError as error:
-                # A damaged file has been deleted by now, and its error has no number.
-                if isinstance(error, FileNotFoundError) or error.errno is None:
-                    raise _MissingProfilesError(seller_id) from None
-                raise
-        return profile
+        try:
+            if (profile := _mapped_profiles.get(path)) is None:
+                profile = _mapped_profiles[path] = OnDemandObject(path)
+            return cast(SellerProfile, profile.get_value())
+        except OSError as error:
+            # A damaged file is deleted before the job returns, and its error has no number.
+            if isinstance(error, FileNotFoundError) or error.errno is None:
+                raise _MissingProfilesError(seller_id) from None
+            raise
 
     def __contains__(self, seller_id: object) -> bool:
         return seller_id in self._paths
@@ -128,8 +128,8 @@ class _LazyBlocks(Sequence[ProfileBlock]):
         if isinstance(index, slice):
             return _LazyBlocks(self._paths[index])
         if (path := self._paths[index]) not in _mapped_blocks:
-            _mapped_blocks[path] = load_object(path)
-        return _mapped_blocks[path]
+            _mapped_blocks[path] = OnDemandObject(path)
+        return cast(ProfileBlock, _mapped_blocks[path].get_value())
 
     def __len__(self) -> int:
         return len(self._paths)

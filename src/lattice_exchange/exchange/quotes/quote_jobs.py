@@ -41,8 +41,8 @@ def compute_features(
     files: MarketFiles, task_file: FilePath, block_indices: Sequence[int]
 ) -> list[SellerFeatures]:
     """Return the features of the market's blocks at `block_indices`."""
-    builder, blocks = FeatureBuilder(load_valuator(task_file).session), load_market(files).blocks
-    return [builder.get_features(blocks[index]) for index in block_indices]
+    builder = FeatureBuilder(load_valuator(task_file).session)
+    return builder.list_features(load_market(files), block_indices)
 
 
 @report_missing_profiles

@@ -4,8 +4,8 @@ A file holds a pickle whose array buffers are stored out of band, so that loadin
 memory and all workers share the pages. The directories are private to the node: only what a node of
 this exchange wrote, with the same code, is unpickled.
 
-A file is verified when it is mapped, and again whenever its mapping may have changed. A damaged
-file is deleted, and its owner rebuilds any file that is missing.
+A file is verified when it is mapped, and around each job that can read it if its mapping may have
+changed. A damaged file is deleted, and its owner rebuilds any file that is missing.
 """
 
 import _thread
@@ -17,26 +17,55 @@ import shutil
 import struct
 import uuid
 import weakref
-import zlib
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
+from xxhash import xxh3_64, xxh3_64_intdigest
 
 import lattice_exchange
 from lattice_exchange.exchange.workers.aligned_pickles import decode_content, encode_chunks
 
-_CHECKSUM = struct.Struct("<I")
+_CHECKSUM = struct.Struct("<Q")
 _MIN_BACKGROUND_RELEASE_BYTES = 2**22
 
 _Signature = tuple[int, int] | None
-# This process's mappings, each with its path and the signature at its latest verification.
-_mappings: weakref.WeakKeyDictionary[mmap.mmap, tuple[str, _Signature]] = (
-    weakref.WeakKeyDictionary()
-)
-_verified_fault_count = 0
+
+
+class _Mapping(mmap.mmap):
+    """Its content can change if the file is written, or a page is read from the disk again."""
+
+    path: str
+    _verified_state: tuple[_Signature, int]
+
+    @classmethod
+    def from_file(cls, path: "FilePath") -> Self:
+        state = _read_signature(path), _count_disk_reads()
+        with open(path, "rb") as file:
+            if not file.read(1):  # An empty file cannot be mapped.
+                _require_intact_content(b"", path)
+            mapping = cls(file.fileno(), 0, access=mmap.ACCESS_READ)
+        _require_intact_content(memoryview(mapping), path)
+        mapping.path, mapping._verified_state = os.fspath(path), state
+        return mapping
+
+    def decode_value(self) -> Any:
+        return decode_content(memoryview(self)[: -_CHECKSUM.size])
+
+    def is_intact(self, disk_read_count: int) -> bool:
+        if (state := (_read_signature(self.path), disk_read_count)) != self._verified_state:
+            # Reading beyond the end of a truncated file would kill the process.
+            if self.size() != len(self) or not is_content_intact(memoryview(self)):
+                return False
+            self._verified_state = state
+        return True
+
+
+# Those that any job may read, and those of `OnDemandObject`s that were used since the last check.
+_mappings: weakref.WeakSet[_Mapping] = weakref.WeakSet()
+_used_mappings: weakref.WeakSet[_Mapping] = weakref.WeakSet()
 
 
 class CacheFile:
@@ -97,25 +126,25 @@ def compute_code_fingerprint() -> str:
 
 
 def save_object(value: object, path: FilePath) -> None:
-    """Write `value` to `path`, followed by a CRC."""
-    checksum = 0
+    """Write `value` to `path`, followed by a checksum."""
+    checksum = xxh3_64()
     with open(path, "wb") as file:
         for chunk in encode_chunks(value):
-            checksum = zlib.crc32(chunk, checksum)
+            checksum.update(chunk)
             file.write(chunk)
-        file.write(_CHECKSUM.pack(checksum))
+        file.write(_CHECKSUM.pack(checksum.intdigest()))
 
 
 def is_content_intact(content: bytes | memoryview) -> bool:
     """Return whether `content` is that of a file from `save_object`."""
     body, trailer = content[: -_CHECKSUM.size], content[-_CHECKSUM.size :]
-    return bool(body) and trailer == _CHECKSUM.pack(zlib.crc32(body))
+    return bool(body) and trailer == _CHECKSUM.pack(xxh3_64_intdigest(body))
 
 
 def read_verified_content(path: FilePath) -> bytes:
     """Return the content of `path`, or raise `OSError` if it is missing or damaged."""
     content = Path(path).read_bytes()
-    _require_intact_content(content, path)
+    _require_intact_content(memoryview(content), path)
     return content
 
 
@@ -130,35 +159,51 @@ def load_object(path: FilePath) -> Any:
     Raises:
         OSError: The file is missing or damaged.
     """
-    signature = _read_signature(path)
-    with open(path, "rb") as file:
-        if not file.read(1):  # An empty file cannot be mapped.
-            _require_intact_content(b"", path)
-        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-    _require_intact_content(memoryview(mapping), path)
-    _mappings[mapping] = os.fspath(path), signature
-    return decode_content(memoryview(mapping)[: -_CHECKSUM.size])
+    _mappings.add(mapping := _Mapping.from_file(path))
+    return mapping.decode_value()
+
+
+class OnDemandObject:
+    """Like `load_object`, for one of thousands of values: only the jobs that use it verify it."""
+
+    def __init__(self, path: FilePath) -> None:
+        """Map `path`, or raise `OSError` if it is missing or damaged."""
+        self._mapping = _Mapping.from_file(path)
+        self._value = self._mapping.decode_value()
+        _used_mappings.add(self._mapping)
+        # Caches may keep the value beyond this object, and then read it without `get_value`.
+        weakref.finalize(self, _mappings.add, self._mapping)
+
+    def get_value(self) -> Any:
+        """Return the value, which is valid until the next `verify_mappings`.
+
+        Raises:
+            OSError: The mapping is damaged. The next `verify_mappings` reports that too.
+        """
+        if self._mapping not in _used_mappings:
+            _used_mappings.add(self._mapping)
+            if not self._mapping.is_intact(_count_disk_reads()):
+                raise OSError(f"the cache file {self._mapping.path} is damaged")
+        return self._value
 
 
 def verify_mappings() -> bool:
-    """Return whether all values from `load_object` are still intact.
+    """Return whether all values from `load_object`, and the used on-demand ones, are intact.
 
-    A mapping changes if its file is written, or if a page is read from the disk again. After
-    damage, all mapped files are deleted, because shared results are keyed by their paths.
+    After damage, all those files are deleted, because shared results are keyed by their paths.
     """
-    global _verified_fault_count
-    fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt
-    has_read_disk, _verified_fault_count = fault_count != _verified_fault_count, fault_count
-    for mapping, (path, verified_signature) in list(_mappings.items()):
-        if (signature := _read_signature(path)) == verified_signature and not has_read_disk:
-            continue
-        # Reading beyond the end of a truncated file would kill the process.
-        if mapping.size() != len(mapping) or not is_content_intact(memoryview(mapping)):
-            for other_path, _ in list(_mappings.values()):
-                _delete_file(other_path)
-            return False
-        _mappings[mapping] = path, signature
-    return True
+    mappings, disk_read_count = [*_mappings, *_used_mappings], _count_disk_reads()
+    _used_mappings.clear()
+    if all(mapping.is_intact(disk_read_count) for mapping in mappings):
+        return True
+    for mapping in mappings:
+        _delete_file(mapping.path)
+    return False
+
+
+def _count_disk_reads() -> int:
+    """Return the number of this process's page faults that read from a disk."""
+    return resource.getrusage(resource.RUSAGE_SELF).ru_majflt
 
 
 def _read_signature(path: FilePath) -> _Signature:

@@ -1,7 +1,7 @@
 """Cheap predictors of each seller's screening gain, computed without loading its profile."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property, partial
 from typing import NamedTuple, Self
 
@@ -24,7 +24,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.estimation.class_holders import compute_row_ratios
 from lattice_exchange.valuation.estimation.scores import rank_in_histograms
 from lattice_exchange.valuation.estimation.session import TaskSession
-from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
+from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.seller_index import SellerIndex
 from lattice_exchange.valuation.statistics.distance import Embedding, shorten_embedding
 
@@ -86,19 +86,26 @@ class FeatureBuilder:
     def __init__(self, session: TaskSession) -> None:
         self._session, self._task = session, session.task
 
-    def get_features(self, block: ProfileBlock) -> SellerFeatures:
-        """Return the features of the sellers of `block`.
+    def list_features(
+        self, market: Market, block_indices: Iterable[int] | None = None
+    ) -> list[SellerFeatures]:
+        """Return the features of each of the market's blocks, or of those at `block_indices`.
 
         Raises:
             LatticeError: `numerical_failure` if a feature is not finite.
         """
-        key = ("seller_features", block.block_id)
-        return self._session.cache.get_or_compute(
-            key, partial(self._compute_features, block), is_retained=True
-        )
+        return [
+            self._session.cache.get_or_compute(
+                ("seller_features", market.block_ids[index]),
+                partial(self._compute_features, market, index),
+                is_retained=True,
+            )
+            for index in (range(len(market.blocks)) if block_indices is None else block_indices)
+        ]
 
-    def _compute_features(self, block: ProfileBlock) -> SellerFeatures:
-        task, index = self._task, block.index
+    def _compute_features(self, market: Market, block_index: int) -> SellerFeatures:
+        task, block = self._task, market.blocks[block_index]
+        index = block.index
         step = max(_OUTPUTS_PER_PRODUCT // len(task.class_groups), 1)
         parts = (slice(start, start + step) for start in range(0, len(block.seller_ids), step))
         pooled_counts = task.merge_classes(index.class_row_counts.T).T + task.train_class_counts

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -62,6 +63,11 @@ class Market:
     profiles: Mapping[str, SellerProfile]
     summary: MarketSummary
     blocks: Sequence[ProfileBlock]
+
+    @cached_property
+    def block_ids(self) -> list[str]:
+        """Those of `blocks`. A lookup there may verify a file, which a cached result avoids."""
+        return [block.block_id for block in self.blocks]
 
     def require_profiles(self, seller_ids: Iterable[str]) -> None:
         """Announce lookups in `profiles`, so that a node fetches the missing ones together."""

@@ -140,7 +140,7 @@ class Screening:
 
 def screen_market(session: TaskSession, market: Market, seller_ids: Sequence[str]) -> Screening:
     """Run all rounds in this process. After a ranking of `seller_ids`, every estimate is cached."""
-    parts = list(map(FeatureBuilder(session).get_features, market.blocks))
+    parts = FeatureBuilder(session).list_features(market)
     screening = Screening(SellerFeatures.select_sellers(parts, seller_ids))
     for round_ids in screening.iterate_rounds():
         market.require_profiles(round_ids)
