@@ -70,9 +70,10 @@ class SellerIndex(NamedTuple):
         Args:
             rows: The projected columns, followed by the residual.
         """
-        weights = self.weight_codes[sellers] * self.weight_steps[sellers, :, None]
-        width = weights.shape[2]
-        products = weights.reshape(-1, width) @ rows[:, :width].T
-        logits: FloatArray = products.reshape(len(weights), -1, len(rows))
+        codes, steps = self.weight_codes[sellers], self.weight_steps[sellers]
+        has_weights = codes.any(axis=2)  # A class that the seller lacks has only a bias.
+        weights = QuantizedRows(codes[has_weights], steps[has_weights]).restore_values()
+        logits = np.zeros((*steps.shape, len(rows)), np.float32)
+        logits[has_weights] = weights @ rows[:, : codes.shape[2]].T
         logits += self.biases[sellers, :, None]
         return logits
