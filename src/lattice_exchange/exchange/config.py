@@ -79,7 +79,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     market: MarketConfig = MarketConfig()
     worker_count: PositiveInt = 2
     result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = DEFAULT_CACHE_BYTES
-    profile_cache_bytes: PositiveInt = 2 * 2**30
+    profile_cache_bytes: PositiveInt = 2_400_000_000
     max_queue_seconds: PositiveFloat = 2.5
     request_timeout_seconds: PositiveFloat = 120.0
     max_connection_count: PositiveInt = 8_192
