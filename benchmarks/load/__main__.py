@@ -20,7 +20,12 @@ import uvloop
 from benchmarks.load.resources import measure_resources
 from benchmarks.load.runner.api_client import MarketClients
 from benchmarks.load.runner.driver import LoadDriver, Rates
-from benchmarks.load.runner.faults import SellerFaults, kill_server, list_sellers_by_popularity
+from benchmarks.load.runner.faults import (
+    SellerFaults,
+    kill_server,
+    list_sellers_by_popularity,
+    pause_site,
+)
 from benchmarks.load.runner.plan import iterate_periods
 from benchmarks.load.runner.priority import set_seller_priority
 from benchmarks.load.runner.report import summarize_period
@@ -29,6 +34,8 @@ from benchmarks.load.workload import QUOTES_PER_TASK, compute_zipf_weights
 from lattice_exchange.protocol.api_operator import Quota, SettingsUpdate
 from lattice_exchange.simulation.cluster import ClusterState, read_state
 from lattice_exchange.simulation.market_directory import MarketDirectory
+
+_SITE_START_SHARE, _SITE_OUTAGE_SHARE = 0.15, 0.6
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -50,10 +57,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--flood-rate", type=float, default=2e6, help="one buyer's extra requests in a flood")
     add(
         "--events",
-        choices=["none", "flood", "exchange", "leader"],
+        choices=["none", "flood", "exchange", "leader", "site", "recovery"],
         nargs="+",
         default=[],
-        help="for each period: a flood, or the server to kill after a third of it",
+        help="for each period: a flood, a server to kill, a site to pause, or a minute at low load",
     )
     add("--estimates", choices=["fast", "simulated"], nargs="+", default=[], help="for each period")
     add("--faulty-share", type=float, default=0.05, help="share of sellers offline or slow")
@@ -131,7 +138,10 @@ async def run_period(
     estimate = arguments.estimates[index] if index < len(arguments.estimates) else "fast"
     rate, seconds = period
 
-    async def kill_after_a_third() -> None:
+    async def run_fault() -> None:
+        if event == "site":
+            await asyncio.sleep(_SITE_START_SHARE * seconds)
+            await pause_site(state, clients, _SITE_OUTAGE_SHARE * seconds)
         if event in ("exchange", "leader"):
             await asyncio.sleep(seconds / 3)
             await kill_server(state, clients, event)
@@ -139,11 +149,9 @@ async def run_period(
     before = await asyncio.to_thread(measure_resources, state, arguments.state)
     await asyncio.sleep(arguments.start_at[index] - time.time() if arguments.start_at else 0)
     started_at = round(time.time(), 1)
-    own_rates, *shard_rates = compute_rates(
-        arguments, state, rate, estimate, has_flood=event == "flood"
-    )
+    own_rates, *shard_rates = compute_rates(arguments, state, rate, estimate, event)
     _, observations, *shard_observations = await asyncio.gather(
-        kill_after_a_third(),
+        run_fault(),
         driver.run_period(own_rates, seconds, arguments.drain_seconds),
         *(
             shard.call_method("run_period", rates, seconds, arguments.drain_seconds)
@@ -164,8 +172,7 @@ def compute_rates(
     state: ClusterState,
     rate: float,
     estimate: str,
-    *,
-    has_flood: bool,
+    event: str,
 ) -> list[Rates]:
     """Return each driver process's share of the rates of one period, in events a second."""
     buyer_count = arguments.buyers or len(state.buyer_api_keys)
@@ -175,7 +182,7 @@ def compute_rates(
     for process_index, item in enumerate(split_buyers(state, arguments.processes)):
         buyer_indices = [int(buyer_id.removeprefix("b")) for buyer_id in item.buyer_api_keys]
         scale = len(buyer_indices) / buyer_count / 3_600
-        is_flooding = has_flood and process_index == arguments.processes - 1
+        is_flooding = event == "flood" and process_index == arguments.processes - 1
         rates = Rates(
             quotes=rate * weights[buyer_indices].sum(),
             quotes_per_task=arguments.quotes_per_task,
@@ -184,6 +191,7 @@ def compute_rates(
             flood=host_scale * arguments.flood_rate if is_flooding else 0,
             workload_name=arguments.workload,
             estimate=estimate,
+            has_recovery=event == "recovery",
         )
         process_rates.append(rates)
     return process_rates

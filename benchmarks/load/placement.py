@@ -17,6 +17,7 @@ from benchmarks.load.workload import compute_zipf_weights, iterate_arrival_times
 from lattice_exchange.client.network.dispatcher import Dispatcher
 from lattice_exchange.client.network.event_loop import get_loop_time
 from lattice_exchange.client.network.messages import Failure, Request, Response
+from lattice_exchange.exchange.background import map_concurrently
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_quotes import QuoteRequest, RankingRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -141,9 +142,8 @@ class Simulation:
 
     async def run(self) -> list[dict[str, float]]:
         """Return the figures of each period."""
-        for slot in self._slots:
-            await self._replace_task(slot)
         scenario, cluster = self._scenario, self._cluster
+        await map_concurrently(self._replace_task, self._slots, scenario.node_count)
         capacity, counts = scenario.compute_capacity(cluster.costs), []
         periods = [Period(min(0.6, scenario.periods[0].load), WARM_UP_SECONDS), *scenario.periods]
         for period in periods:

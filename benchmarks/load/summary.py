@@ -5,7 +5,7 @@ import sys
 
 _LATENCY_LABELS = (
     *("quote", "quote_miss", "new_task", "step_upload", "step_ranking", "step_search"),
-    *("ranking", "purchase_settled", "send_lag"),
+    *("ranking", "purchase_settled", "recovering_quote", "recovered_quote", "send_lag"),
 )
 _MIN_REPORTED_MILLISECONDS = 0.3
 

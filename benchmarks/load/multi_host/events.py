@@ -3,17 +3,16 @@
 import asyncio
 import math
 import shutil
-import signal
 import time
 
 from benchmarks.load.multi_host.layout import Host, NodeAddress
 from benchmarks.load.multi_host.results import read_metrics
-from benchmarks.load.runner.faults import SellerFaults, send_signal
+from benchmarks.load.runner.faults import SellerFaults, pause_processes
 from lattice_exchange.client import Client
-from lattice_exchange.simulation.cluster import ClusterState, ProcessRecord, processes
+from lattice_exchange.simulation.cluster import ClusterState, processes
 from lattice_exchange.simulation.cluster.state import write_state
 
-EVENTS = ("none", "replace-nodes", "restart-sellers", "lose-site", "lose-half")
+EVENTS = ("none", "replace-nodes", "restart-sellers", "lose-site", "lose-half", "recovery")
 
 _REPLACED_NODE_SHARE = 0.1
 _START_SHARE, _OUTAGE_SHARE = 0.15, 0.6
@@ -40,24 +39,15 @@ async def run_event(
         await restart
     elif event == "lose-site" and host.name in host.layout.site_hosts:
         servers = [*state.list_processes("exchange"), *state.list_processes("replica")]
-        await _pause_processes(servers, _OUTAGE_SHARE * duration_seconds)
+        await pause_processes(servers, _OUTAGE_SHARE * duration_seconds)
     elif event == "lose-half":
         nodes = host.layout.list_nodes()
         servers = [
             state.get_process(x.node_id) for x in nodes[len(nodes) // 2 :] if x.host == host.name
         ]
-        await _pause_processes(servers, _OUTAGE_SHARE * duration_seconds)
+        await pause_processes(servers, _OUTAGE_SHARE * duration_seconds)
     write_state(host.directory, state)
     return figures
-
-
-async def _pause_processes(records: list[ProcessRecord], seconds: float) -> None:
-    """A paused server closes no connection, like one that is cut off."""
-    send_signal(records, signal.SIGSTOP)
-    try:
-        await asyncio.sleep(seconds)
-    finally:
-        send_signal(records, signal.SIGCONT)
 
 
 async def _replace_node(state: ClusterState, node: NodeAddress) -> float:

@@ -105,6 +105,7 @@ class HostDrivers:
                     workload_name=self._workload,
                     purchases=purchase_rate * len(part),
                     ranking_size=period.ranking_size,
+                    has_recovery=period.event == "recovery",
                 ),
                 period.duration_seconds,
                 period.drain_seconds,

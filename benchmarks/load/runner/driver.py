@@ -34,6 +34,9 @@ Operation = Callable[[], Awaitable[Sequence[str]]]
 _MAX_SAMPLE_COUNT = 5_000
 _MAX_THREAD_COUNT = 512
 _CREATION_RETRY_SECONDS = 2.0
+# After twice the peak, this share of the rate is 60% of the peak.
+_RECOVERY_RATE_SHARE = 0.3
+_RECOVERY_LABELS, _RECOVERY_STAGE_SECONDS = ("recovering_quote", "recovered_quote"), 30.0
 
 
 @dataclass(frozen=True)
@@ -44,6 +47,8 @@ class Rates:
         quotes_per_task: The served quotes after which a task is replaced; 0 for never.
         ranking_size: The random sellers that a ranking names; 0 for the whole market.
         estimate: That of every quote but a new task's first search.
+        has_recovery: Whether quotes continue at a lower rate in the first minute of the drain,
+            beside the SDKs' backlog. Each half of that minute has its own label.
     """
 
     quotes: float
@@ -54,6 +59,7 @@ class Rates:
     ranking_size: int = 0
     workload_name: workload.Workload = "narrow"
     estimate: str = "fast"
+    has_recovery: bool = False
 
 
 @dataclass
@@ -94,9 +100,13 @@ class _Period:
         self._started_at = time.monotonic()
         self.observations = Observations()
 
-    def start_stream(self, name: str, rate: float, operation: Operation) -> None:
-        offsets = workload.iterate_arrival_times(rate, self._duration_seconds, self._random)
-        times = (self._started_at + seconds for seconds in offsets)
+    def start_stream(
+        self, name: str, rate: float, operation: Operation, span: tuple[float, float] | None = None
+    ) -> None:
+        """`span` is the stream's start and duration in seconds, by default those of the period."""
+        start_seconds, duration_seconds = span or (0.0, self._duration_seconds)
+        offsets = workload.iterate_arrival_times(rate, duration_seconds, self._random)
+        times = (self._started_at + start_seconds + seconds for seconds in offsets)
         record_outcome = partial(self._record_outcome, name, operation)
         self._group.create_task(start_scheduled_calls(times, record_outcome, time.monotonic))
 
@@ -194,16 +204,25 @@ class LoadDriver:
                 period.start_operation("new_task", partial(self._replace_task, slot, period, rates))
             return labels
 
-        async def send_flood_quote() -> list[str]:
-            await send_quote(is_flooding)
-            return ["flood"]
+        async def send_labelled_quote(slot_weights: np.ndarray, label: str) -> list[str]:
+            await send_quote(slot_weights)
+            return [label]
 
         timeout = asyncio.timeout(duration_seconds + drain_seconds)
         with suppress(TimeoutError):
             async with timeout, asyncio.TaskGroup() as group:
                 period = _Period(group, duration_seconds, self._random)
                 period.start_stream("quote", quote_rate, partial(send_quote, weights))
+                send_flood_quote = partial(send_labelled_quote, is_flooding, "flood")
                 period.start_stream("flood", rates.flood, send_flood_quote)
+                for index, label in enumerate(_RECOVERY_LABELS if rates.has_recovery else ()):
+                    start_seconds = duration_seconds + index * _RECOVERY_STAGE_SECONDS
+                    period.start_stream(
+                        label,
+                        _RECOVERY_RATE_SHARE * quote_rate,
+                        partial(send_labelled_quote, weights, label),
+                        (start_seconds, _RECOVERY_STAGE_SECONDS),
+                    )
                 period.start_stream("reissue", rates.reissues, self._reissue_commitment)
                 period.start_stream("purchase", rates.purchases, self._purchase_quote)
         return period.observations

@@ -75,16 +75,31 @@ async def reissue_commitment(seller: ProcessRecord) -> bool:
 
 async def kill_server(state: ClusterState, clients: MarketClients, role: str) -> None:
     """Send SIGKILL to the first exchange node, or to the replica that leads the store."""
-    victim = state.list_processes("exchange")[0]
-    if role == "leader":
-        replicas = (await asyncio.to_thread(clients.operator.get_cluster_status)).replicas
-        leader = next(replica for replica in replicas if replica.state == "primary")
-        victim = next(
-            record
-            for record in state.list_processes("replica")
-            if _is_listening(record, int(leader.address.rpartition(":")[2]))
-        )
+    is_leader = role == "leader"
+    victim = await _find_leader(state, clients) if is_leader else state.list_processes(role)[0]
     await asyncio.to_thread(processes.kill_processes, [victim])
+
+
+async def pause_site(state: ClusterState, clients: MarketClients, seconds: float) -> None:
+    """Pause the first third of the exchange nodes, and the replica that leads the store."""
+    nodes = state.list_processes("exchange")
+    await pause_processes([*nodes[: len(nodes) // 3], await _find_leader(state, clients)], seconds)
+
+
+async def pause_processes(records: Sequence[ProcessRecord], seconds: float) -> None:
+    """A paused server closes no connection, like one that is cut off."""
+    send_signal(records, signal.SIGSTOP)
+    try:
+        await asyncio.sleep(seconds)
+    finally:
+        send_signal(records, signal.SIGCONT)
+
+
+async def _find_leader(state: ClusterState, clients: MarketClients) -> ProcessRecord:
+    replicas = (await asyncio.to_thread(clients.operator.get_cluster_status)).replicas
+    leader = next(replica for replica in replicas if replica.state == "primary")
+    port = int(leader.address.rpartition(":")[2])
+    return next(x for x in state.list_processes("replica") if _is_listening(x, port))
 
 
 def _is_listening(record: ProcessRecord, port: int) -> bool:
