@@ -281,6 +281,58 @@ def test_ten_times_capacity_is_refused_at_once_and_keeps_the_nodes_busy(runner, 
     assert sum(seconds < 120 for seconds in success_times) > 0.9 * 120 * CALLS_PER_SECOND / 10
 
 
+def run_arrivals(market, calls_per_second, seconds):
+    """Return the tasks of an open-loop load, of which some may be unfinished."""
+
+    async def start_calls():
+        calls = []
+        for _ in range(round(calls_per_second * seconds)):
+            calls.append(asyncio.create_task(market.measure_call()))
+            await asyncio.sleep(1 / calls_per_second)
+        return calls
+
+    return market.run(start_calls())
+
+
+def collect_outcomes(market, calls):
+    async def gather_calls():
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    return market.run(gather_calls())
+
+
+def test_sustained_overload_leaves_no_backlog_and_a_later_burst_is_served(runner):
+    market = SimulatedMarket(runner, node_count=1)
+    market.update_nodes(work_seconds=0.6, max_pending_count=3)  # Five quotes a second.
+
+    overload = run_arrivals(market, 10, 300)
+    served_count = sum(call.done() and call.exception() is None for call in overload)
+    recovery = run_arrivals(market, 3, 30)
+    later_latencies = collect_outcomes(market, run_arrivals(market, 3, 30))
+    collect_outcomes(market, overload + recovery)
+
+    assert served_count > 0.95 * 5 * 300
+    assert max(later_latencies) < 0.7
+    burst = collect_outcomes(market, run_arrivals(market, 200, 1))
+    assert 30 < max(burst) < 45
+
+
+def test_standing_queue_of_many_concurrent_callers_refuses_none(runner):
+    async def repeat_calls():
+        while get_loop_time() < 300:
+            latencies.append(await market.measure_call())
+
+    market, latencies = SimulatedMarket(runner, node_count=1), []
+    market.update_nodes(work_seconds=0.6, max_pending_count=3)
+
+    async def run_callers():
+        await asyncio.gather(*(repeat_calls() for _ in range(200)))
+
+    market.run(run_callers())
+
+    assert 30 < latencies[-1] < 45
+
+
 def test_quote_that_is_always_refused_ends_after_retry_seconds(runner, market):
     market.update_nodes(failure=RATE_LIMITED)
 

@@ -29,6 +29,7 @@ from lattice_exchange.client.network.messages import (
     Response,
     build_final_error,
 )
+from lattice_exchange.client.network.quote_limiter import WaitLimit
 from lattice_exchange.client.network.retry_policy import (
     INITIAL_BACKOFF_SECONDS,
     MAX_BACKOFF_SECONDS,
@@ -89,6 +90,7 @@ class Dispatcher:
         self.monitor = HealthMonitor(self.nodes, self._probe_node, connections.discard_connections)
         connections.is_overload_suspected = self.monitor.overload.is_suspected
         self.budget = RetryBudget()
+        self.wait_limit = WaitLimit(_MAX_WAIT_FACTOR * retry_seconds)
         # The latest tasks that this client has created and not quoted.
         self.unquoted_task_ids: deque[str | None] = deque(maxlen=_MAX_NEW_TASK_COUNT)
         self._nodes_by_url = {node.api_url: node for node in self.nodes}
@@ -263,7 +265,8 @@ class _Call:
         if self._request.task_id in self._dispatcher.unquoted_task_ids:
             self._dispatcher.unquoted_task_ids.remove(self._request.task_id)
             self._queued_at = -math.inf
-        elif not self._limiter.can_start(_MAX_WAIT_FACTOR * self._dispatcher.retry_seconds):
+        elif not self._limiter.can_start(self._dispatcher.wait_limit.get_seconds()):
+            self._dispatcher.wait_limit.record_refusal()
             raise build_final_error(CREATE_QUOTE, _LOCAL_REFUSAL, is_ambiguous=False)
         await self._acquire_quote_slot()
 

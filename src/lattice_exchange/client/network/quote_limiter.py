@@ -3,6 +3,9 @@
 After HTTP 429, the limit is the number of quotes that the node has accepted, and each one that ends
 lets another start. The excess waits in the client, oldest first, or is refused there. So a refusal
 costs no request, and new calls cannot starve the refused ones.
+
+A queue that keeps overflowing absorbs no burst: it only delays every quote, also after the overload
+has ended. So the allowed wait falls for as long as the client refuses quotes.
 """
 
 import asyncio
@@ -25,6 +28,32 @@ _MIN_SAMPLE_SHARE = 0.2
 _MAX_INTERVAL_SECONDS = 1.0
 # A busy node may serve a client less often, so that limit is at least this many mean intervals.
 _MAX_INTERVAL_FACTOR = 4
+# Each second of an overflow lowers the allowed wait by this much, down to `MIN_WAIT_SECONDS`.
+_WAIT_DECREASE_RATE = 0.75
+MIN_WAIT_SECONDS = 2.0
+# An overflow ends after this long without a refused quote.
+OVERFLOW_MEMORY_SECONDS = 15.0
+
+
+class WaitLimit:
+    """How long a client's new quotes may wait for a slot, at any node."""
+
+    def __init__(self, max_seconds: float) -> None:
+        self._max_seconds = max_seconds
+        self._first_refusal_at = self._last_refusal_at = -math.inf
+
+    def get_seconds(self) -> float:
+        """Return `max_seconds`, less a share of the duration of the current overflow."""
+        if get_loop_time() - self._last_refusal_at > OVERFLOW_MEMORY_SECONDS:
+            return self._max_seconds
+        decrease_seconds = _WAIT_DECREASE_RATE * (self._last_refusal_at - self._first_refusal_at)
+        return max(self._max_seconds - decrease_seconds, min(self._max_seconds, MIN_WAIT_SECONDS))
+
+    def record_refusal(self) -> None:
+        """Record that a quote was refused for its expected wait."""
+        if (now := get_loop_time()) - self._last_refusal_at > OVERFLOW_MEMORY_SECONDS:
+            self._first_refusal_at = now
+        self._last_refusal_at = now
 
 
 class QuoteLimiter:
@@ -48,6 +77,10 @@ class QuoteLimiter:
         """Return whether a new quote is expected to get a slot within `max_wait_seconds`."""
         if self._active_count < self._limit:
             return True
+        # The estimate below lacks a sample at first, and misses a fall of the throughput.
+        oldest_at = next((x for x, _, _ in self._waiters[:1] if x > -math.inf), math.inf)
+        if get_loop_time() - oldest_at > max_wait_seconds:
+            return False
         min_sample_seconds = min(_MIN_SAMPLE_SHARE * max_wait_seconds, _SAMPLE_WINDOW_SECONDS)
         if self._sample_seconds <= min_sample_seconds:
             return max_wait_seconds > 0
