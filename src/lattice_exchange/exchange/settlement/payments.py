@@ -10,11 +10,12 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from prometheus_client import Counter
+from prometheus_client import Counter, Summary
 
 from lattice_exchange.exchange.audits.locks import AUDIT_FAILED_REASON
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
+from lattice_exchange.exchange.background import start_subtask
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
@@ -84,6 +85,12 @@ class PaymentService:
             "lattice_settlements",
             "Payments that this node drove to their end, by void reason or `settled`.",
             ["outcome"],
+            registry=self.metrics.registry,
+        )
+        self._stage_seconds = Summary(
+            "lattice_settlement_stage_seconds",
+            "Time in each stage of a settlement.",
+            ["stage"],
             registry=self.metrics.registry,
         )
 
@@ -246,13 +253,10 @@ class PaymentService:
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self.ledger, payment.payment_id
         audit_ids: dict[str, str] = {}
-        audit = asyncio.create_task(self._audit_possession(payment, audit_ids))
-        try:
-            purchase = await self.deliveries.reserve_job(payment_id)
-            audit_cause = await audit
-        finally:
-            audit.cancel()
-            await asyncio.gather(audit, return_exceptions=True)
+        with self._stage_seconds.labels("possession_audit").time():
+            async with start_subtask(self._audit_possession(payment, audit_ids)) as audit:
+                purchase = await self.deliveries.reserve_job(payment_id)
+                audit_cause = await audit
         cause = (
             audit_cause
             or await self._check_pilots(purchase.decode_quote())
@@ -263,18 +267,20 @@ class PaymentService:
             return await self.void_payment(payment_id, *cause)
 
         quote = purchase.decode_quote()
-        await asyncio.gather(
-            self.retain_quote(purchase.signed_quote),
-            self.tasks.retain_task(quote.buyer_id, quote.task_id),
-            self._purchases.confirm_purchase(payment_id, audit_ids),
-            self.presence_feed.consents.flush_changes(payment.seller_ids),
-        )
+        with self._stage_seconds.labels("retention").time():
+            await asyncio.gather(
+                self.retain_quote(purchase.signed_quote),
+                self.tasks.retain_task(quote.buyer_id, quote.task_id),
+                self._purchases.confirm_purchase(payment_id, audit_ids),
+                self.presence_feed.consents.flush_changes(payment.seller_ids),
+            )
 
         # The ledger voids the payment if a commitment was replaced, or a policy excludes it.
         commitment_ids = [line.commitment_id for line in payment.lines]
-        payment = await ledger.settle_payment(
-            payment_id, commitment_ids, _list_pilot_seller_ids(quote)
-        )
+        with self._stage_seconds.labels("payout").time():
+            payment = await ledger.settle_payment(
+                payment_id, commitment_ids, _list_pilot_seller_ids(quote)
+            )
         if payment.status is PaymentStatus.SETTLED:
             self.deliveries.start_delivery(payment)
         else:
@@ -313,7 +319,8 @@ class PaymentService:
             return cause
         if objection := await self.ledger.find_objection(payment, _list_pilot_seller_ids(quote)):
             return _VoidCause(*objection)
-        failure = await auditor.audit_lines(payment, quote, lines)
+        with self._stage_seconds.labels("outcome_audit").time():
+            failure = await auditor.audit_lines(payment, quote, lines)
         return None if failure is None else _VoidCause(*failure)
 
     async def _check_parties(self, payment: Payment) -> _VoidCause | None:
