@@ -22,7 +22,7 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.placement import owners, peers, replicas
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.placement.owners import TaskOwners
-from lattice_exchange.exchange.placement.preparations import PreparationQueue
+from lattice_exchange.exchange.placement.preparations import PreparationQueue, select_priority
 from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
 from lattice_exchange.exchange.workers import worker_pool
 from lattice_exchange.exchange.workers.fair_slots import FairSlots
@@ -36,8 +36,9 @@ CODE_VERSION = "simulated"
 MAX_QUEUE_SECONDS = 2.5
 NETWORK_SECONDS = 0.001
 STORE_SECONDS = 0.02
-# The kernel's weights of the nice values 5 and 10.
-VALUATION_WEIGHT, PREPARATION_WEIGHT = 335, 110
+# The kernel's weights of the nice values 5, 10 and 15.
+VALUATION_WEIGHT = 335
+PREPARATION_WEIGHTS = {"restoration": VALUATION_WEIGHT, "new": 110, "deferred": 36}
 FIT_JOB_COUNT = RANKING_JOB_COUNT = 4
 
 
@@ -266,9 +267,8 @@ class SimulatedNode:
     async def _prepare_task(self, buyer_id, task_id, *, is_restoration):
         async def run_job(seconds):
             async with self._upload_slots[is_restoration].acquire_slot(buyer_id):
-                await self._run_job(
-                    seconds, VALUATION_WEIGHT if is_restoration else PREPARATION_WEIGHT
-                )
+                priority = select_priority(self.peers, is_restoration=is_restoration)
+                await self._run_job(seconds, PREPARATION_WEIGHTS[priority])
 
         costs, fit_count = self.cluster.costs, 0 if is_restoration else FIT_JOB_COUNT
         await run_job(costs.loading_seconds / 2)
@@ -319,7 +319,7 @@ async def run_cluster(node_count, worker_count, costs=Costs(), seed=0) -> AsyncI
             stack.push_async_callback(node.peers.close)
         stack.push_async_callback(cluster.calls.close)
         for node in cluster.nodes.values():
-            for close in (node.owners.close, node.router.replicas.close):
+            for close in (node.owners.close, node.router.close):
                 stack.push_async_callback(close)
             await stack.enter_async_context(node.pool.supervise_workers(node.start_worker))
             probe_nodes = node.peers.probe_suspected_nodes

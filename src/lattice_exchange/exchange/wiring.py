@@ -246,7 +246,7 @@ class ExchangeNode:
         budget = StoreBudget(get_store, self.config.store_upload_bytes_per_second, self.clock)
         files = ChunkDirectory(Path(self.config.data_directory) / "chunks")
         holders = ChunkHolders(
-            files, self.config.failure_domain, self.presence, self.peer_transfers
+            files, self.config.failure_domain, self.presence, self.peer_transfers, self.peers
         )
         self.chunk_replicator = ChunkReplicator(chunk_store, holders, budget, self.archive)
         self.chunk_repairer = chunk_repair.ChunkRepairer(
@@ -551,7 +551,7 @@ async def open_node(
         setup = WorkerSetup(initialize_worker, tuple(memory.fileno() for memory in memories))
         await stack.enter_async_context(node.workers.start_workers(setup))
         stack.push_async_callback(node.market_caches.close)
-        for close in (node.peers.close, node.owners.close, node.valuations.replicas.close):
+        for close in (node.peers.close, node.owners.close, node.valuations.close):
             stack.push_async_callback(close)
         stack.push_async_callback(node.tasks.close)
         stack.push_async_callback(node.valuation_jobs.close)

@@ -13,6 +13,7 @@ from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
 from lattice_exchange.exchange.tasks import (
     chunk_cache,
+    chunk_holders,
     chunk_repair,
     chunk_replication,
     store_budget,
@@ -197,6 +198,38 @@ async def test_absent_holder_is_replaced_after_a_delay_but_never_by_the_store(ma
     await destroy_node(market, survivor)
     assert await replacement.chunk_repairer.repair_chunks() == 1
     assert (await read_chunk(market.nodes[0]), await list_stored_expiries(market)) == (CONTENT, [])
+
+
+def silence_node(node):
+    """Leave all calls of other nodes unanswered, as a paused node does."""
+    handlers = node.router.transfer_handlers
+    handlers.update(dict.fromkeys(handlers, lambda *_: asyncio.Event().wait()))
+
+
+@pytest.mark.parametrize("silent_index", range(2))
+@run_with_market()
+async def test_read_leaves_a_silent_holder_before_its_timeout(market, monkeypatch, silent_index):
+    holders, node = await start_holders(market, "east", "west"), market.nodes[0]
+    await upload_chunk(holders[0])
+    monkeypatch.setattr(chunk_holders, "_TIMEOUT_SECONDS", 3_600.0)
+
+    silence_node(holders[silent_index])
+
+    async with asyncio.timeout(60):
+        assert await node.chunk_replicator.read_chunk(CHUNK) == CONTENT
+
+
+@pytest.mark.parametrize("silent_index", [1, 2])
+@run_with_market()
+async def test_write_leaves_a_silent_holder_before_its_timeout(market, monkeypatch, silent_index):
+    holders = await start_holders(market, "east", "west", "north")
+    monkeypatch.setattr(chunk_holders, "_TIMEOUT_SECONDS", 3_600.0)
+
+    silence_node(holders[silent_index])
+
+    async with asyncio.timeout(60):
+        await upload_chunk(holders[0])
+    assert list_holders(market, holders) == [holders[0], holders[3 - silent_index]]
 
 
 @run_with_market()

@@ -10,7 +10,13 @@ import pytest
 
 from lattice_exchange.exchange.background import get_loop_time
 from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
-from lattice_exchange.exchange.placement.preparations import RESERVATION_SECONDS, PreparationQueue
+from lattice_exchange.exchange.placement.peers import FAILOVER_SECONDS
+from lattice_exchange.exchange.placement.preparations import (
+    RESERVATION_SECONDS,
+    PreparationQueue,
+    select_priority,
+)
+from lattice_exchange.exchange.placement.standbys import RENEWAL_SECONDS
 from lattice_exchange.protocol.api_quotes import QuoteRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from testing.simulated_nodes import Costs, run_cluster
@@ -92,7 +98,8 @@ async def test_idle_nodes_send_no_messages(cluster):
 @pytest.mark.parametrize("lost_directory_count", [0, 1])
 @run_in_cluster
 async def test_all_nodes_agree_on_one_new_owner_after_a_fault(cluster, state, lost_directory_count):
-    await request_at_each_node(cluster)
+    for node in cluster.nodes.values():  # A quote would give the task a standby.
+        assert await node.router.find_owner(("buyer", "task")) == "node-0"
     urls = cluster.nodes["node-0"].peers.rank_nodes("buyer/task")
     for url in ["node-0", *[x for x in urls if x != "node-0"][:lost_directory_count]]:
         cluster.nodes[url].state = state
@@ -102,6 +109,84 @@ async def test_all_nodes_agree_on_one_new_owner_after_a_fault(cluster, state, lo
 
     assert cluster.nodes[owner_url].state == "up"
     assert cluster.counts["restoration"] == 1
+
+
+def list_holder_urls(cluster, *key):
+    return [url for url, node in cluster.nodes.items() if node.is_prepared(*key)]
+
+
+@pytest.mark.parametrize("state", ["down", "paused", "isolated"])
+@pytest.mark.parametrize("lost_urls", [["node-0"], ["node-0", "node-1"]], ids=["node", "site"])
+@run_in_cluster
+async def test_standby_takes_over_each_task_without_a_preparation(cluster, state, lost_urls):
+    keys, owner = [(f"buyer-{index}", "task") for index in range(12)], cluster.nodes["node-0"]
+    for key in keys:
+        await owner.create_task(*key, may_forward=False)
+        await request_quote(owner, *key)
+    await asyncio.sleep(1)
+    standby_urls = [list_holder_urls(cluster, *key)[1:] for key in keys]
+    for url in lost_urls:
+        cluster.nodes[url].state = state
+
+    owner_urls = [[await request_quote(cluster.nodes["node-5"], *key)] for key in keys]
+
+    assert owner_urls == standby_urls
+    assert len({url for (url,) in owner_urls}) > 2
+    assert cluster.counts["restoration"] == 0
+
+
+@run_in_cluster
+async def test_lost_standby_is_replaced(cluster):
+    owner = cluster.nodes["node-0"]
+    await run_load(owner, 1, 2)
+    _, standby_url = list_holder_urls(cluster, "buyer", "task")
+    cluster.nodes[standby_url].state = "down"
+    await owner.peers.probe_node(standby_url)
+
+    await run_load(owner, 1, 2)
+    owner.state = "down"
+
+    assert len(await request_at_each_node(cluster)) == 1
+    assert cluster.counts["restoration"] == 0
+
+
+@run_in_cluster
+async def test_renewal_copies_a_task_only_if_its_standby_has_evicted_it(cluster):
+    owner = cluster.nodes["node-0"]
+    await run_load(owner, 1, RENEWAL_SECONDS + 2)
+    assert (cluster.counts["copy_task"], cluster.counts["copy"]) == (2, 1)
+    holder_urls = list_holder_urls(cluster, "buyer", "task")
+    cluster.nodes[holder_urls[1]].quote_counts.clear()
+
+    await run_load(owner, 1, RENEWAL_SECONDS)
+
+    assert list_holder_urls(cluster, "buyer", "task") == holder_urls
+
+
+@pytest.mark.parametrize(("later_state", "seconds"), [("up", 3), ("paused", FAILOVER_SECONDS)])
+@run_in_cluster
+async def test_new_tasks_are_deferred_only_during_a_failover(cluster, later_state, seconds):
+    peers = cluster.nodes["node-1"].peers
+    cluster.nodes["node-0"].state = "paused"
+    await peers.probe_node("node-0")
+    assert select_priority(peers, is_restoration=False) == "deferred"
+    assert select_priority(peers, is_restoration=True) == "restoration"
+
+    cluster.nodes["node-0"].state = later_state
+    await asyncio.sleep(seconds)
+
+    assert select_priority(peers, is_restoration=False) == "new"
+
+
+@pytest.mark.parametrize("state", ["paused", "isolated"])
+@run_in_cluster
+async def test_node_that_answers_pings_is_suspected_but_not_silent(cluster, state):
+    peers, cluster.nodes["node-0"].state = cluster.nodes["node-1"].peers, state
+
+    await peers.probe_node("node-0")
+
+    assert peers.suspected_urls == {"node-0"}
+    assert peers.silent_urls == ({"node-0"} if state == "paused" else set())
 
 
 @run_in_cluster
@@ -259,6 +344,9 @@ async def test_busy_task_gets_replicas_and_survives_their_loss(cluster):
 async def test_overload_of_all_nodes_adds_no_replica(cluster):
     for url, node in cluster.nodes.items():
         await node.create_task(url, "task", may_forward=False)
+        await request_quote(node, url)
+    await asyncio.sleep(1)
+    cluster.counts.clear()  # Each task has been copied to its standby.
 
     await asyncio.gather(*(run_load(node, 48, 10, url) for url, node in cluster.nodes.items()))
 

@@ -103,7 +103,7 @@ def test_uploads_of_one_buyer_block_no_other_work(is_large):
         await asyncio.sleep(0)
 
         assert await pool.run_for_buyer("flood", "task", abs, -1) == 1
-        assert await pool.run_upload_job("flood", abs, -1, is_restoration=True) == 1
+        assert await pool.run_upload_job("flood", abs, -1, priority="restoration") == 1
         assert await pool.run_upload_job("other", abs, -1) == 1
         assert await pool.run_upload_job("other", abs, -1, is_large=True) == 1
         assert niceness == (19 if is_large else min(await pool.run_job(os.nice, 0) + 5, 19))

@@ -2,8 +2,8 @@
 
 A task's entry is in the memory of its directory node, the first in the task's rendezvous order.
 Other nodes ask it once and cache the answer. If the entry is missing, or its owner is suspected, it
-probes a few nodes and assigns the least loaded. So the store is never written, and a lost or stale
-entry costs only a second preparation.
+assigns the task's standby, or else the least loaded of a few nodes. So the store is never written,
+and a lost or stale entry costs at most a second preparation.
 """
 
 import asyncio
@@ -54,6 +54,7 @@ class _Assignment(msgspec.Struct, frozen=True):
     training_key: str | None = None
 
 
+HAS_TASK = PeerMethod("has_task", tuple[str, str], bool)
 _ASSIGN_OWNER = PeerMethod("assign_owner", _Assignment, str)
 _GET_OWNER = PeerMethod("get_owner", tuple[str, str], str)
 _SET_OWNER = PeerMethod("set_owner", tuple[TaskKey, str], type(None))
@@ -187,7 +188,10 @@ class TaskOwners:
         if (url := find_entry()) is None:
             buyer_id, task_id = request.key
             key = f"{buyer_id}/{request.training_key or task_id}"
-            url = request.holder_url or (await self._select_node(key, request.excluded_urls))[0]
+            url, excluded_urls = request.holder_url, request.excluded_urls
+            if url is None and request.training_key is None:
+                url = await self.peers.find_holder(key, HAS_TASK, request.key, excluded_urls)
+            url = url or (await self._select_node(key, excluded_urls))[0]
             url = find_entry() or url  # A concurrent request may have assigned one.
         if request.training_key is not None:
             with suppress_error(ErrorCode.UNAVAILABLE):  # The client fails over by itself.

@@ -10,7 +10,8 @@ import itertools
 import math
 import uuid
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator, Set
+from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
@@ -31,6 +32,10 @@ RequestT = TypeVar("RequestT")
 ReplyT = TypeVar("ReplyT")
 
 RECOVERY_INTERVAL_SECONDS = 1.0
+# The nodes, in distinct failure domains, that may have a copy of a cached file.
+HOLDER_COUNT = 2
+# For about this long after a failure, the other nodes value its tasks with cold caches.
+FAILOVER_SECONDS = 60.0
 # A call is late if its node has sent no reply for this long.
 _SILENCE_SECONDS = 0.25
 # Under overload all calls are late, so a node that has passed a probe gets no other for this long.
@@ -87,6 +92,10 @@ class Peers:
         check_store: Returns once this node has read the store. It tells a failed peer from an
             outage of the store, and from a stall of this node.
         report_load: Returns this node's load, or raises `unavailable` if it is not ready.
+
+    Attributes:
+        suspected_urls: The nodes that have failed their latest probe.
+        silent_urls: Those of them that have answered no other call meanwhile.
     """
 
     def __init__(
@@ -103,6 +112,7 @@ class Peers:
         )
         self.own_url = presence.gateway_url
         self.suspected_urls: set[str] = set()
+        self.silent_urls: set[str] = set()
         self._presence = presence
         self._transfers = transfers
         self._code_version = code_version
@@ -127,17 +137,50 @@ class Peers:
 
     def spread_nodes(self, key: str) -> list[str]:
         """Return `rank_nodes(key)`, with one node of each failure domain before any second one."""
+        domains = self.map_failure_domains()
+        counters = defaultdict[str, Iterator[int]](itertools.count)
+        return sorted(self.rank_nodes(key), key=lambda url: next(counters[domains[url]]))
+
+    def map_failure_domains(self) -> dict[str, str]:
+        """Return each live node's failure domain by URL. A node without one has its own."""
         nodes: list[Announcements | PresenceView]
         nodes = [self._presence, *self._presence.peer_announcements.values()]
-        domains = {x.gateway_url: x.chunk_holder[1] for x in nodes if x.chunk_holder}
-        counters = defaultdict[str | None, Iterator[int]](itertools.count)
-        return sorted(self.rank_nodes(key), key=lambda url: next(counters[domains.get(url, url)]))
+        return {
+            x.gateway_url: x.chunk_holder[1] if x.chunk_holder else x.gateway_url for x in nodes
+        }
+
+    async def find_holder(
+        self,
+        key: str,
+        method: PeerMethod[RequestT, bool],
+        request: RequestT,
+        excluded_urls: Collection[str] = (),
+    ) -> str | None:
+        """Return the first of the `HOLDER_COUNT` leading `spread_nodes(key)` to reply True."""
+
+        async def ask_node(url: str) -> str | None:
+            with suppress_error(ErrorCode.UNAVAILABLE):
+                return url if await self.call_node(url, method, request) else None
+            return None
+
+        urls = self.spread_nodes(key)[:HOLDER_COUNT]
+        async with AsyncExitStack() as stack:
+            subtasks = (start_subtask(ask_node(x)) for x in urls if x not in excluded_urls)
+            calls = [await stack.enter_async_context(subtask) for subtask in subtasks]
+            for call in asyncio.as_completed(calls):
+                if (url := await call) is not None:
+                    return url
+        return None
 
     def list_api_urls(self) -> dict[str, str]:
         """Return the API URL of each live node with this code, and of this one, by gateway URL."""
         announcements = self._presence.peer_announcements.values()
         peers = (item for item in announcements if item.cache_version == self._code_version)
         return {x.gateway_url: x.api_url for x in peers} | {self.own_url: self._presence.api_url}
+
+    def has_recent_failure(self) -> bool:
+        """Return whether a node became suspected within `FAILOVER_SECONDS`, and is not back."""
+        return any(get_loop_time() - x < FAILOVER_SECONDS for x in self._suspected_at.values())
 
     def register_method(
         self, method: PeerMethod[RequestT, ReplyT], handler: Callable[[RequestT], Awaitable[ReplyT]]
@@ -173,20 +216,28 @@ class Peers:
             raise _build_unavailable_error()
         call_id = uuid.uuid4().bytes
         sending = self._send_call(url, method, request, _CALL_TIMEOUT_SECONDS, call_id)
-        async with start_subtask(sending) as call, start_subtask(self._watch_node(url)) as watcher:
+        async with start_subtask(sending) as call:
             try:
-                await asyncio.wait([call, watcher], return_when=asyncio.FIRST_COMPLETED)
+                await self.watch_call(url, call, self.suspected_urls)
             finally:
                 if not call.done():
                     self._cancellations.start_task(call_id, self._cancel_call, url, call_id)
-            if not call.done():
-                raise _build_unavailable_error()
         try:
             return call.result()
         except LatticeError as error:
             if error.code is ErrorCode.UNAVAILABLE:
                 await self.probe_node(url)
             raise
+
+    async def watch_call(self, url: str, call: asyncio.Task[ReplyT], failed_urls: Set[str]) -> None:
+        """Return when `call` has ended, or raise `unavailable` once `url` is in `failed_urls`.
+
+        Pass `suspected_urls`, or `silent_urls` if the call needs no ready node.
+        """
+        async with start_subtask(self._watch_node(url, failed_urls)) as watcher:
+            await asyncio.wait([call, watcher], return_when=asyncio.FIRST_COMPLETED)
+        if not call.done():
+            raise _build_unavailable_error()
 
     async def probe_node(self, url: str) -> NodeLoad | None:
         """Return the node's load, or None if it is not ready. Concurrent callers share a probe."""
@@ -199,10 +250,11 @@ class Peers:
         """
         peers, silent_ids = self._presence.peer_announcements, self._presence.suspected_process_ids
         silent_ids = silent_ids.union(*(x.suspected_process_ids for x in peers.values()))
-        silent_urls = {peers[process_id].gateway_url for process_id in silent_ids & peers.keys()}
+        overdue_urls = {peers[process_id].gateway_url for process_id in silent_ids & peers.keys()}
         live_urls = self.list_api_urls().keys()
-        self.suspected_urls &= live_urls
-        for url in self.suspected_urls | (silent_urls & live_urls):
+        self.suspected_urls.intersection_update(live_urls)
+        self.silent_urls.intersection_update(live_urls)
+        for url in self.suspected_urls | (overdue_urls & live_urls):
             self._probes.start_task(url, self._run_probe, url)
 
     async def close(self) -> None:
@@ -233,15 +285,14 @@ class Peers:
         self._replied_at[url] = get_loop_time()
         return msgspec.msgpack.decode(reply, type=method.reply_type)
 
-    async def _watch_node(self, url: str) -> None:
-        """Return once the node is suspected."""
+    async def _watch_node(self, url: str, failed_urls: Set[str]) -> None:
         while True:
             await asyncio.sleep(_SILENCE_SECONDS)
             late_at = self._replied_at.get(url, -math.inf) + _SILENCE_SECONDS
             is_due = get_loop_time() >= max(late_at, self._next_probe_times.get(url, -math.inf))
             if is_due and await self.probe_node(url):
                 self._next_probe_times[url] = get_loop_time() + _PROBE_INTERVAL_SECONDS
-            if url in self.suspected_urls:
+            if url in failed_urls:
                 return
 
     async def _run_probe(self, url: str) -> NodeLoad | None:
@@ -253,6 +304,10 @@ class Peers:
             async with start_subtask(sending) as probe:
                 await self._check_store()
                 await self._wait_for_probe(url, probe, get_loop_time() - started_at)
+                if probe.done() or self._replied_at.get(url, -math.inf) >= started_at:
+                    self.silent_urls.discard(url)
+                else:
+                    self.silent_urls.add(url)
                 if probe.done() and probe.exception() is None:
                     self._clear_suspicion(url)
                     return probe.result()

@@ -13,7 +13,9 @@ from contextlib import asynccontextmanager, contextmanager
 from cachetools import TTLCache
 
 from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.placement.peers import Peers
 from lattice_exchange.exchange.workers.fair_slots import FairSlots
+from lattice_exchange.exchange.workers.worker_pool import UploadPriority
 
 # An upload that takes longer passes admission again.
 RESERVATION_SECONDS = 10.0
@@ -25,6 +27,17 @@ _MAX_RESERVATION_COUNT = 1_024
 _INITIAL_COST_SECONDS = 1.0
 _SMOOTHING_FACTOR = 0.2
 _RETRY_AFTER_SECONDS = 1.0
+
+
+def select_priority(peers: Peers, *, is_restoration: bool) -> UploadPriority:
+    """Return the priority of a preparation's next job.
+
+    After a failure, new tasks leave the cores to the quotes of the failed node's tasks. At that
+    priority for good, they would starve under overload.
+    """
+    if is_restoration:
+        return "restoration"
+    return "deferred" if peers.has_recent_failure() else "new"
 
 
 class PreparationQueue:

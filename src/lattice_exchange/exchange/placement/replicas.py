@@ -28,7 +28,7 @@ _MEMORY_SECONDS = 4.0
 _SECONDS_PER_UNREPORTED_REQUEST = 0.02
 _MAX_TASK_COUNT = 4_096
 
-_COPY_TASK = PeerMethod("copy_task", tuple[TaskKey, str], type(None))
+COPY_TASK = PeerMethod("copy_task", tuple[TaskKey, str], type(None))
 
 
 @dataclass
@@ -48,7 +48,7 @@ class TaskReplicas:
         self._load_task = load_task
         self._states: LRUCache[TaskKey, _TaskState] = LRUCache(_MAX_TASK_COUNT)
         self._replications: KeyedTasks[None] = KeyedTasks("add_replica", [ErrorCode.UNAVAILABLE])
-        peers.register_method(_COPY_TASK, self._copy_task)
+        peers.register_method(COPY_TASK, self._copy_task)
 
     def select_replica(self, key: TaskKey, own_delay_seconds: float) -> str | None:
         """Return the replica for one valuation, or None if the owner should run it."""
@@ -92,7 +92,7 @@ class TaskReplicas:
             loads = await self._owners.probe_candidates(candidate_urls)
             if idle_urls := [url for url, load in loads.items() if load.has_idle_worker]:
                 url = min(idle_urls, key=lambda url: loads[url].load_seconds)
-                await self._peers.call_node(url, _COPY_TASK, (key, self._peers.own_url))
+                await self._peers.call_node(url, COPY_TASK, (key, self._peers.own_url))
                 state.replica_delays[url] = DecayingDelay(_MEMORY_SECONDS)
         finally:
             state.total_delay = DecayingDelay(_MEMORY_SECONDS)

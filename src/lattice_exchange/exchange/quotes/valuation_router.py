@@ -4,6 +4,7 @@ Any node forwards a request to the task's owner, which may pass it to a replica.
 the same answer, so after a failure the request goes to a new owner, or runs where it is.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
@@ -12,9 +13,10 @@ from msgspec.structs import replace
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
-from lattice_exchange.exchange.placement.owners import TaskKey, TaskOwners
+from lattice_exchange.exchange.placement.owners import HAS_TASK, TaskKey, TaskOwners
 from lattice_exchange.exchange.placement.peers import PeerMethod, Peers
 from lattice_exchange.exchange.placement.replicas import TaskReplicas
+from lattice_exchange.exchange.placement.standbys import TaskStandbys
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.protocol.api_quotes import (
     PriceCurve,
@@ -63,7 +65,9 @@ class ValuationRouter:
         self._peers = peers
         self._owners = owners
         self._admission = admission
-        self.replicas = TaskReplicas(peers, owners, quotes.tasks.load_task)
+        self._replicas = TaskReplicas(peers, owners, quotes.tasks.load_task)
+        self._standbys = TaskStandbys(peers)
+        peers.register_method(HAS_TASK, self._has_task)
         self.create_quote = self._register_valuation(
             quotes.create_quote, QuoteRequest, SignedDocument
         )
@@ -81,6 +85,13 @@ class ValuationRouter:
             await tasks.get_task(*key)
         return await self._owners.find_owner(key, is_prepared_here=is_prepared_here)
 
+    async def close(self) -> None:
+        """Cancel the unfinished copies of tasks."""
+        await asyncio.gather(self._replicas.close(), self._standbys.close())
+
+    async def _has_task(self, key: TaskKey) -> bool:
+        return self._quotes.tasks.is_prepared(*key)
+
     def _register_valuation(
         self,
         run_locally: Callable[[str, RequestT], Awaitable[ResultT]],
@@ -96,7 +107,10 @@ class ValuationRouter:
 
         async def route_call(call: _Call[RequestT]) -> ResultT:
             reply = None if call.is_for_replica else await self._forward_call(method, call)
-            return reply.result if reply else await run_locally(call.buyer_id, call.request)
+            result = reply.result if reply else await run_locally(call.buyer_id, call.request)
+            if not reply and self._owners.get_cached_owner(call.key) == self._peers.own_url:
+                self._standbys.renew_standby(call.key)
+            return result
 
         async def serve_call(call: _Call[RequestT]) -> _Reply[ResultT]:
             # Like authentication, this makes the settings and the sellers' records current.
@@ -131,14 +145,14 @@ class ValuationRouter:
         self, method: PeerMethod[_Call[RequestT], _Reply[ResultT]], call: _Call[RequestT]
     ) -> _Reply[ResultT] | None:
         delay_seconds = self._admission.estimate_queue_seconds(call.buyer_id)
-        if (url := self.replicas.select_replica(call.key, delay_seconds)) is None:
+        if (url := self._replicas.select_replica(call.key, delay_seconds)) is None:
             return None
         try:
             with suppress_error(ErrorCode.UNAVAILABLE):
                 reply = await self._peers.call_node(url, method, replace(call, is_for_replica=True))
-                self.replicas.record_delay(call.key, url, reply.queue_seconds)
+                self._replicas.record_delay(call.key, url, reply.queue_seconds)
                 return reply
-            self.replicas.remove_replica(call.key, url)
+            self._replicas.remove_replica(call.key, url)
         except RateLimitError as error:
-            self.replicas.record_delay(call.key, url, delay_seconds + error.retry_after_seconds)
+            self._replicas.record_delay(call.key, url, delay_seconds + error.retry_after_seconds)
         return None

@@ -6,14 +6,17 @@ import math
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Literal, NamedTuple
 
 import msgspec
 from cachetools import TTLCache
 
+from lattice_exchange.exchange.background import start_subtask
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
 from lattice_exchange.exchange.gateway.presence import Announcements, PresenceView
+from lattice_exchange.exchange.placement.peers import Peers
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, ChunkId
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.protocol.formats import decode_record
@@ -58,11 +61,13 @@ class ChunkHolders:
         failure_domain: str | None,
         presence: PresenceView,
         transfers: PeerTransfers,
+        peers: Peers,
     ) -> None:
         self.node_id = presence.node_id
         self._directory = directory
         self._presence = presence
         self._transfers = transfers
+        self._peers = peers
         # A stalled disk must not occupy the threads of `asyncio.to_thread`.
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "chunks")
         self._started_at = time.monotonic()
@@ -112,6 +117,10 @@ class ChunkHolders:
         if self.count_domains(ranked_ids) < COPY_COUNT:
             return []
         used_domains: set[str] = set()
+        # One domain remains for a copy whose holder is silent.
+        call_holder = partial(
+            self._call_holder, has_alternative=self.count_domains(ranked_ids) > COPY_COUNT
+        )
 
         def iterate_candidates() -> Iterator[str]:
             while node_id := next(
@@ -126,7 +135,7 @@ class ChunkHolders:
             for node_id in iterate_candidates():
                 with suppress_error(ErrorCode.UNAVAILABLE):
                     query = _Query(node_id, "write", [chunk], expires_at)
-                    if await self._call_holder(query, content) is not None:
+                    if await call_holder(query, content) is not None:
                         return node_id
                     full_ids.append(node_id)
             return None
@@ -142,14 +151,15 @@ class ChunkHolders:
     async def read_copy(self, chunk: ChunkId, holder_ids: Sequence[str]) -> bytes | None:
         """Return the content, or None if each holder lacks it. Raises `unavailable`."""
         live_ids, silent_ids = self.refresh_holders(), []
-        for node_id in sorted(
+        node_ids = sorted(
             holder_ids,
-            key=lambda x: (x != self.node_id, x in self._suspected_ids or x not in live_ids),
-        ):
+            key=lambda x: (x != self.node_id, x not in live_ids or self._is_suspected(x)),
+        )
+        for node_id in node_ids:
             try:
-                if (
-                    content := await self._call_holder(_Query(node_id, "read", [chunk]))
-                ) is not None:
+                query, has_alternative = _Query(node_id, "read", [chunk]), node_id != node_ids[-1]
+                content = await self._call_holder(query, has_alternative=has_alternative)
+                if content is not None:
                     return content
             except LatticeError:
                 silent_ids.append(node_id)
@@ -170,25 +180,37 @@ class ChunkHolders:
         return None
 
     def _rank_holders(self, chunk: ChunkId) -> list[str]:
-        """Put this node first, which saves a transfer, and the others in rendezvous order."""
+        """Put this node first, which saves a transfer, and suspected ones last."""
         return sorted(
             (x for x in self.refresh_holders() if x not in self._suspected_ids),
-            key=lambda x: (x != self.node_id, hashlib.sha256(f"{x} {chunk}".encode()).digest()),
+            key=lambda x: (
+                x != self.node_id,
+                self._is_suspected(x),
+                hashlib.sha256(f"{x} {chunk}".encode()).digest(),
+            ),
         )
 
-    async def _call_holder(self, query: _Query, content: bytes = b"") -> bytes | None:
+    def _is_suspected(self, node_id: str) -> bool:
+        url = self._holders[node_id].gateway_url
+        return node_id in self._suspected_ids or url in self._peers.silent_urls
+
+    async def _call_holder(
+        self, query: _Query, content: bytes = b"", *, has_alternative: bool = False
+    ) -> bytes | None:
+        """If the caller `has_alternative`, an unanswered probe ends the call before its timeout."""
         if (holder := self._holders.get(query.node_id)) is None:
             raise LatticeError(ErrorCode.UNAVAILABLE, f"node {query.node_id} is not a holder")
         try:
             if query.node_id == self.node_id:
                 return await self._run_query(query, content)
-            return await self._transfers.call_peer(
-                holder.gateway_url,
-                _SERVICE_NAME,
-                msgspec.msgpack.encode(query),
-                content,
-                timeout_seconds=_TIMEOUT_SECONDS,
+            url, encoded_query = holder.gateway_url, msgspec.msgpack.encode(query)
+            sending = self._transfers.call_peer(
+                url, _SERVICE_NAME, encoded_query, content, timeout_seconds=_TIMEOUT_SECONDS
             )
+            async with start_subtask(sending) as call:
+                if has_alternative:
+                    await self._peers.watch_call(url, call, self._peers.silent_urls)
+                return await call
         except LatticeError:
             self._suspected_ids[query.node_id] = None
             raise

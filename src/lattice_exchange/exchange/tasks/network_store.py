@@ -4,20 +4,16 @@ A new owner then prepares a task without training, after a failure or for anothe
 This is a cache: on a miss the node trains the networks itself.
 """
 
-import asyncio
 from collections.abc import MutableMapping
-from contextlib import AsyncExitStack
 
-from lattice_exchange.exchange.background import start_subtask
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.placement.peer_files import PeerFiles
-from lattice_exchange.exchange.placement.peers import PeerMethod, Peers
+from lattice_exchange.exchange.placement.peers import HOLDER_COUNT, PeerMethod, Peers
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
-from lattice_exchange.protocol.errors import ErrorCode, suppress_error
+from lattice_exchange.protocol.errors import ErrorCode
 
 _MAX_CACHED_BYTES = 2 * 2**30
-_COPY_COUNT = 2
 
 _COPY_NETWORKS = PeerMethod("copy_networks", tuple[str, str], type(None))
 _HAS_NETWORKS = PeerMethod("has_networks", str, bool)
@@ -49,30 +45,18 @@ class NetworkStore:
 
     async def find_file(self, key: str) -> CacheFile | None:
         """Return this node's file for `key`, or a copy of another node's, or None."""
-
-        async def find_holder(url: str) -> str | None:
-            with suppress_error(ErrorCode.UNAVAILABLE):
-                return url if await self._peers.call_node(url, _HAS_NETWORKS, key) else None
-            return None
-
-        if (file := self._get_file(key)) is not None:
-            return file
-        async with AsyncExitStack() as stack:
-            subtasks = (start_subtask(find_holder(url)) for url in self._list_holders(key))
-            lookups = [await stack.enter_async_context(subtask) for subtask in subtasks]
-            for lookup in asyncio.as_completed(lookups):
-                if (url := await lookup) is not None:
-                    await self._copy_file((key, url))
-                if (file := self._get_file(key)) is not None:
-                    break
-        return file
+        if not await self._has_file(key) and (
+            url := await self._peers.find_holder(key, _HAS_NETWORKS, key)
+        ):
+            await self._copy_file((key, url))
+        return self._get_file(key)
 
     async def close(self) -> None:
         """Cancel the unfinished publications."""
         await self._publications.close()
 
     def _list_holders(self, key: str) -> list[str]:
-        urls = self._peers.spread_nodes(key)[:_COPY_COUNT]
+        urls = self._peers.spread_nodes(key)[:HOLDER_COUNT]
         return [url for url in urls if url != self._peers.own_url]
 
     def _get_file(self, key: str) -> CacheFile | None:

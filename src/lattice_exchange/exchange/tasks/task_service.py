@@ -105,7 +105,7 @@ class TaskService:
         self._loader = UploadLoader(schemas, market_caches, self.chunks, cache_directory)
         self._owners = owners
         self._preparer = TaskPreparer(
-            workers, cache_directory, NetworkStore(owners.peers, cache_directory)
+            workers, cache_directory, NetworkStore(owners.peers, cache_directory), owners.peers
         )
         self._peer_files = PeerFiles(owners.peers, cache_directory, "task", self._get_cached_file)
         # One large task at a time bounds the memory. Another buyer gets an additional slot.

@@ -17,7 +17,7 @@ from contextlib import (
 )
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, TypeVar, TypeVarTuple
+from typing import Any, Literal, TypeVar, TypeVarTuple
 
 import structlog
 
@@ -41,12 +41,13 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ArgumentsT = TypeVarTuple("ArgumentsT")
 ResultT = TypeVar("ResultT")
+UploadPriority = Literal["new", "deferred", "restoration"]
 
 # With more workers than cores, the node's event loop must not wait for a core.
 _NICE_INCREMENT = 5
 _LOW_PRIORITY_NICE_INCREMENT = 19
 # A valuation gets three times a new task's share of a busy core. A quote waits for a restoration.
-_UPLOAD_NICE_INCREMENTS = {"new": 10, "restoration": _NICE_INCREMENT, "large": 19}
+_UPLOAD_NICE_INCREMENTS = {"new": 10, "deferred": 15, "restoration": _NICE_INCREMENT, "large": 19}
 # One exit may be an accident. A second one, of a new worker, is the job's fault.
 _MAX_EXIT_COUNT = 2
 _RESTART_DELAY_SECONDS = 1.0
@@ -106,7 +107,8 @@ class WorkerPool:
         self._idle_priority_workers: TemporaryWorkers | None = None
         self.idle_priority_slots = FairSlots(worker_count)
         self._upload_slots = {
-            "new": FairSlots(worker_count),
+            "new": (new_slots := FairSlots(worker_count)),
+            "deferred": new_slots,
             "restoration": FairSlots(worker_count),
             "large": FairSlots(min(worker_count, MAX_LARGE_UPLOAD_JOB_COUNT)),
         }
@@ -274,17 +276,17 @@ class WorkerPool:
         function: Callable[[*ArgumentsT], ResultT],
         *arguments: *ArgumentsT,
         is_large: bool = False,
-        is_restoration: bool = False,
+        priority: UploadPriority = "new",
     ) -> ResultT:
         """Run a step of a task's preparation in a separate worker, so that no valuation waits.
 
         The kernel shares the cores between both. A job that `is_large` has the lowest priority,
-        and its worker then exits to free its memory. One that `is_restoration` waits for no new
-        task. Cancelling the call kills the worker.
+        and its worker then exits to free its memory. A restoration waits for no new task, and a
+        deferred job gets a third of a new task's share. Cancelling the call kills the worker.
         """
         if not self._upload_workers:
             raise LatticeError(ErrorCode.UNAVAILABLE, "the node has not started its workers")
-        kind = "large" if is_large else "restoration" if is_restoration else "new"
+        kind = "large" if is_large else priority
         workers, key = self._upload_workers[kind], None if is_large else "upload"
 
         @asynccontextmanager
