@@ -36,9 +36,8 @@ from testing.cheating.summaries import EXCESS_PERCENTILE, MAX_EXCESS_GAIN
 _CAP_SHARES = [index / 20 for index in range(21)]
 _MIN_PRICED_SHARE = 0.8
 _HONEST_MARKET_NAMES = (
-    *("gtsrb-dinov2-tail", "cifar10-dinov2-native", "fashion-dinov2-tail"),
-    *("tiny_imagenet-dinov2-tail", "dermatology-plain", "teacher-plain", "histogram-plain"),
-    "spherical-plain",
+    *("gtsrb-resnet18-tail", "mednist-resnet18-tail", "fashion-resnet18-tail"),
+    *("dermatology-plain", "teacher-plain", "histogram-plain", "spherical-plain"),
 )
 # The cheats whose delivered margin can exceed their twin's.
 _CHEAT_NAMES = ("copies-4", "jitter-0.3", "interpolation", "forged-updates", "borrowed-updates")

@@ -85,3 +85,22 @@ The buyers' benchmark ran three times in each version. These are the shares of t
 | Logistic (2 buyers) | 25%, 33%, 31% | 22%, 23%, 23% |
 
 The logistic kinds that fell use the free model's labels: from 64% to 46% for a share of the rows, and from 51% to 23% for the confident ones. The cause was not found.
+
+## The cap's calibration, and the noise between runs
+
+`calibration.price_cap` ran again with method 9: 1,200 cheats' offers and 362 honest ones, on three ResNet-18 markets and four synthetic ones.
+
+| Cap: the larger of g - d times the distance, and s times g | Priced over delivered: real, synthetic | Mean priced gain of jittered copies: default markets, scarce ones |
+| --- | --- | --- |
+| **d = 0.6, s = 0.45** | 0.58, 0.80 | 1.68, 7.38 |
+| d = 0.6, s = 0.35 | 0.57, 0.75 | 1.64, 7.36 |
+| d = 1, s = 0.45 | 0.57, 0.79 | 1.60, 7.25 |
+| d = 1, s = 0.65 | 0.63, 0.86 | 1.78, 7.40 |
+| s = 1 | 0.65, 0.88 | 1.90, 7.53 |
+
+No cheat's excess was over 0.24 points at any share, and no share reached the limit of 0.8 for real sellers. So the command proposes a share of 1. That was not adopted:
+padding would earn 13% more, and borrowed pilots on other `teacher` seeds already have an excess of 1.1. Real sellers are underpaid mainly by the measured margin, which was 2.7 points on average
+where the test rows showed 4.3. Half of those tasks have the smallest allowed validation set. A lower cap costs honest sellers about as much as cheats, so the constants stay.
+
+The `dermatology` trial of the table above was also repeated on another processor, which draws other privacy noise. The honest twin earned 112, `jitter-1.0` 128, `generator-mixture` 170 and
+`borrowed-updates` 67, against 128, 141, 168 and 57 in 0.3.0. So the first two excesses were mostly noise. Borrowed pilots earned more in all three runs, and still only 0.54 of their limit.

@@ -29,7 +29,7 @@ from lattice_exchange.valuation.types import Tariff, ValuationLine
 
 # A smaller margin is within the rounding of the gains, and below the default reserve.
 _MIN_PRICED_GAIN = 0.2
-# The result of `python -m calibration.price_cap`, which must run again after the estimator's fit.
+# A higher share pays cheats and honest sellers more alike: see `python -m calibration.price_cap`.
 CAP_SHARE = 0.45
 # Optimized weights rarely make a seller useful that loses more points than this when pooled.
 _MAX_REPAIRABLE_LOSS = 5.0
