@@ -8,6 +8,7 @@ import onnx
 import pandas as pd
 import pytest
 
+from lattice_exchange.embedding import pipeline
 from lattice_exchange.embedding.checkpoint import open_checkpoint
 from lattice_exchange.embedding.encoder import Encoder
 from testing.cli import call_lattice
@@ -133,6 +134,19 @@ def test_every_omitted_row_and_image_is_named():
     ]
     assert json.loads(accepted.stdout)["resumed_count"] == 3
     assert read_output("record_id", "patient_id", "label") == EXPECTED_ROWS
+
+
+@pytest.mark.parametrize("max_decoded_bytes", [0, 2 * PIXELS[0].nbytes, 2**23])
+def test_batches_keep_each_image_with_its_row(monkeypatch, max_decoded_bytes):
+    monkeypatch.setattr(pipeline, "_MIN_BATCHES_PER_THREAD", 1)
+    monkeypatch.setattr(pipeline, "_MAX_DECODED_BYTES", max_decoded_bytes)
+    Path("images/bad.png").write_bytes(b"corrupt")
+
+    process = call_embed(SHEET.replace("b,01", "bad,3,nv\nb,01"), "--threads", 1, "--allow-partial")
+
+    assert process.stderr.startswith("failed: 'bad.png'")
+    assert read_output("record_id", "patient_id", "label") == EXPECTED_ROWS
+    assert_expected_features()
 
 
 def test_two_images_cannot_share_a_record_id():

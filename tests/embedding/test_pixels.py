@@ -44,6 +44,13 @@ def test_exif_orientation_is_applied(image_format, orientation, transform):
     np.testing.assert_array_equal(actual, transform(decode_pixels(encode_image(RGB, image_format))))
 
 
+@pytest.mark.parametrize("strip_pixel_count", [1, 3 * RGB.shape[1], 6 * RGB.shape[1]])
+def test_image_of_several_strips_is_copied_whole(monkeypatch, strip_pixel_count):
+    monkeypatch.setattr(pixels, "_STRIP_PIXEL_COUNT", strip_pixel_count)
+
+    np.testing.assert_array_equal(decode_pixels(encode_image(RGB)), RGB)
+
+
 def test_grey_images_of_each_depth_give_the_same_pixels():
     for content in (
         encode_image(GREY),

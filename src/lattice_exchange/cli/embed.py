@@ -1,5 +1,7 @@
 """`lattice embed`: from image files and a label sheet to a record file."""
 
+import atexit
+import gc
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -68,6 +70,7 @@ def embed_images(
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, f"`output_file` must end in .parquet, got {output_file}"
         )
+    atexit.register(gc.freeze)  # The final collection would traverse every imported module.
     columns = ColumnNames(label_column, group_column, patient_column, record=record_column)
     if labels_file is None and (file_column or columns != ColumnNames()):
         raise LatticeError(ErrorCode.INVALID_REQUEST, "a column option requires `labels_file`")

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,10 +15,14 @@ from lattice_exchange.embedding.checkpoint import Checkpoint, open_checkpoint
 from lattice_exchange.embedding.encoder import Encoder, read_file
 from lattice_exchange.embedding.image_directory import ImageDirectory
 from lattice_exchange.embedding.label_sheets import ImageRecord, match_rows
-from lattice_exchange.embedding.parallel import map_in_threads
-from lattice_exchange.embedding.pixels import Pixels, decode_pixels
+from lattice_exchange.embedding.parallel import count_usable_cores, map_in_threads
+from lattice_exchange.embedding.pixels import Pixels, decode_pixels, enable_buffer_reuse
 from lattice_exchange.embedding.record_files import write_record_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_MAX_BATCH_SIZE = 8
+_MIN_BATCHES_PER_THREAD = 16
+_MAX_DECODED_BYTES = 2**23
 
 
 @dataclass(frozen=True)
@@ -39,11 +44,12 @@ class EmbeddingReport:
 
 
 class _ImageResult(NamedTuple):
-    """`features` is None if the checkpoint already has them."""
+    """`features` is None if the checkpoint already has them, or while there are `pixels`."""
 
     file_hash: bytes
     pixel_hash: str | None
-    features: bytes | None
+    pixels: Pixels | None = None
+    features: bytes | None = None
 
 
 @dataclass
@@ -115,13 +121,18 @@ class EmbeddingRun:
     ) -> dict[ImageRecord, bytes]:
         """Return the file hash of each readable record, which now has a record ID."""
         file_hashes = {}
-        embed_record = partial(self._embed_record, checkpoint.read_pixel_hashes())
-        with closing(map_in_threads(embed_record, records, self.thread_count)) as results:
+        thread_count = self.thread_count or count_usable_cores()
+        enable_buffer_reuse(thread_count)
+        size = min(len(records) // (_MIN_BATCHES_PER_THREAD * thread_count) + 1, _MAX_BATCH_SIZE)
+        batches = (records[start : start + size] for start in range(0, len(records), size))
+        embed_batch = partial(self._embed_batch, checkpoint.read_pixel_hashes())
+        with closing(map_in_threads(embed_batch, batches, thread_count)) as batch_results:
+            results = chain.from_iterable(batch_results)
             for index, (record, result) in enumerate(zip(records, results, strict=True)):
                 if isinstance(result, str):
                     self._report_failure(f"{record.file!r}: {result}")
                 else:
-                    file_hash, pixel_hash, features = result
+                    file_hash, pixel_hash, _, features = result
                     if features is None:
                         self._resumed_count += 1
                     else:
@@ -131,20 +142,46 @@ class EmbeddingRun:
                 self.report_progress(index + 1, len(records))
         return file_hashes
 
-    def _embed_record(
+    def _embed_batch(
+        self, pixel_hashes: Mapping[bytes, str | None], records: Sequence[ImageRecord]
+    ) -> list[_ImageResult | str]:
+        """Return each record's result, or an error message. Runs in a worker thread.
+
+        Small images are decoded together, since the encoder evicts the decoder from the CPU caches.
+        """
+        results: list[_ImageResult | str] = []
+        start_index = byte_count = 0
+        for record in records:
+            results.append(self._decode_record(pixel_hashes, record))
+            byte_count += _count_pixel_bytes(results[-1])
+            if byte_count > _MAX_DECODED_BYTES or len(results) == len(records):
+                results[start_index:] = map(self._add_features, results[start_index:])
+                start_index, byte_count = len(results), 0
+        return results
+
+    def _decode_record(
         self, pixel_hashes: Mapping[bytes, str | None], record: ImageRecord
     ) -> _ImageResult | str:
-        """Return the result, or an error message. Runs in a worker thread."""
         try:
             content = read_file(self.directory.root / record.file)
             file_hash = hashlib.sha256(content).digest()
             if file_hash in pixel_hashes and (record.record_id or pixel_hashes[file_hash]):
-                return _ImageResult(file_hash, pixel_hashes[file_hash], None)
+                return _ImageResult(file_hash, pixel_hashes[file_hash])
             pixels = decode_pixels(content)
-            pixel_hash = None if record.record_id else _hash_pixels(pixels)
-            return _ImageResult(file_hash, pixel_hash, self.encoder.embed_pixels(pixels).tobytes())
+            return _ImageResult(
+                file_hash, None if record.record_id else _hash_pixels(pixels), pixels
+            )
         except LatticeError as error:
             return error.message
+
+    def _add_features(self, result: _ImageResult | str) -> _ImageResult | str:
+        if isinstance(result, str) or result.pixels is None:
+            return result
+        try:
+            features = self.encoder.embed_pixels(result.pixels)
+        except LatticeError as error:
+            return error.message
+        return result._replace(pixels=None, features=features.tobytes())
 
     def _remove_repeated_ids(
         self, file_hashes: Mapping[ImageRecord, bytes], *, has_pixel_ids: bool
@@ -178,6 +215,10 @@ class EmbeddingRun:
     def _report_skipped(self, message: str) -> None:
         self._skipped_count += 1
         self.report_message(f"skipped: {message}")
+
+
+def _count_pixel_bytes(result: _ImageResult | str) -> int:
+    return 0 if isinstance(result, str) or result.pixels is None else result.pixels.nbytes
 
 
 def _hash_pixels(pixels: Pixels) -> str:

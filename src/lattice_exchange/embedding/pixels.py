@@ -18,6 +18,14 @@ Pixels = NDArray[np.uint8]
 
 MAX_PIXEL_COUNT = 80_000_000
 _IMAGE_ATTRIBUTE_GROUP = 0x0028
+_STRIP_PIXEL_COUNT = 2**19
+# Pillow's blocks have up to 16 MiB, so these hold an image of 16 megapixels.
+_CACHED_BLOCKS_PER_THREAD = 4
+
+
+def enable_buffer_reuse(thread_count: int) -> None:
+    """Let Pillow keep its freed buffers in this process, which saves their page faults."""
+    Image.core.set_blocks_max(_CACHED_BLOCKS_PER_THREAD * thread_count)
 
 
 def decode_pixels(content: bytes) -> Pixels:
@@ -41,7 +49,19 @@ def _decode_jpeg_or_png(content: bytes) -> Pixels:
         image = Image.fromarray((np.asarray(image) >> 8).astype(np.uint8))
     if image.has_transparency_data:
         image = Image.alpha_composite(Image.new("RGBA", image.size, "white"), image.convert("RGBA"))
-    return np.asarray(image if image.mode == "RGB" else image.convert("RGB"))
+    return _copy_pixels(image if image.mode == "RGB" else image.convert("RGB"))
+
+
+def _copy_pixels(image: Image.Image) -> Pixels:
+    """Return `np.asarray(image)`, which for a large image would fill two fresh buffers."""
+    width, height = image.size
+    if (strip_height := _STRIP_PIXEL_COUNT // width + 1) >= height:
+        return np.asarray(image)
+    pixels = np.empty((height, width, 3), np.uint8)
+    for top in range(0, height, strip_height):
+        bottom = min(top + strip_height, height)
+        pixels[top:bottom] = np.asarray(image.crop((0, top, width, bottom)))
+    return pixels
 
 
 def _decode_dicom(content: bytes) -> Pixels:
