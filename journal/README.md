@@ -9,6 +9,8 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The audit protocol](audit-protocol.md)
 - [Enrollment speed](audit-speed.md)
 - [The baseline](baseline.md)
+- [512 classes](class-limit.md)
+- [Partial AUROC and average precision](detection-metrics.md)
 - [How a change reaches every node](change-propagation.md)
 - [Five years of appends and erasures](changing-tables.md)
 - [Measuring and closing cheats](cheating.md)
