@@ -111,12 +111,15 @@ class Sheet:
 
 
 def is_sheet(path: Path, names: Collection[str], columns: ColumnNames, feature_count: int) -> bool:
-    """Return whether `path` is CSV with an ID of `names`, and under half of `feature_count`."""
+    """Return whether `path` is CSV with an ID of `names`, and under half of `feature_count`.
+
+    A single column is a sheet too, so that `Sheet` reports its missing or unknown header.
+    """
     try:
         with _open_sheet(path) as file:
             lines = _read_sample_lines(file)
             if (header := _find_header(lines, names, columns)) is None:
-                return False
+                return bool(lines) and set(DELIMITERS).isdisjoint("".join(map(str.strip, lines)))
             skipped_indices = set(range(len(header.cells)))
             skipped_indices -= set(list_included_indices(header.cells, columns))
             skipped_indices.update(*header.indices.values())

@@ -64,6 +64,16 @@ def test_named_column_must_exist(state, columns):
         correct_records(state, source, SimilarityOptions())
 
 
+@pytest.mark.parametrize("text", ["8\n", "007\r\n8 \r\n", "image\n8\n"])
+def test_list_without_a_known_header_is_refused_with_the_expected_names(state, tmp_path, text):
+    (path := tmp_path / "ids.txt").write_text(text)
+
+    with pytest.raises(LatticeError, match="must name its columns, each once: record_id"):
+        erase_selection(state, sources=[SourceFile(path)])
+
+    assert list_stored_indices(state) == [0, 1]
+
+
 def test_list_of_patients_erases_no_record(state):
     with pytest.raises(LatticeError, match="--patient"):
         erase_selection(state, sources=[SourceFile(write_sheet(state, patient_id=["A"]))])
