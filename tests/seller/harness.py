@@ -25,6 +25,7 @@ from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.segment import build_enrolled_version
 from lattice_exchange.audit.segment_list import check_segment_list
 from lattice_exchange.datasets.schema import build_schema
+from lattice_exchange.migrations.seller.id_assignment import assign_ids
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol.gateway import seller_messages as messages
 from lattice_exchange.protocol.gateway.message_types import Message
@@ -36,7 +37,6 @@ from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.records.changes.corrections import correct_records
 from lattice_exchange.seller.records.changes.erasure import ErasureRequest, erase_records
-from lattice_exchange.seller.records.changes.id_assignment import assign_ids
 from lattice_exchange.seller.records.changes.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import NO_BUDGET

@@ -24,6 +24,7 @@ from lattice_exchange.migrations.seller.directory import (
     load_migrated_config,
     migrate_data_directory,
 )
+from lattice_exchange.migrations.seller.id_assignment import assign_ids
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.seller.clinic import Clinic, NodeStatus
@@ -34,7 +35,6 @@ from lattice_exchange.seller.records.changes.batch_removal import discard_batch
 from lattice_exchange.seller.records.changes.corrections import correct_records
 from lattice_exchange.seller.records.changes.erasure import ErasureRequest, erase_records
 from lattice_exchange.seller.records.changes.feature_replacement import replace_features
-from lattice_exchange.seller.records.changes.id_assignment import assign_ids
 from lattice_exchange.seller.records.changes.id_links import link_ids
 from lattice_exchange.seller.records.changes.ingestion import IngestionOptions
 from lattice_exchange.seller.records.changes.new_features import FeatureOptions

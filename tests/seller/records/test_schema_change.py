@@ -8,11 +8,11 @@ import pytest
 
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.datasets.schema import build_schema
+from lattice_exchange.migrations.seller.id_assignment import assign_ids
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.seller_messages import RefusalCode, Welcome
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.records.changes.feature_replacement import replace_features
-from lattice_exchange.seller.records.changes.id_assignment import assign_ids
 from lattice_exchange.seller.records.changes.new_features import FeatureOptions
 from lattice_exchange.seller.records.changes.schema_change import change_schema
 from lattice_exchange.seller.records.commit_plan import request_commit

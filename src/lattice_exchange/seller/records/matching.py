@@ -179,10 +179,12 @@ def are_rows_near(
 def refuse_rows(is_refused: BoolArray, problem: str) -> None:
     """Raise `invalid_request` if any row `is_refused`. `problem` is a plural predicate."""
     if is_refused.any():
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST,
-            f"nothing was changed: {describe_selection(is_refused)} {problem}",
-        )
+        raise build_refusal(f"{describe_selection(is_refused)} {problem}")
+
+
+def build_refusal(problem: str) -> LatticeError:
+    """Return the `invalid_request` of a command that has not changed any record."""
+    return LatticeError(ErrorCode.INVALID_REQUEST, f"nothing was changed: {problem}")
 
 
 def describe_selection(is_selected: BoolArray) -> str:

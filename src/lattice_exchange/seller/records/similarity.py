@@ -27,7 +27,7 @@ from lattice_exchange.seller.records.keys import (
     find_members,
     look_up,
 )
-from lattice_exchange.seller.records.matching import FileMatch, are_rows_near
+from lattice_exchange.seller.records.matching import FileMatch, are_rows_near, build_refusal
 from lattice_exchange.seller.records.record_index import (
     ID_ROLES,
     NO_PATIENT,
@@ -152,10 +152,9 @@ def require_no_conflicts(
         f"resembles {_describe_keys(match, x.role, x.other_keys[indices[:1]])[0]})"
         for x, indices in refused
     )
-    raise LatticeError(
-        ErrorCode.INVALID_REQUEST,
-        f"nothing was changed: {problems}. {listing}. Pass those that name the same record or "
-        "patient to `lattice seller link-ids FILE`, and the others to --distinct-ids FILE",
+    raise build_refusal(
+        f"{problems}. {listing}. Pass those that name the same record or "
+        "patient to `lattice seller link-ids FILE`, and the others to --distinct-ids FILE"
     )
 
 

@@ -32,7 +32,13 @@ from lattice_exchange.seller.records.record_index import (
     IdRole,
     RecordIndex,
 )
-from lattice_exchange.seller.records.record_store import FullWidthRows, RecordStore, Rows
+from lattice_exchange.seller.records.record_store import (
+    FULL_WIDTH_FILE,
+    ROWS_FILE,
+    FullWidthRows,
+    RecordStore,
+    Rows,
+)
 from lattice_exchange.seller.records.tokens import TokenHasher, update_token_scalings
 
 if TYPE_CHECKING:
@@ -41,6 +47,7 @@ if TYPE_CHECKING:
 RECORD_ID_COLUMN = "record_id"
 # Repeated and erased records are skipped, so a file may exceed a table's limit.
 MAX_FILE_ROW_COUNT = 4 * MAX_ROW_COUNT
+_WRITE_BLOCK_ROW_COUNT = 65_536
 
 
 @dataclass(frozen=True)
@@ -172,6 +179,24 @@ def read_full_width_rows(
     for span, features in _read_features_again(source, schema, records):
         indices = span.start + np.flatnonzero(is_selected[span])
         yield indices, schema.transform.encode_full_width_rows(features[is_selected[span]])
+
+
+def write_file_rows(
+    store: RecordStore,
+    source: SourceFile,
+    records: FileRecords,
+    is_selected: BoolArray,
+    row_indices: IntArray,
+) -> None:
+    """Durably store both forms of each selected row of the file, at its entry of `row_indices`."""
+    indices = np.flatnonzero(is_selected)
+    row_count = max(store.count_rows(), int(row_indices[indices].max(initial=-1)) + 1)
+    blocks = np.array_split(indices, len(indices) // _WRITE_BLOCK_ROW_COUNT + 1)
+    for name, rows in (
+        (ROWS_FILE, ((block, records.rows[block]) for block in blocks)),
+        (FULL_WIDTH_FILE, read_full_width_rows(source, store.schema, records, is_selected)),
+    ):
+        store.write_rows(name, row_count, ((row_indices[i], x) for i, x in rows))
 
 
 def measure_row_sizes(

@@ -11,14 +11,20 @@ from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.changes.batch_removal import delete_batches, remove_rows
 from lattice_exchange.seller.records.changes.delisting import DelistingReporter
-from lattice_exchange.seller.records.changes.id_assignment import find_unnamed_keys
 from lattice_exchange.seller.records.identifiers import (
     describe_rows,
     find_keys,
     format_reference,
     hash_ids,
 )
-from lattice_exchange.seller.records.keys import Keys, find_first_occurrences, find_members, look_up
+from lattice_exchange.seller.records.keys import (
+    Keys,
+    combine_keys,
+    find_first_occurrences,
+    find_members,
+    look_up,
+    rank_within_groups,
+)
 from lattice_exchange.seller.records.matching import FileMatch, refuse_rows
 from lattice_exchange.seller.records.record_index import (
     ERASED_RECORD_DTYPE,
@@ -30,6 +36,7 @@ from lattice_exchange.seller.records.record_index import (
 )
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
+from lattice_exchange.seller.records.sketch_selection import hash_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.records.unit_counts import count_returned_units
 from lattice_exchange.seller.state.accountant import Accountant
@@ -255,6 +262,32 @@ class _Selection:
         self._has_other_spelling |= find_members(index.get_row_keys(role), known["key"][is_alike])
         index.add_ids(role, ids[has_text])
         return is_unmatched
+
+
+def find_unnamed_keys(match: FileMatch, is_selected: BoolArray) -> Keys:
+    """Return, for each selected row, a record without an ID that has exactly its features, or 0.
+
+    Records with one fingerprint are told apart by their patients and their table rows.
+    """
+    index, records, keys = match.index, match.records, np.zeros(len(is_selected), np.uint64)
+    known = index.list_identities()
+    known = known[index.find_unnamed_records(known["record"])]
+    known = known[rank_within_groups(known["record"]) == 0]
+    is_candidate = find_members(index.identities["record"], known["record"]) & index.is_stored
+    rows = np.flatnonzero(is_candidate & (index.metadata["patient"] != NO_PATIENT))
+    patients = find_keys(index, "patient_id", records.ids["patient_id"][is_selected])
+    own_keys = look_up(
+        combine_keys(hash_rows(records.rows, np.flatnonzero(is_selected)), patients),
+        combine_keys(hash_rows(match.store.map_rows(), rows), index.metadata["patient"][rows]),
+        index.identities["record"][rows],
+        keys[is_selected],
+    )
+    repeated = known["fingerprint"][rank_within_groups(known["fingerprint"]) > 0]
+    known = known[~find_members(known["fingerprint"], repeated)]
+    fingerprints = records.identities["fingerprint"][is_selected]
+    exact_keys = look_up(fingerprints, known["fingerprint"], known["record"], own_keys)
+    keys[is_selected] = exact_keys * ((own_keys != 0) | ~find_members(exact_keys, own_keys))
+    return keys
 
 
 def _find_ambiguous_rows(match: FileMatch, known: Entries) -> BoolArray:

@@ -2,7 +2,6 @@
 
 from functools import partial
 
-import msgspec
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
@@ -10,13 +9,14 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.changes.delisting import DelistingReporter
 from lattice_exchange.seller.records.changes.new_features import (
     FeatureOptions,
+    FeatureReport,
     adopt_identities,
-    compute_least_rho,
+    build_report_fields,
     match_new_features,
     measure_batches,
     require_recognizable_erasures,
 )
-from lattice_exchange.seller.records.matching import FileMatch
+from lattice_exchange.seller.records.matching import FileMatch, build_refusal
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.similarity import (
     SimilarityOptions,
@@ -31,29 +31,11 @@ from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.segments import end_segment
 
 
-class ReplacementReport(msgspec.Struct, frozen=True):
-    """The result of `replace_features`.
-
-    Attributes:
-        unchanged_count: Stored records whose features differ at most by rounding.
-        unknown_count: Rows of records that were never added, which are left to `add`.
-        ended_segments: The sequence numbers of the segments that leave the listing for ever.
-        relistable_count: Their records that have budget for another sketch.
-        sketch_rho: The rho of that sketch, if there is one.
-        pilot_rho: The least that a replaced record has left for pilots.
-        training_rho: The same for training jobs.
-    """
+class ReplacementReport(FeatureReport, frozen=True):
+    """The result of `replace_features`. An unchanged record differs at most by rounding."""
 
     replaced_count: int
     unchanged_count: int
-    unknown_count: int
-    erased_count: int
-    ended_segments: tuple[int, ...]
-    relistable_count: int
-    sketch_rho: float | None
-    pilot_rho: float | None
-    training_rho: float | None
-    warnings: tuple[str, ...]
 
 
 def replace_features(
@@ -100,18 +82,10 @@ def replace_features(
                     state.put_document(batch, batch.batch_id)
                 for number in ended_numbers:
                     end_segment(state, number)
-    delisting = reporter.build_report()
     return ReplacementReport(
         replaced_count=len(rows),
         unchanged_count=int(match.is_stored.sum()) - len(rows),
-        unknown_count=int(match.is_new.sum()),
-        erased_count=int(match.is_erased.sum()),
-        ended_segments=delisting.ended_segments,
-        relistable_count=delisting.relistable_count,
-        sketch_rho=delisting.sketch_rho,
-        pilot_rho=compute_least_rho(state, index, rows, "pilot"),
-        training_rho=compute_least_rho(state, index, rows, "training"),
-        warnings=delisting.warnings,
+        **build_report_fields(state, match, index.metadata[rows], reporter.build_report()),
     )
 
 
@@ -135,12 +109,11 @@ def _select_ended_segments(
     for number, rows in reporter.remaining_rows.items():
         count = np.isin(rows, replaced_rows).sum()
         if withdraws_evidence is None and 0 < count < len(rows):
-            raise LatticeError(
-                ErrorCode.INVALID_REQUEST,
-                f"nothing was changed: the file replaces {count} of the {len(rows)} records of "
+            raise build_refusal(
+                f"the file replaces {count} of the {len(rows)} records of "
                 f"segment {number}. Pass --keep-listing to keep its sketch on sale and use the "
                 "new features in training, or --withdraw to end it, so that `commit` sketches it "
-                "again with the remaining budget. --dry-run shows what that can afford",
+                "again with the remaining budget. --dry-run shows what that can afford"
             )
         if count and withdraws_evidence is not False:
             reporter.add_ending(number, "its features are replaced")

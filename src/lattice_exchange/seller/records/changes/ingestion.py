@@ -14,24 +14,22 @@ from lattice_exchange.protocol.gateway.seller_messages import MAX_BATCH_COUNT
 from lattice_exchange.seller.records import extreme_rows, similarity
 from lattice_exchange.seller.records.identifiers import find_known_keys
 from lattice_exchange.seller.records.keys import find_first_indices
-from lattice_exchange.seller.records.matching import FileMatch
+from lattice_exchange.seller.records.matching import FileMatch, build_refusal
 from lattice_exchange.seller.records.patient_budgets import DEFAULT_MAX_RECORDS_PER_PATIENT
 from lattice_exchange.seller.records.record_index import METADATA_DTYPE, NO_PATIENT
-from lattice_exchange.seller.records.record_store import FULL_WIDTH_FILE, ROWS_FILE
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import (
     SourceFile,
     measure_row_sizes,
-    read_full_width_rows,
     read_records,
+    write_file_rows,
 )
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch, LostSpending, generate_batch_id
 
 MAX_RECORDS_PER_PATIENT = 8
-_WRITE_BLOCK_ROW_COUNT = 65_536
 
 
 @dataclass(frozen=True)
@@ -60,7 +58,7 @@ class IngestionOptions:
     def __post_init__(self) -> None:
         limit = self.max_records_per_patient
         if limit is not None and not 1 <= limit <= MAX_RECORDS_PER_PATIENT:
-            raise _build_option_error(
+            raise build_refusal(
                 f"max_records_per_patient must be in [1, {MAX_RECORDS_PER_PATIENT}], got {limit}"
             )
 
@@ -113,7 +111,8 @@ def ingest_file(
         _validate_size(match, report)
         report.warnings += _append_entries(match, batch)
         if not is_dry_run:
-            _write_rows(match, source, batch)
+            row_indices = batch.start_index + np.cumsum(match.is_new) - 1
+            write_file_rows(store, source, records, match.is_new, row_indices)
             with commit_index(store, index, "append"):
                 state.put_document(batch, batch.batch_id)
                 if not options.is_never_released:
@@ -127,14 +126,14 @@ def _create_batch(match: FileMatch, source: SourceFile, options: IngestionOption
     limits = [batch.max_records_per_patient for batch in batches if not batch.is_withdrawn]
     latest_limit = next(filter(None, reversed(limits)), None)
     if has_patients and options.has_no_patients:
-        raise _build_option_error("--without-patients was given, but the file has patients")
+        raise build_refusal("--without-patients was given, but the file has patients")
     if not has_patients and options.max_records_per_patient:
-        raise _build_option_error(
+        raise build_refusal(
             "--max-records-per-patient needs a patient column: name it with --patient-column"
         )
     needs_patients = not options.uses_feature_hashes or match.index.metadata["patient"].any()
     if needs_patients and match.is_new.any() and not (has_patients or options.has_no_patients):
-        raise _build_option_error(
+        raise build_refusal(
             "the file has no patient column: name it with --patient-column, or pass "
             "--without-patients if each record is the only one of its patient"
         )
@@ -175,8 +174,8 @@ def _require_declared_identities(
     # An erased record's file may be gone, so it counts only until a later file has been added.
     known = index.identities[index.is_stored] if index.is_stored.any() else index.list_identities()
     if count := index.find_unnamed_records(known["record"]).sum():
-        raise _build_option_error(
-            f"nothing was changed: {count} stored records have no ID, so the file may repeat "
+        raise build_refusal(
+            f"{count} stored records have no ID, so the file may repeat "
             "them. Run `lattice seller assign-ids` on their files with a record_id column, or "
             "pass --only-new-records if this file has none of those images"
         )
@@ -186,7 +185,7 @@ def _build_report(match: FileMatch, options: IngestionOptions) -> FileReport:
     schema, has_patients = match.store.schema, match.patient_keys.any()
     has_lost_batches = match.store.state.get_document(LostSpending) is not None
     if options.is_never_released and not has_lost_batches:
-        raise _build_option_error("--never-released applies only after a restore lost a batch")
+        raise build_refusal("--never-released applies only after a restore lost a batch")
     class_counts = np.bincount(match.records.labels[match.is_new], minlength=schema.class_count)
     report = FileReport(
         row_count=len(match.is_new),
@@ -265,22 +264,3 @@ def _append_entries(match: FileMatch, batch: Batch) -> list[str]:
     if count := np.isin(budget_ids, paying_ids, invert=True).sum():
         return [f"{count} records are left out, because their patients' budgets were withdrawn"]
     return []
-
-
-def _write_rows(match: FileMatch, source: SourceFile, batch: Batch) -> None:
-    store, records = match.store, match.records
-    row_indices = batch.start_index + np.cumsum(match.is_new) - 1
-    blocks = np.array_split(
-        np.flatnonzero(match.is_new), batch.record_count // _WRITE_BLOCK_ROW_COUNT + 1
-    )
-    store.write_rows(
-        ROWS_FILE, batch.stop_index, ((row_indices[i], records.rows[i]) for i in blocks)
-    )
-    full_width_blocks = read_full_width_rows(source, store.schema, records, match.is_new)
-    store.write_rows(
-        FULL_WIDTH_FILE, batch.stop_index, ((row_indices[i], x) for i, x in full_width_blocks)
-    )
-
-
-def _build_option_error(message: str) -> LatticeError:
-    return LatticeError(ErrorCode.INVALID_REQUEST, message)

@@ -1,16 +1,18 @@
 """What `replace_features` and `change_schema` share: both give known records other features."""
 
 from dataclasses import dataclass
+from typing import Any
 
+import msgspec
 import numpy as np
 
-from lattice_exchange.protocol.arrays import BoolArray, IntArray
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.gateway.message_types import Purpose
 from lattice_exchange.seller.records import extreme_rows
+from lattice_exchange.seller.records.changes.delisting import Delisting
 from lattice_exchange.seller.records.keys import find_members
-from lattice_exchange.seller.records.matching import FileMatch
-from lattice_exchange.seller.records.record_index import NO_BUDGET, NO_PATIENT, RecordIndex
+from lattice_exchange.seller.records.matching import FileMatch, build_refusal
+from lattice_exchange.seller.records.record_index import NO_BUDGET, NO_PATIENT, Entries, RecordIndex
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.source_file import SourceFile, measure_row_sizes, read_records
 from lattice_exchange.seller.state.accountant import Accountant
@@ -34,6 +36,28 @@ class FeatureOptions:
     uses_feature_hashes: bool = False
 
 
+class FeatureReport(msgspec.Struct, frozen=True, kw_only=True):
+    """What new features mean for the file's other rows, the listing and the budget.
+
+    Attributes:
+        unknown_count: Rows of records that were never added, which are left to `add`.
+        ended_segments: The sequence numbers of the segments that leave the listing for ever.
+        relistable_count: Their records that have budget for another sketch.
+        sketch_rho: The rho of that sketch, if there is one.
+        pilot_rho: The least that a changed record has left for pilots.
+        training_rho: The same for training jobs.
+    """
+
+    unknown_count: int
+    erased_count: int
+    ended_segments: tuple[int, ...]
+    relistable_count: int
+    sketch_rho: float | None
+    pilot_rho: float | None
+    training_rho: float | None
+    warnings: tuple[str, ...]
+
+
 def match_new_features(store: RecordStore, index: RecordIndex, source: SourceFile) -> FileMatch:
     """Read `source`, and refuse it if it contradicts a stored label or patient."""
     match = FileMatch(store, index, read_records(source, store, index), has_stored_features=False)
@@ -55,12 +79,11 @@ def require_recognizable_erasures(
     if not options.uses_feature_hashes:  # Otherwise a later file may omit the record ID.
         is_lost &= index.find_unnamed_records(erased["record"])
     if is_lost.any() and not options.are_erased_images_excluded:
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST,
-            f"nothing was changed: `add` recognizes {len(np.unique(erased['record'][is_lost]))} "
+        raise build_refusal(
+            f"`add` recognizes {len(np.unique(erased['record'][is_lost]))} "
             "erased records only by their old features, so it would accept them with new ones. Run "
             "`assign-ids` on their old features, and keep their rows in this file. Or delete those "
-            "images or `erase` their record IDs, and then pass --erased-images-excluded",
+            "images or `erase` their record IDs, and then pass --erased-images-excluded"
         )
 
 
@@ -94,10 +117,23 @@ def measure_batches(match: FileMatch, source: SourceFile, is_replaced: BoolArray
     return measured
 
 
-def compute_least_rho(
-    state: SellerState, index: RecordIndex, rows: IntArray, purpose: Purpose
-) -> float | None:
-    """Return the least that any of `rows` has left for `purpose`, or None if none has a budget."""
+def build_report_fields(
+    state: SellerState, match: FileMatch | None, changed: Entries, delisting: Delisting
+) -> dict[str, Any]:
+    """Return the fields of a `FeatureReport`, given the metadata of the `changed` rows."""
     budget = Accountant(state).get_budget()
-    budget_ids = set(np.unique(index.metadata["budget_batch_id"][rows]).tolist()) - {NO_BUDGET}
-    return min((budget.compute_remaining_rho(key, purpose) for key in budget_ids), default=None)
+    budget_ids = set(np.unique(changed["budget_batch_id"]).tolist()) - {NO_BUDGET}
+
+    def compute_least_rho(purpose: Purpose) -> float | None:
+        return min((budget.compute_remaining_rho(key, purpose) for key in budget_ids), default=None)
+
+    return {
+        "unknown_count": int(match.is_new.sum()) if match else 0,
+        "erased_count": int(match.is_erased.sum()) if match else 0,
+        "ended_segments": delisting.ended_segments,
+        "relistable_count": delisting.relistable_count,
+        "sketch_rho": delisting.sketch_rho,
+        "pilot_rho": compute_least_rho("pilot"),
+        "training_rho": compute_least_rho("training"),
+        "warnings": delisting.warnings,
+    }

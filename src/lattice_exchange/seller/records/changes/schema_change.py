@@ -4,55 +4,44 @@ The new rows are written beside the old ones, and one transaction ends every seg
 new schema. `discard_uncommitted_data` then destroys the rows of whichever schema is not named.
 """
 
-import msgspec
 import numpy as np
 
 from lattice_exchange.datasets.labels import normalize_label
 from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import sync_path, write_private_file
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.gateway.seller_messages import Welcome
 from lattice_exchange.seller.records.changes.delisting import Delisting, DelistingReporter
 from lattice_exchange.seller.records.changes.new_features import (
     FeatureOptions,
+    FeatureReport,
     adopt_identities,
-    compute_least_rho,
+    build_report_fields,
     match_new_features,
     measure_batches,
     require_recognizable_erasures,
 )
 from lattice_exchange.seller.records.identifiers import describe_rows
-from lattice_exchange.seller.records.matching import FileMatch
+from lattice_exchange.seller.records.matching import FileMatch, build_refusal
 from lattice_exchange.seller.records.record_index import RecordIndex
-from lattice_exchange.seller.records.record_store import FULL_WIDTH_FILE, ROWS_FILE, RecordStore
+from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.source_file import (
     SourceFile,
-    read_full_width_rows,
+    write_file_rows,
 )
 from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, CountedRows, CountRelease
 
-_WRITE_BLOCK_ROW_COUNT = 65_536
 
-
-class SchemaChangeReport(msgspec.Struct, frozen=True):
-    """The result of `change_schema`. `ReplacementReport` describes the fields that it shares."""
+class SchemaChangeReport(FeatureReport, frozen=True):
+    """The result of `change_schema`."""
 
     schema_version: int
     encoder: str
     encoder_version: str
     moved_count: int
-    unknown_count: int
-    erased_count: int
-    ended_segments: tuple[int, ...]
-    relistable_count: int
-    sketch_rho: float | None
-    pilot_rho: float | None
-    training_rho: float | None
-    warnings: tuple[str, ...]
 
 
 def change_schema(
@@ -81,7 +70,7 @@ def change_schema(
         store, index = RecordStore(state, schema), old_store.map_index()
         # A restored exchange may have published another schema under the same later version.
         if store.file_prefix == old_store.file_prefix:
-            raise _build_refusal(f"the node already has schema_version={schema.version}")
+            raise build_refusal(f"the node already has schema_version={schema.version}")
         _convert_index(index, old_store.schema, schema)
         match = _match_file(store, index, source)
         if match:
@@ -95,14 +84,15 @@ def change_schema(
         if delisting.relistable_count < delisting.delisted_count and not (
             allows_partial or is_dry_run
         ):
-            raise _build_refusal(
+            raise build_refusal(
                 f"only {delisting.relistable_count} of the {delisting.delisted_count} listed "
                 "records have budget for another sketch. Raise the ceiling, or pass --allow-partial"
             )
         if not is_dry_run:
             store.create_row_files()
             if match and source:
-                _write_features(match, source)
+                write_file_rows(store, source, match.records, match.is_stored, match.row_indices)
+                adopt_identities(match, match.is_stored)
             write_private_file(state.get_schema_file(schema.hash), welcome.schema or b"")
             sync_path(state.directory)
             with commit_index(store, index, "update"):
@@ -112,21 +102,14 @@ def change_schema(
         encoder=schema.encoder,
         encoder_version=schema.encoder_version,
         moved_count=len(rows),
-        unknown_count=int(match.is_new.sum()) if match else 0,
-        erased_count=int(match.is_erased.sum()) if match else 0,
-        ended_segments=delisting.ended_segments,
-        relistable_count=delisting.relistable_count,
-        sketch_rho=delisting.sketch_rho,
-        pilot_rho=compute_least_rho(state, index, rows, "pilot"),
-        training_rho=compute_least_rho(state, index, rows, "training"),
-        warnings=delisting.warnings,
+        **build_report_fields(state, match, index.metadata[rows], delisting),
     )
 
 
 def _decode_schema(welcome: Welcome) -> Schema:
     schema = decode_record(welcome.schema or b"", Schema)
     if schema.hash != welcome.schema_hash:
-        raise _build_refusal(f"the received schema does not have the hash {welcome.schema_hash}")
+        raise build_refusal(f"the received schema does not have the hash {welcome.schema_hash}")
     return schema
 
 
@@ -138,7 +121,7 @@ def _convert_index(index: RecordIndex, old_schema: Schema, schema: Schema) -> No
         return
     class_ids = {normalize_label(name): number for number, name in enumerate(schema.class_names)}
     if missing := [x for x in old_schema.class_names if normalize_label(x) not in class_ids]:
-        raise _build_refusal(f"schema_version={schema.version} lacks the classes {missing}")
+        raise build_refusal(f"schema_version={schema.version} lacks the classes {missing}")
     new_ids = np.array([class_ids[normalize_label(name)] for name in old_schema.class_names])
     labels = index.metadata["label"]
     labels[is_stored] = new_ids[labels[is_stored]]
@@ -155,7 +138,7 @@ def _match_file(
         (first,) = describe_rows(index, store.state.get_all(Batch), missing_rows[:1])
         is_unnamed = index.find_unnamed_records(index.identities["record"][missing_rows])
         action = "Run `assign-ids` first" if is_unnamed.any() else "Add their rows, or `erase` them"
-        raise _build_refusal(
+        raise build_refusal(
             f"the file must have the new features of every stored record, and lacks "
             f"{len(missing_rows)}, first {first}. {action}"
         )
@@ -170,7 +153,7 @@ def _require_new_features(match: FileMatch, old_schema: Schema) -> None:
         return
     stored = match.index.identities["fingerprint"][match.row_indices[match.is_stored]]
     if len(stored) and (stored == match.records.identities["fingerprint"][match.is_stored]).all():
-        raise _build_refusal(
+        raise build_refusal(
             f"the file has the unchanged features of encoder {old_schema.encoder!r}, version "
             f"{old_schema.encoder_version!r}. Embed the images with {schema.encoder!r}, version "
             f"{schema.encoder_version!r}"
@@ -182,18 +165,6 @@ def _predict_delisting(old_store: RecordStore) -> Delisting:
     for number in reporter.remaining_rows:
         reporter.add_ending(number, "the node changes its schema")
     return reporter.build_report()
-
-
-def _write_features(match: FileMatch, source: SourceFile) -> None:
-    store, records = match.store, match.records
-    row_count, indices = store.count_rows(), np.flatnonzero(match.is_stored)
-    blocks = np.array_split(indices, len(indices) // _WRITE_BLOCK_ROW_COUNT + 1)
-    for name, rows in (
-        (ROWS_FILE, ((block, records.rows[block]) for block in blocks)),
-        (FULL_WIDTH_FILE, read_full_width_rows(source, store.schema, records, match.is_stored)),
-    ):
-        store.write_rows(name, row_count, ((match.row_indices[i], x) for i, x in rows))
-    adopt_identities(match, match.is_stored)
 
 
 def _commit_schema(state: SellerState, welcome: Welcome, measured_batches: list[Batch]) -> None:
@@ -210,7 +181,3 @@ def _commit_schema(state: SellerState, welcome: Welcome, measured_batches: list[
     with state.edit_settings() as settings:
         settings.schema_hash = welcome.schema_hash
         settings.reference_class_counts = welcome.reference_class_counts
-
-
-def _build_refusal(problem: str) -> LatticeError:
-    return LatticeError(ErrorCode.INVALID_REQUEST, f"nothing was changed: {problem}")

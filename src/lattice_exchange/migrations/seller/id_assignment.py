@@ -1,19 +1,16 @@
-"""Attaches IDs to the records that were stored or erased without them."""
+"""Attaches IDs to the records that an earlier release or a local market stored without them."""
 
 from functools import partial
 
 import msgspec
-import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records import similarity
-from lattice_exchange.seller.records.identifiers import find_keys, find_known_keys
+from lattice_exchange.seller.records.changes.erasure import find_unnamed_keys
+from lattice_exchange.seller.records.identifiers import find_known_keys
 from lattice_exchange.seller.records.keys import (
-    Keys,
-    combine_keys,
     find_members,
-    look_up,
     rank_within_groups,
 )
 from lattice_exchange.seller.records.matching import FileMatch, describe_selection, refuse_rows
@@ -21,7 +18,6 @@ from lattice_exchange.seller.records.patient_budgets import commit_patients, mer
 from lattice_exchange.seller.records.record_index import NO_PATIENT
 from lattice_exchange.seller.records.record_store import FULL_WIDTH_FILE
 from lattice_exchange.seller.records.recovery import open_store_for_writing
-from lattice_exchange.seller.records.sketch_selection import hash_rows
 from lattice_exchange.seller.records.source_file import (
     SourceFile,
     read_full_width_rows,
@@ -102,32 +98,6 @@ def assign_ids(
         remaining_count=int(is_unnamed.sum()),
         warnings=warnings,
     )
-
-
-def find_unnamed_keys(match: FileMatch, is_selected: BoolArray) -> Keys:
-    """Return, for each selected row, a record without an ID that has exactly its features, or 0.
-
-    Records with one fingerprint are told apart by their patients and their table rows.
-    """
-    index, records, keys = match.index, match.records, np.zeros(len(is_selected), np.uint64)
-    known = index.list_identities()
-    known = known[index.find_unnamed_records(known["record"])]
-    known = known[rank_within_groups(known["record"]) == 0]
-    is_candidate = find_members(index.identities["record"], known["record"]) & index.is_stored
-    rows = np.flatnonzero(is_candidate & (index.metadata["patient"] != NO_PATIENT))
-    patients = find_keys(index, "patient_id", records.ids["patient_id"][is_selected])
-    own_keys = look_up(
-        combine_keys(hash_rows(records.rows, np.flatnonzero(is_selected)), patients),
-        combine_keys(hash_rows(match.store.map_rows(), rows), index.metadata["patient"][rows]),
-        index.identities["record"][rows],
-        keys[is_selected],
-    )
-    repeated = known["fingerprint"][rank_within_groups(known["fingerprint"]) > 0]
-    known = known[~find_members(known["fingerprint"], repeated)]
-    fingerprints = records.identities["fingerprint"][is_selected]
-    exact_keys = look_up(fingerprints, known["fingerprint"], known["record"], own_keys)
-    keys[is_selected] = exact_keys * ((own_keys != 0) | ~find_members(exact_keys, own_keys))
-    return keys
 
 
 def _assign_record_keys(match: FileMatch) -> BoolArray:
