@@ -45,12 +45,12 @@ schema's width settles the question: if the table has all its features, such a c
 The reader does not know its caller. Its errors name SDK parameters in backticks, and the command line and the console
 replace each with their own option.
 
+Of 68 variants of a record file, as users save them, 42 gave the expected table, and 16 were refused with a cause. The other ten changed
+only a label's text, which the reader passes on as typed. No number was misread.
+
 Of 356 later variants of seven files (a label sheet, an export, a buyer's table and four kinds of ID list), none of an ordinary form was silently misread.
 `10420.0` stays another ID than `10420`, which `add` and `erase` report as a similar spelling. A list of IDs without a header was refused for lacking
 a label column, and now names the expected header.
-
-Of 68 variants of a record file, as users save them, 42 gave the expected table, and 16 were refused with a cause. The other ten changed
-only a label's text, which the reader passes on as typed. No number was misread.
 
 ## The delivered estimator
 

@@ -25,7 +25,7 @@ _CACHED_BLOCKS_PER_THREAD = 4
 
 def enable_buffer_reuse(thread_count: int) -> None:
     """Let Pillow keep its freed buffers in this process, which saves their page faults."""
-    Image.core.set_blocks_max(_CACHED_BLOCKS_PER_THREAD * thread_count)
+    Image.core.set_blocks_max(_CACHED_BLOCKS_PER_THREAD * thread_count)  # type: ignore[attr-defined]
 
 
 def decode_pixels(content: bytes) -> Pixels:
