@@ -8,7 +8,9 @@ from lattice_exchange.models.network import Architecture, compute_logits, initia
 
 
 @pytest.mark.parametrize("row_count", [1, 256, 601])
-@pytest.mark.parametrize("sizes", [(1, 0, 2), (64, 0, 8), (7, 0, 5), (7, 17, 3), (32, 128, 8)])
+@pytest.mark.parametrize(
+    "sizes", [(1, 0, 2), (64, 0, 8), (7, 0, 5), (7, 17, 3), (32, 128, 8), (130, 70, 3)]
+)
 def test_blocked_logits_equal_the_networks(row_count, sizes):
     random, architecture = np.random.default_rng(0), Architecture(*sizes)
     rows = random.standard_normal((row_count, architecture.dimension), np.float32)
@@ -17,6 +19,16 @@ def test_blocked_logits_equal_the_networks(row_count, sizes):
     logits = BlockedRows.from_rows(rows).compute_logits(parameters, architecture)
 
     np.testing.assert_allclose(logits, compute_logits(parameters, architecture, rows), atol=1e-5)
+
+
+def test_stacked_linear_models_equal_the_single_ones():
+    random, architecture = np.random.default_rng(0), Architecture(7, 0, 5)
+    rows = BlockedRows.from_rows(random.standard_normal((300, 7), np.float32))
+    models = [initialize_parameters(architecture, random) for _ in range(3)]
+
+    expected = [rows.compute_logits(parameters, architecture) for parameters in models]
+
+    np.testing.assert_array_equal(rows.compute_linear_logits(models), expected)
 
 
 def test_a_network_of_another_dimension_is_refused():

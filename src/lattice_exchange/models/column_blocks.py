@@ -1,9 +1,10 @@
 """Dense layers on blocks of rows that are stored by column.
 
-The inner loops run along a block's rows at a compile-time stride, in tiles of 4 inputs by 4
-outputs. LLVM vectorizes them to near the processor's peak, without the copies that the BLAS makes.
+The inner loops run along a block's rows, at near the processor's peak, and without the copies that
+the BLAS makes.
 """
 
+from collections.abc import Sequence
 from typing import Annotated, Any, NamedTuple, Self, TypeAlias
 
 import numpy as np
@@ -26,17 +27,18 @@ from lattice_exchange.models.compilation import (
 from lattice_exchange.models.kernels import add_multiple
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.models.tiles import (
+    NO_FLOOR,
     TILE_SIZE,
-    Tile,
+    add_matrix_product,
     add_scaled_tile,
     load_tile,
-    multiply_tiles,
 )
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 BLOCK_ROW_COUNT = 256
-# These outputs stay in the first-level cache while a block's columns pass by once.
-_OUTPUT_GROUP_SIZE = 16
+# These inputs stay in the cache while a layer's outputs pass by.
+_INPUT_GROUP_SIZE = 64
+_TRIANGLE_GROUP_SIZE = 2 * TILE_SIZE
 _MIN_ROW_RANGE = 1e-20
 _FixedPointBlocks: TypeAlias = Annotated[NDArray[np.int16], build_array_type(np.int16, 3)]
 
@@ -68,6 +70,13 @@ class BlockedRows(NamedTuple):
         else:
             _evaluate_linear_model(self.blocks, layers[0], logits)
         return logits
+
+    def compute_linear_logits(self, parameters: Sequence[FloatArray]) -> FloatArray:
+        """Stack `compute_logits` of equally shaped linear models, from one pass over the rows."""
+        layer = np.concatenate([x.reshape(self.dimension + 1, -1) for x in parameters], axis=1)
+        logits = np.empty((layer.shape[1], self.row_count), float32)
+        _evaluate_linear_model(self.blocks, pack_floats(layer), logits)
+        return logits.reshape(len(parameters), -1, self.row_count)
 
 
 class FixedPointRows(NamedTuple):
@@ -131,53 +140,64 @@ def pad_layer(layer: FloatArray, input_scale: float) -> FloatArray:
 
 
 @compile_helper
-def _load_weights(layer: FloatArray, j: int, i: int) -> Tile:
-    return layer[j, i], layer[j + 1, i], layer[j + 2, i], layer[j + 3, i]
+def _fill_biases(layer: FloatArray, outputs: FloatArray) -> None:
+    for index in range(len(outputs)):
+        bias = layer[-1, index]
+        for row in range(BLOCK_ROW_COUNT):
+            outputs[index, row] = bias
 
 
 @compile_helper
 def apply_layer(
-    layer: FloatArray, block: NDArray[Any], outputs: FloatArray, is_triangular: bool = False
+    layer: FloatArray, block: NDArray[Any], outputs: FloatArray, floor: Any = NO_FLOOR
 ) -> None:
-    """Write the `outputs` of a padded `layer`, whose weights may be upper triangular."""
-    flat_block, flat_outputs = block.reshape(-1), outputs.reshape(-1)
-    for start in range(0, layer.shape[1], _OUTPUT_GROUP_SIZE):
-        stop = min(start + _OUTPUT_GROUP_SIZE, layer.shape[1])
-        for i in range(start, stop):
-            outputs[i].fill(layer[-1, i])
-        for j in range(0, stop if is_triangular else len(block), TILE_SIZE):
-            columns = flat_block[j * BLOCK_ROW_COUNT :]
-            for i in range(max(start, j) if is_triangular else start, stop, TILE_SIZE):
-                sums = flat_outputs[i * BLOCK_ROW_COUNT :]
-                a, b = _load_weights(layer, j, i), _load_weights(layer, j, i + 1)
-                c, d = _load_weights(layer, j, i + 2), _load_weights(layer, j, i + 3)
-                for row in range(BLOCK_ROW_COUNT):
-                    x = load_tile(columns, row, BLOCK_ROW_COUNT)
-                    sums[uint64(row)] += multiply_tiles(a, x)
-                    sums[uint64(row + BLOCK_ROW_COUNT)] += multiply_tiles(b, x)
-                    sums[uint64(row + 2 * BLOCK_ROW_COUNT)] += multiply_tiles(c, x)
-                    sums[uint64(row + 3 * BLOCK_ROW_COUNT)] += multiply_tiles(d, x)
+    """Write the `outputs` of a padded `layer`, and raise them to `floor`."""
+    _fill_biases(layer, outputs)
+    for start in range(0, len(block), _INPUT_GROUP_SIZE):
+        stop = start + _INPUT_GROUP_SIZE
+        add_matrix_product(
+            layer[start:].ravel(),
+            1,
+            layer.shape[1],
+            block[start:stop].ravel(),
+            outputs.ravel(),
+            BLOCK_ROW_COUNT,
+            floor if stop >= len(block) else NO_FLOOR,
+        )
+
+
+@compile_helper
+def apply_triangular_layer(layer: FloatArray, block: FloatArray, outputs: FloatArray) -> None:
+    """Like `apply_layer`, for upper triangular weights."""
+    _fill_biases(layer, outputs)
+    for start in range(0, len(outputs), _TRIANGLE_GROUP_SIZE):
+        stop = start + _TRIANGLE_GROUP_SIZE
+        add_matrix_product(
+            layer.ravel()[start:],
+            1,
+            layer.shape[1],
+            block[:stop].ravel(),
+            outputs[start:stop].ravel(),
+            BLOCK_ROW_COUNT,
+            NO_FLOOR,
+        )
 
 
 @compile_helper
 def add_block_products(left: FloatArray, right: NDArray[Any], sums: FloatArray) -> None:
-    """Add `left @ right.T` to `sums`, for two padded blocks."""
+    """Add `left @ right.T` to `sums`, for two padded blocks. AVX2 has no room for larger tiles."""
     flat_left, flat_right = left.reshape(-1), right.reshape(-1)
-    for i in range(0, len(left), TILE_SIZE):
-        left_columns = flat_left[i * BLOCK_ROW_COUNT :]
-        for j in range(0, len(right), TILE_SIZE):
-            right_columns = flat_right[j * BLOCK_ROW_COUNT :]
-            a = b = c = d = float32(0), float32(0), float32(0), float32(0)
+    for j in range(0, len(right), 2):
+        for i in range(0, len(left), TILE_SIZE):
+            a = b = float32(0), float32(0), float32(0), float32(0)
             for row in range(left.shape[1]):
-                y = load_tile(left_columns, row, BLOCK_ROW_COUNT)
-                x = load_tile(right_columns, row, BLOCK_ROW_COUNT)
-                a, b = add_scaled_tile(a, y[0], x), add_scaled_tile(b, y[1], x)
-                c, d = add_scaled_tile(c, y[2], x), add_scaled_tile(d, y[3], x)
+                y = load_tile(flat_left, i * BLOCK_ROW_COUNT + row, BLOCK_ROW_COUNT)
+                start = j * BLOCK_ROW_COUNT + row
+                a = add_scaled_tile(a, float32(flat_right[uint64(start)]), y)
+                b = add_scaled_tile(b, float32(flat_right[uint64(start + BLOCK_ROW_COUNT)]), y)
             for offset in range(TILE_SIZE):
-                sums[i, j + offset] += a[offset]
-                sums[i + 1, j + offset] += b[offset]
-                sums[i + 2, j + offset] += c[offset]
-                sums[i + 3, j + offset] += d[offset]
+                sums[i + offset, j] += a[offset]
+                sums[i + offset, j + 1] += b[offset]
 
 
 @compile_helper
@@ -239,10 +259,8 @@ def _evaluate_mlp(
 ) -> None:
     first, second = pad_layer(hidden_layer, 1.0), pad_layer(output_layer, 1.0)
     hidden = allocate_buffer(first.shape[1], BLOCK_ROW_COUNT)
-    outputs, activations = allocate_buffer(second.shape[1], BLOCK_ROW_COUNT), hidden.reshape(-1)
+    outputs = allocate_buffer(second.shape[1], BLOCK_ROW_COUNT)
     for index in range(len(blocks)):
-        apply_layer(first, blocks[index], hidden)
-        for entry in range(len(activations)):
-            activations[entry] = max(activations[entry], float32(0))
+        apply_layer(first, blocks[index], hidden, float32(0))
         apply_layer(second, hidden, outputs)
         _store_block(outputs, index, logits)

@@ -5,6 +5,7 @@ the SDK never import this module.
 """
 
 import inspect
+import itertools
 import math
 import pickle
 import warnings
@@ -43,6 +44,10 @@ Indices: TypeAlias = Annotated[IntArray, build_array_type(np.int64, 1)]
 Doubles: TypeAlias = Annotated[FloatArray, build_array_type(np.float64, 1)]
 Vector: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 1)]
 Matrix: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 2)]
+DoubleMatrix: TypeAlias = Annotated[FloatArray, build_array_type(np.float64, 2)]
+MutableDoubleMatrix: TypeAlias = Annotated[
+    FloatArray, build_array_type(np.float64, 2, is_mutable=True)
+]
 Matrices: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 3)]
 MutableVector: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 1, is_mutable=True)]
 MutableMatrix: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 2, is_mutable=True)]
@@ -57,25 +62,48 @@ _CACHE_ERRORS = (RuntimeError, OSError, EOFError, pickle.UnpicklingError)
 # By default LLVM uses only half of each AVX-512 register on Intel (journal/task-cost.md).
 if numba.config.CPU_FEATURES is None and "+avx512f" in get_host_cpu_features():
     numba.config.CPU_FEATURES = get_host_cpu_features() + ",-prefer-256-bit"
+HAS_512_BIT_REGISTERS = "+avx512f" in (numba.config.CPU_FEATURES or "")
 
 
-def compile_kernel(function: FunctionT) -> FunctionT:
-    """Compile `function`, whose parameters have this module's types. It checks no index."""
+def compile_kernel(function: FunctionT, *, is_inlined: bool = False) -> FunctionT:
+    """Compile `function`, whose parameters have this module's types. It checks no index.
+
+    If an annotation lists several types, it is compiled for each.
+    """
     parameters = inspect.signature(function).parameters.values()
-    signature = tuple(parameter.annotation.__metadata__[0] for parameter in parameters)
+    signatures = [*itertools.product(*(x.annotation.__metadata__ for x in parameters))]
     # Numba's cache only notices changes to the kernel's own file. Its entries have this name.
     dependencies = sorted({Path(__file__).read_bytes(), *_read_dependencies(function)})
     function.__qualname__ += f"_{zlib.crc32(b''.join(dependencies)):08x}"
-    options = {"fastmath": _FAST_MATH_FLAGS, "error_model": "numpy"}
+    options = {"fastmath": _FAST_MATH_FLAGS, "error_model": "numpy", "forceinline": is_inlined}
     try:
-        return cast(FunctionT, numba.njit([signature], cache=True, **options)(function))
+        return cast(FunctionT, numba.njit(signatures, cache=True, **options)(function))
     except _CACHE_ERRORS as error:
         warnings.warn(
             f"Numba's cache is unusable ({type(error).__name__}), so every start compiles; set "
             "NUMBA_CACHE_DIR to an empty, writable directory",
             stacklevel=1,
         )
-    return cast(FunctionT, numba.njit([signature], **options)(function))
+    return cast(FunctionT, numba.njit(signatures, **options)(function))
+
+
+def compile_tile_operation(function: FunctionT) -> FunctionT:
+    """Like `compile_kernel`, for a part of a tile kernel. It is inlined however long it is."""
+    return compile_kernel(function, is_inlined=True)
+
+
+def compile_tile_kernel(function: FunctionT) -> FunctionT:
+    """Like `compile_kernel`, but vectorize adjacent scalar operations instead of loops.
+
+    Only so can sums stay in registers along an inner loop. `function` must call only tile
+    operations: a helper would get these settings too, and then no longer vectorize in a loop.
+    """
+    settings = numba.config.SLP_VECTORIZE, numba.config.LOOP_VECTORIZE
+    numba.config.SLP_VECTORIZE, numba.config.LOOP_VECTORIZE = 1, 0
+    try:
+        return compile_kernel(function)
+    finally:
+        numba.config.SLP_VECTORIZE, numba.config.LOOP_VECTORIZE = settings
 
 
 def compile_helper(function: FunctionT) -> FunctionT:

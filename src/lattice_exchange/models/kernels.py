@@ -13,6 +13,7 @@ from lattice_exchange.models.compilation import (
     MutableVector,
     Scalar,
     Vector,
+    compile_helper,
     compile_kernel,
     pack_floats,
 )
@@ -48,20 +49,38 @@ def compute_log(value: Scalar) -> Scalar:
     return logarithm if value < float32(np.inf) else float32(np.nan)
 
 
+@compile_helper
+def find_maxima(values: FloatArray, maxima: FloatArray) -> None:
+    """Raise `maxima` to each column's maximum.
+
+    For one row at a time, LLVM would emit a masked store, which is slow on AMD processors.
+    """
+    for first in range(0, len(values), 2):
+        second = np.uint64(min(first + 1, len(values) - 1))
+        for row in range(len(maxima)):
+            maxima[row] = max(max(maxima[row], values[first, row]), values[second, row])
+
+
+@compile_helper
+def sum_exponentials(logits: FloatArray, exponentials: FloatArray | None) -> FloatArray:
+    """Shift each column of `logits` to a maximum of 0, and return the sums of its exponentials."""
+    class_count, row_count = logits.shape
+    maxima, totals = logits[0].copy(), np.zeros(row_count, float32)
+    find_maxima(logits, maxima)
+    for label in range(class_count):
+        for row in range(row_count):
+            logits[label, row] = shifted = logits[label, row] - maxima[row]
+            exponential = compute_exp(max(shifted, float32(MIN_SHIFTED_LOGIT)))
+            totals[row] += exponential
+            if exponentials is not None:
+                exponentials[label, row] = exponential
+    return totals
+
+
 @compile_kernel
 def normalize_logits(logits: MutableMatrix, probabilities: MutableMatrix) -> None:
     """Write the softmax of each column to `probabilities`, and its logarithm to `logits`."""
-    class_count, row_count = logits.shape
-    maxima, totals = logits[0].copy(), np.zeros(row_count, float32)
-    for label in range(1, class_count):
-        for row in range(row_count):
-            maxima[row] = max(maxima[row], logits[label, row])
-    for label in range(class_count):
-        for row in range(row_count):
-            shifted = logits[label, row] - maxima[row]
-            exponential = compute_exp(max(shifted, float32(MIN_SHIFTED_LOGIT)))
-            logits[label, row], probabilities[label, row] = shifted, exponential
-            totals[row] += exponential
+    (class_count, row_count), totals = logits.shape, sum_exponentials(logits, probabilities)
     log_totals, scales = np.empty(row_count, float32), np.empty(row_count, float32)
     for row in range(row_count):
         log_totals[row], scales[row] = compute_log(totals[row]), float32(1) / totals[row]
@@ -71,16 +90,38 @@ def normalize_logits(logits: MutableMatrix, probabilities: MutableMatrix) -> Non
             probabilities[label, row] *= scales[row]
 
 
+@compile_helper
+def find_top_values(values: FloatArray, maxima: FloatArray, choices: FloatArray) -> None:
+    """Write each column's maximum, and its first index to the zeros `choices`, both in float32."""
+    maxima.fill(-np.inf)
+    for first in range(0, len(values), 2):  # See `find_maxima`.
+        second = np.uint64(min(first + 1, len(values) - 1))
+        for row in range(len(maxima)):
+            a, b, maximum = values[first, row], values[second, row], maxima[row]
+            choice = float32(first) if a > maximum else choices[row]
+            maximum = a if a > maximum else maximum
+            choices[row] = float32(second) if b > maximum else choice
+            maxima[row] = b if b > maximum else maximum
+
+
 @compile_kernel
 def find_top_classes(values: Matrix) -> Indices:
     """Return `values.argmax(axis=0)`."""
-    maxima, choices = values[0].copy(), np.zeros(values.shape[1], np.int64)
-    for label in range(1, len(values)):
-        for row in range(values.shape[1]):
-            value, maximum = values[label, row], maxima[row]
-            choices[row] = label if value > maximum else choices[row]
-            maxima[row] = max(maximum, value)
-    return choices
+    choices = np.zeros(values.shape[1], float32)
+    find_top_values(values, np.empty_like(choices), choices)
+    return choices.astype(np.int32).astype(np.int64)
+
+
+@compile_helper
+def mark_correct_rows(
+    values: FloatArray, labels: Indices, maxima: FloatArray, outcomes: FloatArray
+) -> None:
+    """Like `find_top_values`, but `outcomes` gets 1 where the index is the row's label."""
+    find_top_values(values, maxima, outcomes)
+    for row in range(len(outcomes)):
+        outcomes[row] = (
+            float32(1) if outcomes[row] == float32(np.int32(labels[row])) else float32(0)
+        )
 
 
 @compile_kernel

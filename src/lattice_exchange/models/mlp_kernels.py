@@ -26,7 +26,7 @@ from lattice_exchange.models.compilation import (
     compile_kernel,
     pack_floats,
 )
-from lattice_exchange.models.kernels import compute_exp
+from lattice_exchange.models.kernels import compute_exp, find_maxima
 from lattice_exchange.models.network import MIN_SHIFTED_LOGIT, Architecture, split_layers
 from lattice_exchange.models.panels import (
     PANEL_SIZE,
@@ -35,7 +35,7 @@ from lattice_exchange.models.panels import (
     add_panel_product,
 )
 from lattice_exchange.models.row_sampling import sample_rows
-from lattice_exchange.models.tiles import TILE_SIZE, load_tile
+from lattice_exchange.models.tiles import NO_FLOOR, TILE_SIZE, load_tile
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 # A unit that only pads a group is never active, so it gets no gradient.
@@ -202,9 +202,8 @@ def _propagate_forward(parameters: FloatArray, chunk: _Chunk) -> None:
                 hidden[uint64(row * PANEL_WIDTH + unit)] = biases[unit]
         for panel in range(len(chunk.inputs)):
             panel_weights = weights[panel * PANEL_SIZE : (panel + 1) * PANEL_SIZE]
-            add_panel_product(chunk.inputs[panel], PANEL_WIDTH, 1, panel_weights, hidden)
-        for offset in range(len(hidden)):
-            hidden[offset] = float32(0) if hidden[offset] < float32(0) else hidden[offset]
+            floor = float32(0) if panel == len(chunk.inputs) - 1 else NO_FLOOR
+            add_panel_product(chunk.inputs[panel], PANEL_WIDTH, 1, panel_weights, hidden, floor)
         add_panel_inner_products(output_weights, hidden, outputs)
 
 
@@ -230,9 +229,7 @@ def _compute_errors(outputs: FloatArray, masses: FloatArray, row_indices: IntArr
     scratch = np.zeros((3, PANEL_WIDTH), float32)
     maxima, totals, row_masses = scratch[0], scratch[1], scratch[2]
     maxima.fill(-np.inf)
-    for label in range(class_count):
-        for row in range(PANEL_WIDTH):
-            maxima[row] = max(maxima[row], values[label, row])
+    find_maxima(values[:class_count], maxima)
     for label in range(class_count):
         for row in range(PANEL_WIDTH):
             value = compute_exp(max(values[label, row] - maxima[row], float32(MIN_SHIFTED_LOGIT)))
@@ -272,7 +269,8 @@ def _propagate_backward(
         deltas.fill(0)
         add_panel_product(errors, 1, PANEL_WIDTH, _split_group(parameters, group, chunk)[2], deltas)
         for offset in range(len(deltas)):
-            deltas[offset] = deltas[offset] if hidden[offset] > float32(0) else float32(0)
+            # A conditional store would be masked, which is slow on AMD processors.
+            deltas[offset] *= float32(hidden[offset] > float32(0))
         for row in range(0, PANEL_WIDTH, TILE_SIZE):
             for unit in range(PANEL_WIDTH):
                 a, b, c, d = load_tile(deltas, row * PANEL_WIDTH + unit, PANEL_WIDTH)

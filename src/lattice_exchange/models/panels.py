@@ -4,12 +4,16 @@ Unlike `column_blocks`, these take rows in any order without transposing them, a
 Every row count is a multiple of `TILE_SIZE` (journal/mlp-training.md).
 """
 
+from typing import Any
+
 from numpy import float32, uint64
 
 from lattice_exchange.models.compilation import compile_helper
 from lattice_exchange.models.tiles import (
+    NO_FLOOR,
     TILE_SIZE,
     Tile,
+    add_matrix_product,
     add_scaled_tile,
     load_tile,
 )
@@ -22,22 +26,15 @@ PANEL_SIZE = PANEL_WIDTH**2
 
 @compile_helper
 def add_panel_product(
-    matrix: FloatArray, row_stride: int, column_stride: int, panel: FloatArray, sums: FloatArray
+    matrix: FloatArray,
+    row_stride: int,
+    column_stride: int,
+    panel: FloatArray,
+    sums: FloatArray,
+    floor: Any = NO_FLOOR,
 ) -> None:
-    """Add the product of the strided `matrix` and `panel` to the panel `sums`."""
-    for i in range(0, len(sums) // PANEL_WIDTH, TILE_SIZE):
-        for j in range(0, len(panel) // PANEL_WIDTH, TILE_SIZE):
-            for column in range(PANEL_WIDTH):
-                values = load_tile(panel, j * PANEL_WIDTH + column, PANEL_WIDTH)
-                # With AVX2, four interleaved sums are a fifth slower (journal/task-cost.md).
-                for offset in range(TILE_SIZE):
-                    start = (i + offset) * row_stride + j * column_stride
-                    factors = load_tile(matrix, start, column_stride)
-                    index = uint64((i + offset) * PANEL_WIDTH + column)
-                    total = sums[index]
-                    for k in range(TILE_SIZE):
-                        total += factors[k] * values[k]
-                    sums[index] = total
+    """Apply `add_matrix_product` to the strided `matrix`, and the panels `panel` and `sums`."""
+    add_matrix_product(matrix, row_stride, column_stride, panel, sums, PANEL_WIDTH, floor)
 
 
 @compile_helper

@@ -11,6 +11,7 @@ from lattice_exchange.models.column_blocks import (
     BLOCK_ROW_COUNT,
     BlockedRows,
     apply_layer,
+    apply_triangular_layer,
     pad_layer,
 )
 from lattice_exchange.models.compilation import (
@@ -20,6 +21,7 @@ from lattice_exchange.models.compilation import (
     compile_kernel,
     pack_floats,
 )
+from lattice_exchange.models.kernels import find_maxima
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.statistics.quantized_arrays import QuantizedTriangles
@@ -73,11 +75,9 @@ def _compute_log_densities(
     joint = allocate_buffer(second.shape[1], BLOCK_ROW_COUNT)
     densities = np.full((len(blocks), BLOCK_ROW_COUNT), -np.inf, np.float32)
     for index in range(len(blocks)):
-        apply_layer(first, blocks[index], whitened, is_triangular=True)
+        apply_triangular_layer(first, blocks[index], whitened)
         apply_layer(second, whitened, joint)
-        for label in range(class_layer.shape[1]):
-            for row in range(BLOCK_ROW_COUNT):
-                densities[index, row] = max(joint[label, row], densities[index, row])
+        find_maxima(joint[: class_layer.shape[1]], densities[index])
         for column in range(len(whitened)):
             for row in range(BLOCK_ROW_COUNT):
                 densities[index, row] -= np.float32(0.5) * whitened[column, row] ** 2
