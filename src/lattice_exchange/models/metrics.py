@@ -6,12 +6,23 @@ from typing import Self
 
 import numpy as np
 
-from lattice_exchange.models.compilation import MutableVector, Vector, compile_kernel, pack_floats
-from lattice_exchange.models.kernels import find_top_classes
+from lattice_exchange.models.compilation import (
+    Indices,
+    Matrix,
+    MutableVector,
+    Vector,
+    compile_kernel,
+    pack_floats,
+)
+from lattice_exchange.models.kernels import (
+    compute_probabilities,
+    mark_correct_rows,
+)
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.specs import (
     DETECTION_METRICS,
     PARTIAL_AUROC_SENSITIVITY,
+    RANKING_METRICS,
     Metric,
     OperatingPoint,
 )
@@ -65,12 +76,18 @@ class Scorer:
             weights *= labels == positive_class
         row_weights = (weights / weights.sum()).astype(np.float32)
         point = operating_point if metric == "sensitivity" else None
+        labels = np.ascontiguousarray(labels, np.int64)
         return cls(metric, labels, class_slices, row_weights, point, positive_class)
 
     def compute_score(self, likelihoods: FloatArray, *, is_normalized: bool = False) -> float:
         """Return the metric. AUROC is the mean of the one-against-rest areas."""
         values = self.score_rows(likelihoods, is_normalized=is_normalized)
         return 100 * float(values @ self.row_weights)
+
+    def score_logits(self, logits: FloatArray) -> float:
+        """Return `compute_score` for the softmax of `logits`, which only a ranking metric needs."""
+        is_ranking = self.metric in RANKING_METRICS
+        return self.compute_score(compute_probabilities(logits)[0] if is_ranking else logits)
 
     def score_rows(self, likelihoods: FloatArray, *, is_normalized: bool = False) -> FloatArray:
         """Return a value for each row; their mean under `row_weights` is the metric.
@@ -84,7 +101,7 @@ class Scorer:
                 return self._find_detected_rows(scores, self.operating_point).astype(np.float32)
             return self._score_positive_rows(scores, self.class_slices[label])
         if self.metric != "auroc":
-            return self.find_correct_rows(likelihoods).astype(np.float32)
+            return self._mark_correct_rows(likelihoods)
         probabilities = pack_floats(likelihoods / (1 if is_normalized else likelihoods.sum(axis=0)))
         placements = np.empty(len(self.labels), dtype=np.float32)
         for label, rows in self.class_slices.items():
@@ -119,7 +136,12 @@ class Scorer:
 
         Counting every tied class as correct would give a constant model a perfect score.
         """
-        return np.asarray(find_top_classes(pack_floats(likelihoods)) == self.labels)
+        return self._mark_correct_rows(likelihoods).astype(bool)
+
+    def _mark_correct_rows(self, likelihoods: FloatArray) -> FloatArray:
+        if likelihoods.shape[1] != len(self.labels):
+            raise ValueError(f"shape mismatch: {likelihoods.shape=}, {self.labels.shape=}")
+        return _compute_outcomes(pack_floats(likelihoods), self.labels)
 
     def _score_positive_rows(self, scores: FloatArray, rows: slice) -> FloatArray:
         order = rows.start + np.argsort(scores[rows], kind="stable")
@@ -176,6 +198,13 @@ def _compute_precisions(positives: FloatArray, negatives: FloatArray) -> FloatAr
     # A positive row also raises the precision at each lower threshold.
     influences = np.cumsum(false_counts / totals**2)
     return np.asarray(true_counts / totals + influences - influences.mean())
+
+
+@compile_kernel
+def _compute_outcomes(likelihoods: Matrix, labels: Indices) -> FloatArray:
+    outcomes = np.zeros(len(labels), np.float32)
+    mark_correct_rows(likelihoods, labels, np.empty_like(outcomes), outcomes)
+    return outcomes
 
 
 @compile_kernel

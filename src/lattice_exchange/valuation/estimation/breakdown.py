@@ -148,7 +148,11 @@ def get_repeated_rows(session: TaskSession) -> BoolArray:
 
 def build_breakdown(session: TaskSession) -> Breakdown:
     """Return the `Breakdown` of the session's task."""
-    return Breakdown.from_task(session.task, ~get_repeated_rows(session))
+    return session.cache.get_or_compute(
+        ("breakdown",),
+        lambda: Breakdown.from_task(session.task, ~get_repeated_rows(session)),
+        is_retained=True,
+    )
 
 
 def _compute_effective_row_counts(subset_scorer: SubsetScorer) -> FloatArray:

@@ -21,7 +21,10 @@ from lattice_exchange.valuation.estimation.effects.nonlinear_gain import (
     estimate_nonlinear_gain,
     measure_validation_advantage,
 )
-from lattice_exchange.valuation.estimation.effects.rare_classes import measure_rarity
+from lattice_exchange.valuation.estimation.effects.rare_classes import (
+    average_rarity,
+    measure_rarity,
+)
 from lattice_exchange.valuation.estimation.effects.site_adaptation import adapt_classifiers
 from lattice_exchange.valuation.estimation.effects.untested_rows import (
     add_unlisted_classes,
@@ -168,17 +171,15 @@ def measure_mix(
         is_retained=True,
     )
     sellers = mix.loss_shares @ [
-        cache.get_local_array(
+        cache.get_or_compute(
             ("seller_measurements", profile.evidence_id),
-            partial(_measure_seller, task, variances, profile),
+            partial(_measure_seller, task, cache, variances, profile),
         )
         for profile in mix.profiles
     ]
-    class_weights = np.bincount(scorer.labels, scorer.row_weights, task.class_count)
+    class_weights = task.metric_class_weights
     purity = measure_purity(task, mix, classifiers.free_weights)
-    noisy_rarity = rarity.rarity * description.classes.privacy_noise
-    rare_values = np.array([noisy_rarity, noisy_rarity * (1 - purity), rarity.absence])
-    noisy, impure, absence = (rare_values[:, rarity.boundary_indices] @ class_weights).tolist()
+    means = average_rarity(rarity, description.classes.privacy_noise, purity, class_weights)
     pilots = filter(None, (profile.pilots.get_models().get(kind) for profile in mix.profiles))
     measurements = Measurements(
         kind=kind,
@@ -192,16 +193,23 @@ def measure_mix(
         nonlinear_gain=nonlinear_gain,
         outlier_loss=-outlier_change,
         purity=float(purity @ class_weights),
-        rarity=float(rarity.rarity[rarity.boundary_indices] @ class_weights),
-        noisy_rarity=noisy,
-        impure_rarity=impure,
-        absence=absence,
+        **means._asdict(),
         distinct_share=mix.distinct_share,
         seller_row_count=mix.seller_row_count,
         pilot_row_count=max((pilot.effective_row_count for pilot in pilots), default=0.0),
         validation_row_count=len(scorer.labels),
     )
     return measurements, rows._replace(accuracies=accuracies)
+
+
+def get_distance(task: PreparedTask, cache: ResultCache, profile: SellerProfile) -> float:
+    """Return the Wasserstein distance from `profile` to the validation set."""
+    return cache.get_or_compute(
+        ("distance", profile.evidence_id),
+        lambda: compute_distance(
+            profile.embedding, task.validation_embedding, task.validation_moments.shares
+        ),
+    )
 
 
 def _measure_task(task: PreparedTask, cache: ResultCache) -> TaskMeasurements:
@@ -245,17 +253,14 @@ def _measure_clipped_variances(task: PreparedTask) -> FloatArray:
 
 
 def _measure_seller(
-    task: PreparedTask, validation_variances: FloatArray, profile: SellerProfile
-) -> FloatArray:
+    task: PreparedTask, cache: ResultCache, validation_variances: FloatArray, profile: SellerProfile
+) -> tuple[float, ...]:
     """Return the fields of `SellerMeasurements` for `profile` alone."""
     ratio = profile.variance_bound / max(float(profile.moments.shares @ validation_variances), 1e-9)
     log_ratio = math.log(min(max(ratio, 1 / _MAX_VARIANCE_RATIO), _MAX_VARIANCE_RATIO))
-    distance = compute_distance(
-        profile.embedding, task.validation_embedding, task.validation_moments.shares
-    )
     measurements = SellerMeasurements(
         loss_share=1.0,
-        distance=distance / math.sqrt(task.validation_blocks.dimension),
+        distance=get_distance(task, cache, profile) / math.sqrt(task.validation_blocks.dimension),
         log_variance_ratio=log_ratio,
         variance_deficit=max(-log_ratio, 0),
         unseen_share=compute_unseen_share(profile),
@@ -266,4 +271,4 @@ def _measure_seller(
         linear_untrained_share=profile.linear_untrained_share,
         mlp_untrained_share=profile.mlp_untrained_share,
     )
-    return np.array(measurements)
+    return tuple(measurements)

@@ -6,7 +6,12 @@ import numpy as np
 from numpy import float32
 
 from lattice_exchange.models.compilation import Doubles, Indices, compile_helper, compile_kernel
-from lattice_exchange.models.kernels import add_multiple, compute_exp, compute_sum
+from lattice_exchange.models.kernels import (
+    add_multiple,
+    compute_exp,
+    compute_sum,
+    mark_correct_rows,
+)
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.estimation.classifiers import (
     FREE,
@@ -34,7 +39,8 @@ class RowStatistics(NamedTuple):
         disagreements: For each voter, the share of its outcomes that differ from the surrogate's.
         confident_error_rate: The lower of the surrogate's and the free model's error rates, each
             on the `CONFIDENT_ROW_SHARE` of the rows where it is most confident.
-        surrogate_probability: With `teachers_probability`, the mean probability of the label.
+        label_probabilities: Shape (2, row_count). The surrogate's and the teachers'.
+        surrogate_probability: With `teachers_probability`, the mean of those.
         temperature: The one that gives the surrogate the least log loss.
         informations: For each class, the sum of the calibrated `p * (1 - p)` over the training
             rows. The validation rows, reweighted to the pooled classes, stand for those.
@@ -44,6 +50,7 @@ class RowStatistics(NamedTuple):
     accuracies: FloatArray
     disagreements: FloatArray
     confident_error_rate: float
+    label_probabilities: FloatArray
     surrogate_probability: float
     teachers_probability: float
     temperature: float
@@ -54,16 +61,6 @@ class RowStatistics(NamedTuple):
 def measure_rows(classifiers: Classifiers, labels: IntArray) -> RowStatistics:
     """Compare `classifiers` with the validation `labels`."""
     return RowStatistics(*_measure_rows(classifiers.voters, labels, classifiers.counts.pooled))
-
-
-@compile_helper
-def _find_top_values(values: FloatArray, maxima: FloatArray, choices: FloatArray) -> None:
-    maxima.fill(-np.inf)
-    for label in range(len(values)):
-        for row in range(len(maxima)):
-            value, maximum, choice = values[label, row], maxima[row], choices[row]
-            choices[row] = max(choice, float32(label) if value > maximum else float32(0))
-            maxima[row] = value if value > maximum else maximum
 
 
 @compile_helper
@@ -88,14 +85,14 @@ def _measure_confident_errors(maxima: FloatArray, outcomes: FloatArray) -> float
 
 
 @compile_helper
-def _select_label_probabilities(log_probabilities: FloatArray, labels: IntArray) -> FloatArray:
-    """Return the probability of each row's label."""
-    values = np.empty(len(labels), float32)
+def _select_label_probabilities(
+    log_probabilities: FloatArray, labels: IntArray, values: FloatArray
+) -> None:
+    """Write the probability of each row's label to `values`."""
     for row in range(len(labels)):
         values[row] = log_probabilities[np.uint64(labels[row]), row]
     for row in range(len(labels)):
-        values[row] = compute_exp(values[row])
-    return values
+        values[row] = min(compute_exp(values[row]), float32(1))
 
 
 @compile_helper
@@ -161,16 +158,10 @@ def _measure_rows(
     voters: VoterMatrices, labels: Indices, pooled_counts: Doubles
 ) -> tuple[Any, ...]:
     shape = voter_count, row_count = len(voters), len(labels)
-    outcomes, maxima, choices = (
-        np.empty(shape, float32),
-        np.empty(shape, float32),
-        np.zeros(shape, float32),
-    )
+    outcomes, maxima = np.zeros(shape, float32), np.empty(shape, float32)
     accuracies, disagreements = np.empty(voter_count), np.empty(voter_count)
     for voter in range(voter_count):
-        _find_top_values(voters[voter], maxima[voter], choices[voter])
-        for row in range(row_count):
-            outcomes[voter, row] = choices[voter, row] == float32(np.int32(labels[row]))
+        mark_correct_rows(voters[voter], labels, maxima[voter], outcomes[voter])
         difference_count = float32(0)
         for row in range(row_count):
             difference_count += abs(outcomes[voter, row] - outcomes[SURROGATE, row])
@@ -179,6 +170,9 @@ def _measure_rows(
     label_counts = np.zeros(len(pooled_counts))
     for label in range(len(label_counts)):
         label_counts[label] = np.searchsorted(labels, label + 1) - np.searchsorted(labels, label)
+    label_probabilities = np.empty((2, row_count), float32)
+    _select_label_probabilities(voters[SURROGATE], labels, label_probabilities[0])
+    _select_label_probabilities(voters[TEACHERS], labels, label_probabilities[1])
     temperature, softmax = _calibrate_model(voters[SURROGATE], labels)
     return (
         outcomes,
@@ -188,8 +182,9 @@ def _measure_rows(
             _measure_confident_errors(maxima[SURROGATE], outcomes[SURROGATE]),
             _measure_confident_errors(maxima[FREE], outcomes[FREE]),
         ),
-        compute_sum(_select_label_probabilities(voters[SURROGATE], labels)) / row_count,
-        compute_sum(_select_label_probabilities(voters[TEACHERS], labels)) / row_count,
+        label_probabilities,
+        compute_sum(label_probabilities[0]) / row_count,
+        compute_sum(label_probabilities[1]) / row_count,
         temperature,
         label_counts,
         _sum_informations(softmax, pooled_counts),

@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -17,20 +17,21 @@ from lattice_exchange.models.compilation import (
 )
 from lattice_exchange.models.kernels import compute_exp, compute_sum
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import RANKING_METRICS as RANKING_METRICS
 from lattice_exchange.valuation.estimation.classifiers import (
     BASELINE,
     FREE,
     SURROGATE,
-    TEACHERS,
     Classifiers,
+    add_class_offsets,
     blend_logits,
     bound_log_probabilities,
 )
 from lattice_exchange.valuation.estimation.covariates import MixDescription
 
 _TRUE_SEED_COUNT = 3
+_NOISY_VARIANT_NAMES = "law", "noisy", "very_noisy", "memorizing"
 _BIN_COUNT = 2_048
 _BASELINE_BLEND_SHARE, _CANCELLED_WEIGHT_EXPONENT = 0.3, 0.5
 # The deviation of the Gumbel noise on logits whose maximum follows their softmax.
@@ -81,33 +82,46 @@ def score_classifiers(
 ) -> tuple[ClassifierScores, RowPredictions]:
     """Score `classifiers`. `unadapted` is their surrogate before `adapt_classifiers`."""
     weights, labels, classes = scorer.row_weights, scorer.labels, description.classes
-    variants, outcomes = _build_variants(classifiers, unadapted), description.rows.outcomes
-    models, presence = classifiers.log_probabilities | variants, classes.presence[labels]
-    if scorer.metric in RANKING_METRICS:
+    rows, is_ranking = description.rows, scorer.metric in RANKING_METRICS
+    variants = _build_variants(classifiers)
+    if is_ranking:
+        variants = {name: bound_log_probabilities(logits) for name, logits in variants.items()}
+    if unadapted is not classifiers.log_probabilities["surrogate"]:
+        variants["unadapted"] = unadapted
+    models, presence = classifiers.log_probabilities | variants, classes.presence.take(labels)
+    if is_ranking:
         values = np.array([score_rows(scorer, model) for model in models.values()])
         absent_value, pooled_counts = get_absent_class_value(scorer), classifiers.counts.pooled
         _blend_unlisted_values(values, labels, pooled_counts, classes.unlisted_share, absent_value)
     else:
-        voter_outcomes = outcomes[: len(classifiers.log_probabilities)]
-        values = presence * [*voter_outcomes, *map(scorer.find_correct_rows, variants.values())]
+        voter_outcomes = rows.outcomes[: len(classifiers.log_probabilities)]
+        values = presence * [*voter_outcomes, *map(scorer.score_rows, variants.values())]
     scores = dict(zip(models, (values @ weights).tolist(), strict=True))
     for name in ("linear", "unadapted", "unweighted"):
         scores.setdefault(name, scores["surrogate"])
-    accuracies = _predict_noisy_rows(labels, classifiers, description)
-    noise_free_odds = _compute_odds(float(presence * outcomes[SURROGATE] @ weights))
-    for name, noisy_values in accuracies.items():
-        # Noise changes the odds of a ranking metric about as much as those of a right prediction.
-        odds = _compute_odds(float(presence * noisy_values @ weights))
-        odds *= _compute_odds(scores["surrogate"]) / noise_free_odds
+    law_noise = math.sqrt(math.expm1(description.covariates.logit_noise) + 1e-3)
+    accuracies, row_variance, noise_free_score, *noisy_scores = _score_noisy_variants(
+        classifiers.log_probabilities["surrogate"],
+        labels,
+        rows.outcomes,
+        rows.label_probabilities,
+        classifiers.buyer_influence,
+        presence,
+        weights,
+        _SOFTMAX_NOISE / (law_noise * rows.temperature),
+    )
+    # Noise changes the odds of a ranking metric about as much as those of a right prediction.
+    odds_ratio = _compute_odds(scores["surrogate"]) / _compute_odds(noise_free_score)
+    for name, noisy_score in zip(_NOISY_VARIANT_NAMES, noisy_scores, strict=True):
+        odds = odds_ratio * _compute_odds(noisy_score)
         scores[name] = (1 + 2 * _SCORE_MARGIN) * odds / (1 + odds) - _SCORE_MARGIN
-    noisy = presence * accuracies["noisy"]
     summary = ClassifierScores(
         scores,
-        float(np.abs(noisy * (1 - noisy)) @ weights),
+        row_variance,
         compute_sampling_variance(values[SURROGATE], weights),
         *_average_classes(labels, weights, *classes),
     )
-    return summary, RowPredictions(values[SURROGATE], (noisy + presence * outcomes[SURROGATE]) / 2)
+    return summary, RowPredictions(values[SURROGATE].copy(), accuracies)
 
 
 def get_absent_class_value(scorer: Scorer) -> float:
@@ -117,31 +131,14 @@ def get_absent_class_value(scorer: Scorer) -> float:
     return {"auroc": 0.5, "partial_auroc": 0.1}.get(scorer.metric, 0.0)
 
 
-def _build_variants(classifiers: Classifiers, unadapted: FloatArray) -> dict[str, FloatArray]:
-    """Return the log probabilities of the noise-free variants that differ from the surrogate."""
-    surrogate, baseline = classifiers.voters[SURROGATE], classifiers.voters[BASELINE]
-    blend = blend_logits(surrogate, baseline, _BASELINE_BLEND_SHARE)
-    variants = {"baseline_blend": bound_log_probabilities(blend)}
-    if unadapted is not surrogate:
-        variants["unadapted"] = unadapted
-    if (offsets := _CANCELLED_WEIGHT_EXPONENT * np.log(classifiers.counts.loss_weights)).any():
-        variants["unweighted"] = bound_log_probabilities(surrogate - offsets[:, None])
+def _build_variants(classifiers: Classifiers) -> dict[str, FloatArray]:
+    """Return the logits of the noise-free variants that differ from the surrogate."""
+    surrogate, baseline = (classifiers.log_probabilities[x] for x in ("surrogate", "baseline"))
+    variants = {"baseline_blend": blend_logits(surrogate, baseline, _BASELINE_BLEND_SHARE)}
+    if set(classifiers.counts.loss_weights.tolist()) != {1}:
+        offsets = -_CANCELLED_WEIGHT_EXPONENT * np.log(classifiers.counts.loss_weights)
+        variants["unweighted"] = add_class_offsets(surrogate, offsets)
     return variants
-
-
-def _predict_noisy_rows(
-    labels: IntArray, classifiers: Classifiers, description: MixDescription
-) -> dict[str, FloatArray]:
-    """Return each row's chance of a right prediction by the variants that have noise."""
-    law_noise = math.sqrt(math.expm1(description.covariates.logit_noise) + 1e-3)
-    law_scale = _SOFTMAX_NOISE / (law_noise * description.rows.temperature)
-    accuracies = {
-        name: _compute_label_probabilities(classifiers.voters[SURROGATE], labels, scale)
-        for name, scale in {"law": law_scale, "noisy": 2.0, "very_noisy": 1.0}.items()
-    }
-    sellers = _compute_label_probabilities(classifiers.voters[TEACHERS], labels, 1.0)
-    buyer = description.rows.outcomes[BASELINE]
-    return accuracies | {"memorizing": sellers + classifiers.buyer_influence * (buyer - sellers)}
 
 
 @compile_kernel
@@ -157,6 +154,39 @@ def _compute_label_probabilities(logits: Matrix, labels: Indices, scale: Scalar)
     for row in range(len(labels)):
         totals[row] = min(np.float32(1) / totals[row], np.float32(1))
     return totals
+
+
+@compile_kernel
+def _score_noisy_variants(
+    surrogate: Matrix,
+    labels: Indices,
+    outcomes: Matrix,
+    label_probabilities: Matrix,
+    buyer_influence: Vector,
+    presence: Vector,
+    row_weights: Vector,
+    law_scale: Scalar,
+) -> tuple[Any, ...]:
+    """Return `RowPredictions.accuracies`, `row_variance`, and each variant's mean accuracy.
+
+    The surrogate itself comes before `_NOISY_VARIANT_NAMES`. See `RowStatistics` for the arguments.
+    """
+    law = _compute_label_probabilities(surrogate, labels, law_scale)
+    noisy = _compute_label_probabilities(surrogate, labels, np.float32(2))
+    accuracies = np.empty(len(labels), np.float32)
+    variance = exact_sum = law_sum = noisy_sum = very_noisy_sum = memorizing_sum = np.float32(0)
+    for row in range(len(labels)):
+        weight, chance = presence[row] * row_weights[row], presence[row] * noisy[row]
+        outcome, sellers = outcomes[SURROGATE, row], label_probabilities[1, row]
+        accuracies[row] = np.float32(0.5) * (chance + presence[row] * outcome)
+        variance += row_weights[row] * abs(chance * (np.float32(1) - chance))
+        exact_sum += weight * outcome
+        law_sum += weight * law[row]
+        noisy_sum += weight * noisy[row]
+        very_noisy_sum += weight * label_probabilities[0, row]
+        memorized = sellers + buyer_influence[row] * (outcomes[BASELINE, row] - sellers)
+        memorizing_sum += weight * memorized
+    return accuracies, variance, exact_sum, law_sum, noisy_sum, very_noisy_sum, memorizing_sum
 
 
 def _compute_odds(score: float) -> float:

@@ -10,7 +10,16 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from lattice_exchange.models.compilation import Matrix, compile_kernel, pack_floats
+from lattice_exchange.models.compilation import (
+    DoubleMatrix,
+    Matrix,
+    MutableDoubleMatrix,
+    MutableMatrix,
+    Vector,
+    compile_helper,
+    compile_kernel,
+    pack_floats,
+)
 from lattice_exchange.models.stacking import Stack, fit_stack
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 
@@ -78,9 +87,11 @@ class SellerFit:
             expected_counts = np.minimum(_compute_expected_counts(free, counts), _UNSKETCHED_COUNT)
             counts = counts + expected_counts * find_unsketched_rare_classes(free, counts)
         precisions = (row_count / counts.sum() * counts)[:, None]
+        terms = np.empty((len(counts), sources.shape[2] + 1), sources.dtype)
+        terms[:, -1:] = precisions
         correction = self.stack.combine_sources(sources)
-        correction *= precisions + free.class_counts
-        return np.concatenate([correction, precisions], axis=1)
+        np.multiply(correction, precisions + free.class_counts, out=terms[:, :-1])
+        return terms
 
 
 def fit_free_models(
@@ -109,14 +120,17 @@ def fit_seller_models(
     """Stack models that were trained on `class_counts` rows. Return the fit and its terms."""
     class_counts = class_counts.astype(np.float32)
     sources = _build_seller_sources(free, free_logits, logits, class_counts)
-    # An unsketched class has an unknown prior, which the penalized intercepts could not remove.
-    rare_indices = slice(2 + len(logits), None)
-    means = sources[rare_indices].mean(axis=2)
-    sources[rare_indices] -= means[..., None]
-    stack = fit_stack(free_logits + free.log_priors, sources, labels)
-    sources[rare_indices] += means[..., None]
-    intercepts = stack.intercepts - stack.weights[rare_indices] @ means
-    fit = SellerFit(class_counts, replace(stack, intercepts=intercepts))
+    offsets, rare_sources = free_logits + free.log_priors, sources[2 + len(logits) :]
+    if len(rare_sources):
+        # An unsketched class has an unknown prior, which the penalized intercepts could not remove.
+        means = rare_sources.mean(axis=2)
+        rare_sources -= means[..., None]
+        stack = fit_stack(offsets, sources, labels)
+        rare_sources += means[..., None]
+        stack = replace(stack, intercepts=stack.intercepts - stack.weights[-len(means) :] @ means)
+    else:
+        stack = fit_stack(offsets, sources, labels)
+    fit = SellerFit(class_counts, stack)
     return fit, fit.convert_sources(free, sources)
 
 
@@ -204,18 +218,55 @@ def _add_corrections(free_logits: Matrix, terms: Matrix, free_counts: Matrix) ->
 
 
 def _compute_log_priors(class_masses: FloatArray) -> FloatArray:
-    return np.expand_dims(np.log(class_masses + 0.5), -1)
+    return np.asarray(np.log(class_masses + 0.5))
 
 
-def _center_logits(logits: FloatArray, class_masses: FloatArray) -> None:
-    """Remove each row's arbitrary constant from several models, using the classes with mass."""
-    logits -= (class_masses / class_masses.sum(axis=-1, keepdims=True))[..., None, :] @ logits
+@compile_helper
+def _center_rows(
+    logits: FloatArray, offsets: FloatArray, masses: FloatArray, scales: FloatArray, out: FloatArray
+) -> None:
+    means, total_mass = np.zeros(out.shape[1], out.dtype), masses.sum()
+    for label in range(len(out)):
+        share, offset = masses[label] / total_mass, offsets[label]
+        for row in range(len(means)):
+            means[row] += share * (logits[label, row] - offset)
+    for label in range(len(out)):
+        scale, offset = scales[label], offsets[label]
+        for row in range(len(means)):
+            out[label, row] = scale * (logits[label, row] - offset - means[row])
+
+
+@compile_kernel
+def _center_floats(
+    logits: Matrix, offsets: Vector, masses: Vector, scales: Vector, out: MutableMatrix
+) -> None:
+    _center_rows(logits, offsets, masses, scales, out)
+
+
+@compile_kernel
+def _center_doubles(
+    logits: DoubleMatrix, offsets: Vector, masses: Vector, scales: Vector, out: MutableDoubleMatrix
+) -> None:
+    _center_rows(logits, offsets, masses, scales, out)
+
+
+def _write_source(
+    logits: FloatArray, offsets: FloatArray, masses: FloatArray, scales: FloatArray, out: FloatArray
+) -> None:
+    """Subtract each class's offset and each row's mean under `masses`, and scale each class.
+
+    The logits of a delivered model's coefficients are float64.
+    """
+    if logits.shape != out.shape:
+        raise ValueError(f"shape mismatch: {logits.shape=}, {out.shape=}")
+    center = _center_floats if out.dtype == np.float32 else _center_doubles
+    center(np.ascontiguousarray(logits, out.dtype), offsets, masses, scales, out)
 
 
 def _build_free_sources(logits: Sequence[FloatArray], class_masses: FloatArray) -> FloatArray:
-    sources: FloatArray = np.array(logits) - _compute_log_priors(class_masses)
-    _center_logits(sources, class_masses)
-    sources *= (class_masses > 0)[..., None]
+    sources = np.empty((len(logits), *logits[0].shape), logits[0].dtype)
+    for values, masses, source in zip(logits, class_masses, sources, strict=True):
+        _write_source(values, _compute_log_priors(masses), masses, pack_floats(masses > 0), source)
     return sources
 
 
@@ -223,19 +274,32 @@ def _build_seller_sources(
     free: FreeFit, free_logits: FloatArray, logits: Sequence[FloatArray], class_counts: FloatArray
 ) -> FloatArray:
     """A seller's models replace the free logits of a class only as far as it has that class."""
-    sources = np.array([free_logits, free_logits, *logits])
-    sources[2:] -= _compute_log_priors(class_counts)
+    free_counts, listed_count = free.class_counts[:, 0], np.count_nonzero(class_counts)
     # Centering on a single class would erase its logit. The sketch's model has the reference set's
     # rows of the other classes, so that class is compared with those.
-    has_contrast = np.count_nonzero(class_counts) > 1
-    _center_logits(sources[1:], class_counts if has_contrast else free.class_counts[:, 0])
-    sources[1:] *= class_counts[:, None] / (class_counts[:, None] + free.class_counts)
-    if len(logits) > 1 and (is_rare := find_unsketched_rare_classes(free, class_counts)).any():
+    masses = class_counts if listed_count > 1 else free_counts
+    scales, log_priors = (
+        class_counts / (class_counts + free_counts),
+        _compute_log_priors(class_counts),
+    )
+    zeros = np.zeros(len(class_counts), np.float32)
+    parts = [
+        (free_logits, zeros, masses, scales),
+        *((x, log_priors, masses, scales) for x in logits),
+    ]
+    may_have_rare = len(logits) > 1 and listed_count < len(class_counts)
+    if may_have_rare and (is_rare := find_unsketched_rare_classes(free, class_counts)).any():
         # No proof shows whether the seller has these classes, so they get weights of their own.
-        rare_sources = np.array([free_logits, logits[1] - _compute_log_priors(class_counts)])
-        _center_logits(rare_sources, class_counts)
-        shares = is_rare[:, None] / (free.class_counts + _UNSKETCHED_COUNT)
-        return np.concatenate([sources, rare_sources * (shares / shares.max())])
+        shares = is_rare / (free_counts + _UNSKETCHED_COUNT)
+        shares /= shares.max()
+        parts += (
+            (free_logits, zeros, class_counts, shares),
+            (logits[1], log_priors, class_counts, shares),
+        )
+    sources = np.empty((1 + len(parts), *free_logits.shape), free_logits.dtype)
+    sources[0] = free_logits
+    for index, part in enumerate(parts, 1):
+        _write_source(*part, sources[index])
     return sources
 
 

@@ -63,9 +63,12 @@ class SellerPilots:
 
     def get_models(self) -> dict[ModelKind, PilotModel]:
         """Return the pilots that exist, by kind."""
-        models: dict[ModelKind, PilotModel | None]
-        models = {"logistic_regression": self.linear, "mlp": self.mlp}
-        return {kind: model for kind, model in models.items() if model is not None}
+        models: dict[ModelKind, PilotModel] = {}
+        if self.linear is not None:
+            models["logistic_regression"] = self.linear
+        if self.mlp is not None:
+            models["mlp"] = self.mlp
+        return models
 
 
 def select_best_result(results: Iterable[PilotResult], *, is_mlp: bool) -> PilotResult | None:

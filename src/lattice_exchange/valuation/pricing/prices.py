@@ -34,17 +34,17 @@ def compute_shapley_values(
     The values are exact for up to five players. Beyond that they average a fixed set of orders and
     their reverses (Mitchell et al., 2022), so equal inputs always give equal values.
     """
-    # Coalitions are bit masks. Each sum extends one that is already known.
-    sums, scores = {0: base}, {0: score(base)}
-    values = [0.0] * len(contributions)
+    # Coalitions are bit masks. An order adds its members' arrays only up to its last new one.
+    scores, values, total = {0: score(base)}, [0.0] * len(contributions), np.empty_like(base)
     orders = _list_orders(len(contributions))
     for order in orders:
-        members = 0
-        for player in order:
+        members, summed_count = 0, 0
+        for count, player in enumerate(order, 1):
             previous, members = members, members | 1 << player
             if members not in scores:
-                sums[members] = sums[previous] + contributions[player]
-                scores[members] = score(sums[members])
+                for index in range(summed_count, count):
+                    np.add(total if index else base, contributions[order[index]], out=total)
+                scores[members], summed_count = score(total), count
             values[player] += scores[members] - scores[previous]
     return np.asarray(np.divide(values, len(orders)))
 

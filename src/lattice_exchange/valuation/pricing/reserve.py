@@ -30,9 +30,10 @@ _METRIC_FACTORS: dict[Metric, float] = {"auroc": 0.25}
 
 def find_validation_defect(session: TaskSession) -> ValidationDefect | None:
     """Return the first check that the task's validation set fails."""
-    return (
-        "few_rows" if has_few_rows(get_repeated_rows(session)) else session.task.validation_defect
+    is_small = session.cache.get_or_compute(
+        ("has_few_rows",), lambda: has_few_rows(get_repeated_rows(session)), is_retained=True
     )
+    return "few_rows" if is_small else session.task.validation_defect
 
 
 def compute_reserve_gain(

@@ -11,6 +11,8 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
+from lattice_exchange.models.compilation import Matrix, Vector, compile_kernel, pack_floats
+from lattice_exchange.models.kernels import add_multiple, compute_inner_product
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.statistics.moments import ClassMoments, compute_matrix_roots
@@ -75,10 +77,21 @@ class Transport(NamedTuple):
 
 def compute_transport(mean_differences: FloatArray, class_shares: FloatArray) -> Transport:
     """Split `mean_differences` of shape (class_count, dimension). A class of share 0 stays."""
-    common = class_shares @ mean_differences
-    displacements = (mean_differences - common) * (class_shares > 0)[:, None]
-    class_cost = class_shares @ np.vecdot(displacements, displacements)
-    return Transport(displacements, float(class_cost), float(common @ common))
+    return Transport(*_split_differences(pack_floats(mean_differences), pack_floats(class_shares)))
+
+
+@compile_kernel
+def _split_differences(differences: Matrix, shares: Vector) -> tuple[FloatArray, float, float]:
+    common, class_cost = np.zeros(differences.shape[1], np.float32), 0.0
+    for label, share in enumerate(shares):
+        add_multiple(share, differences[label], common)
+    displacements = np.zeros(differences.shape, np.float32)
+    for label, share in enumerate(shares):
+        if share > 0:
+            add_multiple(1, differences[label], displacements[label])
+            add_multiple(-1, common, displacements[label])
+            class_cost += share * compute_inner_product(displacements[label], displacements[label])
+    return displacements, class_cost, compute_inner_product(common, common)
 
 
 def embed_moments(moments: ClassMoments) -> Embedding:

@@ -118,6 +118,12 @@ class PreparedTask:
         return np.bincount(self.train.labels, minlength=self.class_count).astype(float)
 
     @cached_property
+    def metric_class_weights(self) -> FloatArray:
+        """Each class's share of the metric."""
+        weights = np.bincount(self.scorer.labels, self.scorer.row_weights, self.class_count)
+        return weights.astype(float)
+
+    @cached_property
     def has_schema_classes(self) -> bool:
         """Whether the task groups no classes."""
         return np.array_equal(self.class_groups, np.arange(self.class_count))

@@ -16,7 +16,6 @@ from lattice_exchange.models.compilation import (
     pack_floats,
 )
 from lattice_exchange.models.kernels import add_multiple, compute_sum
-from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.classifiers import LINEAR, Classifiers
 from lattice_exchange.valuation.estimation.effects.untested_rows import COUNT_MARGIN
@@ -35,7 +34,7 @@ def measure_transport_gain(task: PreparedTask, mix: Mix, classifiers: Classifier
     logits, scorer = classifiers.voters[LINEAR], task.scorer
     offsets = (classifiers.linear_weights[:, :-1] @ displacements.T).astype(np.float32)
     transported = logits + offsets.take(task.validation_classes, axis=1)
-    before, after = (scorer.compute_score(compute_softmax(x)) / 100 for x in (logits, transported))
+    before, after = (scorer.score_logits(x) / 100 for x in (logits, transported))
     return excess_share * max(after - before, 0)
 
 

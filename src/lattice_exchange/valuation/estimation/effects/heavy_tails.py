@@ -8,6 +8,8 @@ import math
 
 import numpy as np
 
+from lattice_exchange.models.compilation import Doubles, Indices, Scalar, Vector, compile_kernel
+from lattice_exchange.models.kernels import compute_sum
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
 from lattice_exchange.valuation.result_cache import ResultCache
@@ -28,16 +30,31 @@ def correct_absent_recalls(
     Args:
         absence: See `ClassRarity`.
     """
-    if not absence.any():
+    if not any(absence.tolist()):
         return row_accuracies, 0.0
-    labels, class_count = task.scorer.labels, task.class_count
-    row_counts = np.maximum(np.bincount(labels, minlength=class_count), 1)
-    recalls = np.bincount(labels, row_accuracies, class_count) / row_counts
-    spread = cache.get_or_compute(("norm_spread",), lambda: _measure_norm_spread(task))
-    factor = np.interp(spread, _NORM_SPREADS, _LOSS_FACTORS)
-    losses = row_accuracies * (factor * absence * (1 - recalls)).astype(np.float32)[labels]
+    factor = cache.get_or_compute(
+        ("absent_recall_factor",),
+        lambda: float(np.interp(_measure_norm_spread(task), _NORM_SPREADS, _LOSS_FACTORS)),
+        is_retained=True,
+    )
+    losses = _compute_losses(row_accuracies, task.scorer.labels, absence, factor)
     loss = 0.0 if task.scorer.metric in RANKING_METRICS else float(losses @ task.scorer.row_weights)
     return row_accuracies - losses, -_LOSS_SHIFT * loss
+
+
+@compile_kernel
+def _compute_losses(
+    row_accuracies: Vector, labels: Indices, absence: Doubles, factor: Scalar
+) -> FloatArray:
+    losses = np.empty(len(labels), np.float32)
+    for label in range(len(absence)):
+        rows = slice(np.searchsorted(labels, label), np.searchsorted(labels, label + 1))
+        accuracies, class_losses = row_accuracies[rows], losses[rows]
+        recall = compute_sum(accuracies) / max(len(accuracies), 1)
+        share = np.float32(factor * absence[label] * (1 - recall))
+        for row in range(len(accuracies)):
+            class_losses[row] = share * accuracies[row]
+    return losses
 
 
 def _measure_norm_spread(task: PreparedTask) -> float:

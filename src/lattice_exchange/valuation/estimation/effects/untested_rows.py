@@ -24,10 +24,10 @@ from lattice_exchange.models.kernels import (
     add_multiple,
     compute_exp,
     compute_log,
-    compute_probabilities,
+    normalize_logits,
 )
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.classifiers import Classifiers
+from lattice_exchange.valuation.estimation.classifiers import Classifiers, add_class_offsets
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
@@ -86,7 +86,8 @@ def add_unlisted_classes(classifiers: Classifiers, untested: UntestedRows) -> Cl
     is_balanced = len(set(counts.loss_weights.tolist())) > 1
     expected_masses = 1 if is_balanced else masses + untested.unlisted_counts
     offsets = np.log(expected_masses / masses, dtype=np.float32)
-    free, models["free"] = compute_probabilities(models["free"] + offsets[:, None])
+    models["free"] = add_class_offsets(models["free"], offsets)
+    normalize_logits(models["free"], free := np.empty_like(models["free"]))
     for name in models.keys() - {"free", "baseline"}:
         models[name] = _blend_unlisted(models[name], free, shares)
     return replace(classifiers, log_probabilities=models)

@@ -73,6 +73,4 @@ def _shrink_log_priors(
 
 def compute_gain(task: PreparedTask, logits: FloatArray) -> float:
     """Return the gain of a model with these `logits` on the validation rows."""
-    is_argmax_enough = task.scorer.metric in ("accuracy", "balanced_accuracy")
-    likelihoods = logits if is_argmax_enough else compute_probabilities(logits)[0]
-    return task.scorer.compute_score(likelihoods) - task.baseline_score
+    return task.scorer.score_logits(logits) - task.baseline_score

@@ -112,7 +112,10 @@ class TaskFusion:
 
     def get_terms(self, profile: SellerProfile) -> FloatArray:
         """Return what `profile` adds to a sum of terms."""
-        return self._get_source_terms(ModelSource.from_profile(profile))[1]
+        key = "terms", profile.evidence_id, False
+        return self._get_or_compute(
+            key, lambda: self._fit_source(ModelSource.from_profile(profile))
+        )[1]
 
     def score_terms(self, summed_terms: FloatArray) -> float:
         """Return the gain of a sum of terms."""
@@ -171,6 +174,8 @@ class TaskFusion:
 
     def has_mostly_unsketched_gain(self, profile: SellerProfile) -> bool:
         """See `fusion.has_mostly_unsketched_gain`."""
+        if all(profile.moments.counts.tolist()) and profile.row_count:
+            return False
         source = ModelSource.from_profile(profile)
         class_counts = self.task.merge_classes(source.class_counts).astype(np.float32)
         if not fusion.find_unsketched_rare_classes(self.ensemble.fit, class_counts).any():
@@ -212,8 +217,11 @@ class TaskFusion:
 
     @cached_property
     def _sample_rows(self) -> InputRows:
-        rows = self.task.validation_inputs[self._is_inlier, :-1]
-        sample = np.ascontiguousarray(rows[:: -(-len(rows) // _LINEARIZATION_ROW_COUNT)])
+        def select_rows() -> FloatArray:
+            rows = self.task.validation_inputs[self._is_inlier, :-1]
+            return np.ascontiguousarray(rows[:: -(-len(rows) // _LINEARIZATION_ROW_COUNT)])
+
+        sample = self._cache.get_or_compute(("linearization_rows",), select_rows, is_retained=True)
         return InputRows(sample, sample[:, :0])
 
     def _evaluate_source(self, source: ModelSource) -> list[FloatArray]:
@@ -221,13 +229,16 @@ class TaskFusion:
         return evaluate_models(self.task, self._cache, key, self.adapt_models(source))
 
     def _get_source_terms(self, source: ModelSource) -> tuple[fusion.SellerFit, FloatArray]:
-        def fit_source() -> tuple[fusion.SellerFit, FloatArray]:
-            task, free = self.task, (self.ensemble.fit, self.ensemble.logits)
-            logits = self._evaluate_source(source)
-            class_counts = task.merge_classes(source.class_counts)
-            return fusion.fit_seller_models(*free, logits, class_counts, task.scorer.labels)
+        key = "terms", source.key, source.is_linearized
+        return self._get_or_compute(key, lambda: self._fit_source(source))
 
-        return self._get_or_compute(("terms", source.key, source.is_linearized), fit_source)
+    def _fit_source(self, source: ModelSource) -> tuple[fusion.SellerFit, FloatArray]:
+        task, free = self.task, (self.ensemble.fit, self.ensemble.logits)
+        logits, class_counts = (
+            self._evaluate_source(source),
+            task.merge_classes(source.class_counts),
+        )
+        return fusion.fit_seller_models(*free, logits, class_counts, task.scorer.labels)
 
     def _rank_sources(self, sources: Iterable[ModelSource]) -> list[ModelSource]:
         return sorted(sources, key=lambda x: -self.get_source_fit(x).stack.loss_reduction)
