@@ -13,7 +13,7 @@ from calibration.corpus.truth import TrueScores
 from calibration.requests import RequestBuilder
 from calibration.simulate import MarketSimulation
 from lattice_exchange.valuation.estimation.constants import load_constants
-from lattice_exchange.valuation.estimation.estimator import estimate_gain
+from lattice_exchange.valuation.estimation.estimator import build_estimate, predict_gain
 
 # For each kind of hard input: the largest mean absolute error and mean width, in points.
 # They exceed the measured values by 35% and 20%, because other BLAS kernels draw other noise.
@@ -38,9 +38,9 @@ MIN_COVERAGE, MAX_WIDTH_OVER_ERROR = 0.85, 8.2
 
 def estimate_request(request, metric):
     session, (true_score, true_baseline) = request.sessions[metric], request.true_scores[metric]
-    estimate = estimate_gain(
-        session.task, request.mix, request.classifiers, load_constants(), session.cache
-    )
+    task, mix, constants = session.task, request.mix, load_constants()
+    prediction = predict_gain(task, mix, request.classifiers, constants, session.cache)
+    estimate = build_estimate(task, mix, prediction, constants, session.cache)
     (lower, upper), true_gain = estimate.gain_interval, 100 * (true_score - true_baseline)
     baseline_score = session.task.baseline_score
     return {

@@ -7,9 +7,17 @@ from typing import Protocol, TypeVar, cast
 
 from cachetools import LRUCache
 
-from lattice_exchange.protocol.arrays import FloatArray
+
+class SizedValue(Protocol):
+    """An array, or a value that mostly consists of arrays."""
+
+    @property
+    def nbytes(self) -> int:
+        """The size of the arrays."""
+
 
 ValueT = TypeVar("ValueT")
+SizedValueT = TypeVar("SizedValueT", bound=SizedValue)
 CacheKey = tuple[object, ...]
 
 _DEFAULT_CAPACITY_BYTES = 64 << 20
@@ -30,8 +38,8 @@ class ResultCache(Protocol):
                 seldom they come. The results of single mixes and sellers then do not evict them.
         """
 
-    def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
-        """Like `get_or_compute`, for an array that other processes would seldom read."""
+    def get_local_value(self, key: CacheKey, compute: Callable[[], SizedValueT]) -> SizedValueT:
+        """Like `get_or_compute`, for a value that other processes would seldom read."""
 
 
 class LocalResultCache:
@@ -52,7 +60,7 @@ class LocalResultCache:
             self._entries[key] = value
         return value
 
-    def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
+    def get_local_value(self, key: CacheKey, compute: Callable[[], SizedValueT]) -> SizedValueT:
         """Implement `ResultCache`."""
         return self.get_or_compute(key, compute)
 

@@ -44,6 +44,26 @@ def test_second_mapping_reads_the_value_and_tasks_do_not_share_keys(descriptor):
     assert TaskResultCache(reader, "second").get_or_compute(("gain", 1), lambda: 7.0) == 7.0
 
 
+@pytest.mark.parametrize(
+    "array",
+    [
+        np.arange(6, dtype=np.float32).reshape(2, 3),
+        np.arange(6.0).reshape(2, 3).T,
+        np.arange(6)[::2],
+        np.array([True, False]),
+        np.array(2.5),
+        np.empty((0, 8), np.float16),
+        np.array(["a", "bc"]),
+    ],
+)
+def test_second_mapping_reads_an_equal_array(descriptor, array):
+    SharedCache(descriptor).get_or_compute(("key",), lambda: array)
+
+    copy = SharedCache(descriptor).get_or_compute(("key",), fail_on_computation)
+
+    np.testing.assert_array_equal(copy, array, strict=True)
+
+
 def test_process_keeps_recent_values_within_its_limit(descriptor):
     cache = SharedCache(descriptor, local_bytes=50_000)
     values = [cache.get_or_compute((index,), lambda: bytearray(20_000)) for index in range(3)]

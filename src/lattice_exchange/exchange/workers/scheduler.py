@@ -26,7 +26,7 @@ JobKind = Literal["urgent", "valuation", "bulk", "background"]
 CostClass = Literal["short", "slow", "unmeasured"]
 
 # Valuators that a worker keeps. Each holds a few MB, and takes about 1 ms to build.
-AFFINITY_CACHE_SIZE = 8
+AFFINITY_CACHE_SIZE = 16
 # For this long after a valuation, long jobs are limited to half of the workers.
 RESERVATION_SECONDS = 5.0
 # The time constant of a buyer's demand: the mean number of workers that its requests would occupy.

@@ -10,22 +10,18 @@ import mmap
 import os
 import struct
 import tempfile
+from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass
-from operator import itemgetter
 from typing import BinaryIO, cast
 
-import numpy as np
-from cachetools import LRUCache
 from xxhash import xxh3_64_intdigest
 
 from lattice_exchange.exchange.workers.aligned_pickles import (
-    ALIGNMENT_BYTES,
     decode_content,
     encode_chunks,
 )
-from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.result_cache import CacheKey, ValueT
+from lattice_exchange.valuation.result_cache import CacheKey, SizedValueT, ValueT
 
 # Arrays over the validation rows are large and cheap to recompute. They have their own ring buffer,
 # so that they do not evict the small and expensive estimates.
@@ -42,6 +38,8 @@ _DIGEST_BYTES = 16
 _HEADER = struct.Struct(f"<{_DIGEST_BYTES}sIQ")
 _SLOT_BYTES = 8
 _SLOTS_PER_BUCKET = 8
+_TAG_BITS = 8
+_TAG_MASK = 2**_TAG_BITS - 1
 _CAPACITY_BYTES_PER_BUCKET = 4_096
 _MAX_ENTRY_CAPACITY_DIVISOR = 8
 # Allocates and maps all pages at start-up, so that a node's memory does not grow as the cache fills
@@ -54,6 +52,7 @@ class RingBuffer:
 
     The memory holds the write position, buckets of entry positions, and the entries. Positions only
     grow, and are reduced modulo the capacity. An entry is its key's digest, size, hash and payload.
+    Beside each position is the digest's last byte, so that a miss seldom reads an entry.
     """
 
     def __init__(self, memory: memoryview) -> None:
@@ -65,15 +64,18 @@ class RingBuffer:
 
     def read_entry(self, digest: bytes) -> memoryview | None:
         """Return the payload of `digest` or None. An entry halfway to eviction is written again."""
-        for slot in self._get_bucket_slots(digest):
-            position = self._slots[slot]
+        first_slot, bucket = self._read_bucket(digest)
+        for slot, tagged_position in enumerate(bucket, first_slot):
+            if tagged_position & _TAG_MASK != digest[-1]:
+                continue
+            position = tagged_position >> _TAG_BITS
             offset = position % self._capacity_bytes
             if offset + _HEADER.size > self._capacity_bytes:
                 continue
             stored_digest, size, checksum = _HEADER.unpack_from(self._entries, offset)
             if stored_digest != digest:
                 continue
-            payload = _copy_aligned(self._entries[offset + _HEADER.size :][:size])
+            payload = memoryview(bytearray(self._entries[offset + _HEADER.size :][:size]))
             if _compute_checksum(digest, payload) == checksum:
                 if self._slots[0] - position > self._capacity_bytes // 2:
                     self._append_entry(slot, digest, payload)
@@ -84,13 +86,13 @@ class RingBuffer:
         """Store `payload` in its bucket's oldest slot. Return False if it would evict too much."""
         if len(payload) > self._capacity_bytes // _MAX_ENTRY_CAPACITY_DIVISOR:
             return False
-        slot = min(self._get_bucket_slots(digest), key=self._slots.__getitem__)
-        self._append_entry(slot, digest, payload)
+        first_slot, bucket = self._read_bucket(digest)
+        self._append_entry(first_slot + bucket.index(min(bucket)), digest, payload)
         return True
 
-    def _get_bucket_slots(self, digest: bytes) -> range:
+    def _read_bucket(self, digest: bytes) -> tuple[int, list[int]]:
         first_slot = 1 + int.from_bytes(digest[:8]) % self._bucket_count * _SLOTS_PER_BUCKET
-        return range(first_slot, first_slot + _SLOTS_PER_BUCKET)
+        return first_slot, self._slots[first_slot : first_slot + _SLOTS_PER_BUCKET].tolist()
 
     def _append_entry(self, slot: int, digest: bytes, payload: bytes | memoryview) -> None:
         size, position = _HEADER.size + len(payload), self._slots[0]
@@ -101,7 +103,7 @@ class RingBuffer:
         checksum = _compute_checksum(digest, payload)
         _HEADER.pack_into(self._entries, offset, digest, len(payload), checksum)
         self._entries[offset + _HEADER.size : offset + size] = payload
-        self._slots[slot] = position
+        self._slots[slot] = position << _TAG_BITS | digest[-1]
 
 
 class SharedCache:
@@ -117,15 +119,16 @@ class SharedCache:
         self._retained_entries, self._small_entries, self._large_entries = map(
             RingBuffer, (memory[:start], memory[start:stop], memory[stop:])
         )
-        self._local_entries: LRUCache[CacheKey, tuple[object, int]] = LRUCache(
-            local_bytes, getsizeof=itemgetter(1)
-        )
+        # A quote makes 200 lookups, for which `LRUCache` would take 2% of its time.
+        self._local_entries: OrderedDict[CacheKey, tuple[object, int]] = OrderedDict()
+        self._local_bytes, self._used_local_bytes = local_bytes, 0
 
     def get_or_compute(
         self, key: CacheKey, compute: Callable[[], ValueT], *, is_retained: bool = False
     ) -> ValueT:
         """Return the value of `key`, calling `compute` if no worker has stored it."""
         if (entry := self._local_entries.get(key)) is not None:
+            self._local_entries.move_to_end(key)
             return cast(ValueT, entry[0])
         digest = hashlib.blake2b(repr(key).encode(), digest_size=_DIGEST_BYTES).digest()
         payload: bytes | memoryview | None
@@ -142,17 +145,21 @@ class SharedCache:
         self._store_locally(key, value, len(payload))
         return value
 
-    def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
-        """Return the array of `key`, calling `compute` if this process has not kept it."""
+    def get_local_value(self, key: CacheKey, compute: Callable[[], SizedValueT]) -> SizedValueT:
+        """Return the value of `key`, calling `compute` if this process has not kept it."""
         if (entry := self._local_entries.get(key)) is not None:
-            return cast(FloatArray, entry[0])
-        array = compute()
-        self._store_locally(key, array, array.nbytes)
-        return array
+            self._local_entries.move_to_end(key)
+            return cast(SizedValueT, entry[0])
+        value = compute()
+        self._store_locally(key, value, value.nbytes)
+        return value
 
     def _store_locally(self, key: CacheKey, value: object, payload_bytes: int) -> None:
-        if (size_bytes := payload_bytes + _OBJECT_OVERHEAD_BYTES) <= self._local_entries.maxsize:
+        if (size_bytes := payload_bytes + _OBJECT_OVERHEAD_BYTES) <= self._local_bytes:
             self._local_entries[key] = value, size_bytes
+            self._used_local_bytes += size_bytes
+            while self._used_local_bytes > self._local_bytes:
+                self._used_local_bytes -= self._local_entries.popitem(last=False)[1][1]
 
 
 class SharedTables:
@@ -185,9 +192,9 @@ class TaskResultCache:
             (self.namespace, key), compute, is_retained=is_retained
         )
 
-    def get_local_array(self, key: CacheKey, compute: Callable[[], FloatArray]) -> FloatArray:
+    def get_local_value(self, key: CacheKey, compute: Callable[[], SizedValueT]) -> SizedValueT:
         """Implement `ResultCache`."""
-        return self.shared_cache.get_local_array((self.namespace, key), compute)
+        return self.shared_cache.get_local_value((self.namespace, key), compute)
 
 
 def create_cache_memory(size_bytes: int) -> BinaryIO:
@@ -198,13 +205,6 @@ def create_cache_memory(size_bytes: int) -> BinaryIO:
         file = tempfile.TemporaryFile()  # noqa: SIM115
     file.truncate(size_bytes)
     return file
-
-
-def _copy_aligned(source: memoryview) -> memoryview:
-    memory = np.empty(len(source) + ALIGNMENT_BYTES, np.uint8)
-    copy = memory.data[-memory.ctypes.data % ALIGNMENT_BYTES :][: len(source)]
-    copy[:] = source
-    return copy
 
 
 def _compute_checksum(digest: bytes, payload: bytes | memoryview) -> int:

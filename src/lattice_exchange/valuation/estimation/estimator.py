@@ -1,6 +1,7 @@
 """The gain of one mix on one task. docs/internals/estimator.md describes the method."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,7 +16,7 @@ from lattice_exchange.valuation.estimation.model_inputs import (
     compute_baseline_weight,
 )
 from lattice_exchange.valuation.estimation.scaling_law import interpolate_learning_curve
-from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
+from lattice_exchange.valuation.estimation.scores import RANKING_METRICS, RowPredictions
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -47,17 +48,43 @@ class Estimate:
     learning_curve: tuple[tuple[int, float], ...]
 
 
-def estimate_gain(
+class Prediction(NamedTuple):
+    """The part of an `Estimate` that decides who is sold. Most mixes never need the rest.
+
+    Attributes:
+        score: In [0, 1]. `gain` is its distance from the baseline's, in points.
+    """
+
+    gain: float
+    score: float
+    measurements: Measurements
+    rows: RowPredictions
+
+    @property
+    def nbytes(self) -> int:
+        """The size in a cache. The scalars take about 8 KiB."""
+        return sum(values.nbytes for values in self.rows) + 8_192
+
+
+def predict_gain(
     task: PreparedTask, mix: Mix, classifiers: Classifiers, constants: Constants, cache: ResultCache
-) -> Estimate:
+) -> Prediction:
     """Predict the gain of training with the full tables of `mix`."""
-    scorer, is_final = task.scorer, classifiers.stage in FINAL_STAGES.values()
     measurements, rows = measure_mix(task, mix, classifiers, cache)
     score = constants.score_models[task.model.kind].predict_score(build_score_inputs(measurements))
+    return Prediction(100 * score - task.baseline_score, score, measurements, rows)
+
+
+def build_estimate(
+    task: PreparedTask, mix: Mix, prediction: Prediction, constants: Constants, cache: ResultCache
+) -> Estimate:
+    """Add the interval, the cap and the rows' values to the `prediction` for `mix`."""
+    gain, score, measurements, rows = prediction
+    scorer, is_final = task.scorer, measurements.stage in FINAL_STAGES.values()
     margins = constants.error_model.predict_margins(build_error_inputs(measurements, score))
     lower, upper = margins.compute_interval(score)
     baseline = cache.get_or_compute(("baseline_accuracies",), lambda: _score_baseline_rows(task))
-    gain, baseline_weight = 100 * score - task.baseline_score, compute_baseline_weight(measurements)
+    baseline_weight = compute_baseline_weight(measurements)
     row_accuracies: FloatArray = rows.accuracies + baseline_weight * (baseline - rows.accuracies)
     if scorer.metric in RANKING_METRICS:
         row_values = adjust_row_values(rows.values, scorer.row_weights, score)

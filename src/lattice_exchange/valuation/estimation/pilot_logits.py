@@ -15,11 +15,11 @@ def evaluate_models(
     task: PreparedTask, cache: ResultCache, key: str, models: Sequence[FullWidthModel]
 ) -> list[FloatArray]:
     """Return each model's logits. `key` identifies their residual weights and their only MLP."""
+    linear = [model.parameters for model in models if not model.architecture.hidden_units]
+    linear_logits = iter(task.validation_blocks.compute_linear_logits(linear) if linear else ())
     logits = [
-        _get_mlp_logits(task, cache, key, model)
-        if model.architecture.hidden_units
-        else task.validation_blocks.compute_logits(model.parameters, model.architecture)
-        for model in models
+        _get_mlp_logits(task, cache, key, x) if x.architecture.hidden_units else next(linear_logits)
+        for x in models
     ]
     if indices := [index for index, model in enumerate(models) if len(model.residual_weights)]:
         parts = _get_residual_logits(task, cache, key, models).reshape(-1, *logits[0].shape)
@@ -47,7 +47,7 @@ def evaluate_teacher(
 def _get_mlp_logits(
     task: PreparedTask, cache: ResultCache, key: str, model: FullWidthModel
 ) -> FloatArray:
-    return cache.get_local_array(
+    return cache.get_local_value(
         ("mlp_logits", key),
         lambda: task.validation_blocks.compute_logits(model.parameters, model.architecture),
     )
@@ -58,7 +58,7 @@ def _get_residual_logits(
 ) -> FloatArray:
     """Stack the residual logits of those `models` that have some, from one pass over the rows."""
     weights = [model.residual_weights for model in models if len(model.residual_weights)]
-    return cache.get_local_array(
+    return cache.get_local_value(
         ("residual_logits", key),
         lambda: task.validation_residuals.apply_weights(np.hstack(weights)),
     )

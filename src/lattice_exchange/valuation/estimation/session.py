@@ -14,13 +14,18 @@ from lattice_exchange.valuation.estimation.classifiers import (
     Stage,
 )
 from lattice_exchange.valuation.estimation.constants import load_constants
-from lattice_exchange.valuation.estimation.estimator import Estimate, estimate_gain
+from lattice_exchange.valuation.estimation.estimator import (
+    Estimate,
+    Prediction,
+    build_estimate,
+    predict_gain,
+)
 from lattice_exchange.valuation.estimation.fusion.task_fusion import TaskFusion
+from lattice_exchange.valuation.estimation.measurements import get_distance
 from lattice_exchange.valuation.estimation.unsketched_classes import include_unsketched_classes
 from lattice_exchange.valuation.market.mix import BUYER_SHARES, Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import LocalResultCache, ResultCache
-from lattice_exchange.valuation.statistics.distance import compute_distance
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 _CACHED_MIX_COUNT = 48
@@ -53,39 +58,31 @@ class TaskSession:
         self.cache = cache or LocalResultCache()
         self.fusion = TaskFusion(task, self.cache)
         self._classifiers = ClassifierBuilder(task, self.cache)
-        self._distances: dict[str, float] = {}
-        self._mixes: LRUCache[tuple[object, ...], EstimatedMix] = LRUCache(_CACHED_MIX_COUNT)
+        self._optimized_mixes: LRUCache[str, Mix] = LRUCache(_CACHED_MIX_COUNT)
 
     def get_distance(self, profile: SellerProfile) -> float:
         """Return the Wasserstein distance from `profile` to the validation set."""
-        if profile.evidence_id not in self._distances:
-            self._distances[profile.evidence_id] = compute_distance(
-                profile.embedding,
-                self.task.validation_embedding,
-                self.task.validation_moments.shares,
-            )
-        return self._distances[profile.evidence_id]
+        return get_distance(self.task, self.cache, profile)
 
     def estimate_mix(
         self, profiles: Iterable[SellerProfile], *, is_final: bool = False
     ) -> EstimatedMix:
         """Estimate `profiles` together. See `Stage` for what only a final estimate uses."""
-        mix = Mix.from_profiles(profiles, len(self.task.train.labels))
-        stage = (FINAL_STAGES if is_final else SCREENING_STAGES)[self.task.model.kind]
-        if (key := (stage, mix.key)) not in self._mixes:
-            if self.task.weighting == "optimized":
-                mix = self._optimize_weights(mix)
-            predicted = self.include_stored_rows(mix) if is_final else mix
-            estimate = self._get_estimate(predicted, stage)
-            if is_final:
-                estimate = include_unsketched_classes(self.fusion, mix, estimate)
-            self._mixes[key] = EstimatedMix(mix, estimate)
-        return self._mixes[key]
+        mix = self._weight_sellers(profiles)
+        estimate = self._get_final_estimate(mix) if is_final else self._get_screening_estimate(mix)
+        return EstimatedMix(mix, estimate)
 
     def screen_seller(self, profile: SellerProfile) -> Estimate:
         """Return the screening estimate of `profile` alone, under pooled weighting."""
-        mix = Mix((profile,), (1.0,), len(self.task.train.labels))
-        return self._get_estimate(mix, SCREENING_STAGES[self.task.model.kind])
+        return self._get_screening_estimate(self._build_solo_mix(profile))
+
+    def get_mix_gain(self, profiles: Iterable[SellerProfile]) -> float:
+        """Return only the `predicted_gain` of a screening `estimate_mix`, which costs less."""
+        return self._get_screening_gain(self._weight_sellers(profiles))
+
+    def get_seller_gain(self, profile: SellerProfile) -> float:
+        """Return only the `predicted_gain` of `screen_seller`, which costs less."""
+        return self._get_screening_gain(self._build_solo_mix(profile))
 
     def include_stored_rows(self, mix: Mix) -> Mix:
         """Return `mix` with the sellers' whole tables. Optimized weights keep their loss shares."""
@@ -97,19 +94,55 @@ class TaskSession:
             return pooled
         return pooled.reweight_sources(mix.loss_shares, 1 - float(mix.loss_shares.sum()))
 
+    def _build_solo_mix(self, profile: SellerProfile) -> Mix:
+        return Mix((profile,), (1.0,), len(self.task.train.labels))
+
+    def _weight_sellers(self, profiles: Iterable[SellerProfile]) -> Mix:
+        pooled = Mix.from_profiles(profiles, len(self.task.train.labels))
+        if self.task.weighting == "pooled":
+            return pooled
+        if pooled.key not in self._optimized_mixes:
+            self._optimized_mixes[pooled.key] = self._optimize_weights(pooled)
+        return self._optimized_mixes[pooled.key]
+
     def _get_screening_gain(self, mix: Mix) -> float:
-        return self._get_estimate(mix, SCREENING_STAGES[self.task.model.kind]).predicted_gain
+        return self.cache.get_or_compute(
+            ("screening_gain", mix.key), lambda: self._get_screening(mix).gain, is_retained=True
+        )
 
-    def _get_estimate(self, mix: Mix, stage: Stage) -> Estimate:
+    def _get_screening_estimate(self, mix: Mix) -> Estimate:
+        return self.cache.get_or_compute(
+            ("screening_estimate", mix.key),
+            lambda: self._build_estimate(mix, self._get_screening(mix)),
+        )
+
+    def _get_screening(self, mix: Mix) -> Prediction:
+        stage = SCREENING_STAGES[self.task.model.kind]
+        return self.cache.get_local_value(
+            ("screening", mix.key), lambda: self._compute_prediction(mix, stage)
+        )
+
+    def _get_final_estimate(self, mix: Mix) -> Estimate:
+        stored = self.include_stored_rows(mix)
+
         def compute_estimate() -> Estimate:
-            classifiers = self._classifiers.build_classifiers(mix, stage)
-            return estimate_gain(self.task, mix, classifiers, load_constants(), self.cache)
+            prediction = self._compute_prediction(stored, FINAL_STAGES[self.task.model.kind])
+            return include_unsketched_classes(
+                self.fusion, mix, self._build_estimate(stored, prediction)
+            )
 
-        return self.cache.get_or_compute(("estimate", stage, mix.key), compute_estimate)
+        return self.cache.get_or_compute(("final_estimate", mix.key, stored.key), compute_estimate)
+
+    def _build_estimate(self, mix: Mix, prediction: Prediction) -> Estimate:
+        return build_estimate(self.task, mix, prediction, load_constants(), self.cache)
+
+    def _compute_prediction(self, mix: Mix, stage: Stage) -> Prediction:
+        classifiers = self._classifiers.build_classifiers(mix, stage)
+        return predict_gain(self.task, mix, classifiers, load_constants(), self.cache)
 
     def _optimize_weights(self, pooled: Mix) -> Mix:
         """Divide the sellers' share by their solo gains, and hill-climb along the buyer's share."""
-        gains = np.array([self.screen_seller(p).predicted_gain for p in pooled.profiles])
+        gains = np.array([*map(self.get_seller_gain, pooled.profiles)])
         gains = _GAIN_RESOLUTION * np.rint(gains / _GAIN_RESOLUTION)
         pooled_share, sizes = 1 - float(pooled.loss_shares.sum()), pooled.row_counts
         seller_shares, candidates = sizes, [pooled]

@@ -41,6 +41,8 @@ class Mix:
     @cached_property
     def key(self) -> str:
         """Identifies the evidence and the weights in a task's cache."""
+        if self.row_weights == (self.buyer_row_weight,):  # One seller, under pooled weighting.
+            return self.profiles[0].evidence_id
         digest = hashlib.sha256(" ".join([x.evidence_id for x in self.profiles]).encode())
         digest.update(array("d", (*self.row_weights, self.buyer_row_weight)))
         return digest.hexdigest()

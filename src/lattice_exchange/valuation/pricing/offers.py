@@ -129,7 +129,7 @@ class OfferBuilder:
         """Return whether `profile` helps alone. Optimizing its weight takes several estimates."""
         is_pooled = self.session.task.weighting == "pooled"
         min_gain = 0.0 if is_pooled else -_MAX_REPAIRABLE_LOSS
-        gain = self.session.screen_seller(profile).predicted_gain
+        gain = self.session.get_seller_gain(profile)
         return gain > min_gain or self.session.fusion.has_mostly_unsketched_gain(profile)
 
     def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
@@ -172,13 +172,8 @@ class OfferBuilder:
         profiles = [self.market.profiles[seller_id] for seller_id in sorted(shares)]
         if not self._is_worth_selling(profiles):
             return None
-        # A fusion ignores a seller that harms pooled training, so naming one cannot lower the cap.
-        estimates = [
-            self.session.estimate_mix(profiles).estimate,
-            *map(self.session.screen_seller, profiles),
-        ]
         margin = self._measure_margin(profiles)
-        priced_gain = max(compute_priced_gain(margin, estimate) for estimate in estimates)
+        priced_gain = self._cap_margin(margin, profiles)
         deliverable = self.fuse_sellers(profiles)
         reserve_gain = compute_reserve_gain(
             self.session,
@@ -213,14 +208,25 @@ class OfferBuilder:
         )
         return Offer(lines, entry, deliverable, margin, priced_gain)
 
+    def _cap_margin(self, margin: float, profiles: Sequence[SellerProfile]) -> float:
+        """A fusion ignores a seller that harms pooled training, so naming one lowers no cap."""
+        session = self.session
+        priced_gain = compute_priced_gain(margin, session.estimate_mix(profiles).estimate)
+        for profile in sorted(profiles, key=session.get_seller_gain, reverse=True):
+            # A cap is at most the predicted gain.
+            if round_figure(min(margin, session.get_seller_gain(profile))) <= priced_gain:
+                break
+            estimate = session.screen_seller(profile)
+            priced_gain = max(priced_gain, compute_priced_gain(margin, estimate))
+        return priced_gain
+
     def _is_worth_selling(self, profiles: Sequence[SellerProfile]) -> bool:
         """The screening estimate cannot see an unsketched class, so it cannot veto that gain."""
         return (
             bool(profiles)
             and round_figure(self._measure_margin(profiles)) >= _MIN_PRICED_GAIN
             and (
-                round_figure(self.session.estimate_mix(profiles).estimate.predicted_gain)
-                >= _MIN_PRICED_GAIN
+                round_figure(self.session.get_mix_gain(profiles)) >= _MIN_PRICED_GAIN
                 or any(map(self.session.fusion.has_mostly_unsketched_gain, profiles))
             )
         )
@@ -240,13 +246,12 @@ class OfferBuilder:
             return self.session.fusion.score_terms(terms)
 
         def predict_gain(profiles: list[SellerProfile]) -> float:
-            return self.session.estimate_mix(profiles).estimate.predicted_gain if profiles else 0.0
+            return self.session.get_mix_gain(profiles) if profiles else 0.0
 
         return (
             len(named) > len(eligible)
             and len(named) > 1
-            and predict_gain(named)
-            > max(self.session.screen_seller(profile).predicted_gain for profile in named)
+            and predict_gain(named) > max(map(self.session.get_seller_gain, named))
             and all(
                 get_gain(named) > get_gain(eligible) + _MIN_COMPLEMENT_GAIN
                 for get_gain in (compute_proxy_gain, predict_gain)

@@ -230,7 +230,7 @@ def _compute_gains(builder: OfferBuilder, profiles: Sequence[SellerProfile]) -> 
     """
     fusion = builder.fuse_sellers(profiles)
     deliverable_gain = fusion.gain - fusion.optimism
-    predicted_gain = builder.session.estimate_mix(profiles).estimate.predicted_gain
+    predicted_gain = builder.session.get_mix_gain(profiles)
     return predicted_gain + _MEASURED_SHARE * (deliverable_gain - predicted_gain), deliverable_gain
 
 

@@ -62,7 +62,7 @@ class LogisticSurrogate:
     def get_weights(self, mix: Mix, class_weights: FloatArray) -> FloatArray:
         """Return shape (class_count, dimension + 1). `mix` determines `class_weights`."""
         key = ("logistic_surrogate", mix.key)
-        return self._cache.get_or_compute(key, lambda: self._fit_weights(mix, class_weights))
+        return self._cache.get_local_value(key, lambda: self._fit_weights(mix, class_weights))
 
     def predict_logits(self, weights: FloatArray) -> FloatArray:
         """Return the logits of `get_weights` on the projected validation rows."""
