@@ -13,7 +13,7 @@ from lattice_exchange.exchange.market.mixture_store import MixtureStore
 from lattice_exchange.exchange.quotes import simulation_jobs
 from lattice_exchange.exchange.quotes.quote_service import QuoteDraft, QuoteService
 from lattice_exchange.exchange.quotes.simulation_inputs import SimulationInputs
-from lattice_exchange.exchange.tasks.file_cache import create_file_cache
+from lattice_exchange.exchange.tasks.file_cache import FileCache
 from lattice_exchange.exchange.tasks.task_service import CachedTask
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.exchange.workers.progress_file import read_progress
@@ -40,7 +40,7 @@ class SimulatedQuoteService:
 
     def __post_init__(self) -> None:
         self._inputs = SimulationInputs(self.evidence, self.mixtures, self.cache_directory)
-        self._rows_files: MutableMapping[str, CacheFile] = create_file_cache(
+        self._rows_files: MutableMapping[str, CacheFile] = FileCache(
             _MAX_TASK_ROWS_BYTES, lambda file: file
         )
 

@@ -10,7 +10,7 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot
 from lattice_exchange.exchange.market.mixture_store import MixtureStore
 from lattice_exchange.exchange.quotes.simulation_jobs import ReleaseFiles
-from lattice_exchange.exchange.tasks.file_cache import create_file_cache
+from lattice_exchange.exchange.tasks.file_cache import FileCache
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
 
 _MAX_CACHED_BYTES = 2 * 2**30
@@ -25,7 +25,7 @@ class SimulationInputs:
         self._evidence = evidence
         self._mixtures = mixtures
         self._cache_directory = cache_directory
-        self._files: MutableMapping[str, CacheFile] = create_file_cache(
+        self._files: MutableMapping[str, CacheFile] = FileCache(
             _MAX_CACHED_BYTES, lambda file: file
         )
         self._reads: KeyedTasks[CacheFile] = KeyedTasks("read_simulation_input")

@@ -15,7 +15,7 @@ from lattice_exchange.exchange.tasks.chunk_replication import (
     ChunkReplicator,
 )
 from lattice_exchange.exchange.tasks.chunk_store import build_chunk_key
-from lattice_exchange.exchange.tasks.file_cache import create_file_cache
+from lattice_exchange.exchange.tasks.file_cache import FileCache
 from lattice_exchange.exchange.tasks.storage_quota import StorageQuota
 from lattice_exchange.exchange.workers.cache_files import (
     CacheDirectory,
@@ -58,7 +58,7 @@ class ChunkCache:
         self._clock = clock
         # A file is found as long as it is recent, or a request or a write refers to it.
         self._files = WeakValueDictionary[str, CacheFile]()
-        self._recent_files: MutableMapping[str, CacheFile] = create_file_cache(
+        self._recent_files: MutableMapping[str, CacheFile] = FileCache(
             _MAX_CACHED_BYTES, lambda file: file, _MIN_COUNTED_BYTES
         )
         self._transfer_slots = FairSlots(CONCURRENT_TRANSFER_COUNT)

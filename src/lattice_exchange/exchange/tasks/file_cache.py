@@ -1,24 +1,42 @@
-"""A bound on the disk space of a node's tasks, whose files range from 1 MB to hundreds."""
+"""A bound on the disk space of a node's tasks, whose files range from 1 MB to hundreds.
 
+The caches share the disk with the durable copies of chunks, and yield to them: when it is nearly
+full, each shrinks to `_MIN_SHARE` of its size.
+"""
+
+import os
+import shutil
 from collections.abc import Callable
-from pathlib import Path
 from typing import TypeVar
 
 from cachetools import LRUCache
 
+from lattice_exchange.exchange.tasks.chunk_directory import MIN_FREE_BYTES
 from lattice_exchange.exchange.workers.cache_files import CacheFile
 
 _Value = TypeVar("_Value")
 _MIN_ENTRY_COUNT = 4
+_MIN_SHARE = 0.25
+# The caches shrink before the node refuses chunks.
+TARGET_FREE_BYTES = MIN_FREE_BYTES + 2**30
 
 
-def create_file_cache(
-    max_bytes: int, get_file: Callable[[_Value], CacheFile], min_file_bytes: int = 0
-) -> LRUCache[str, _Value]:
-    """Return a cache whose files total `max_bytes`, but which holds a few of any size."""
+class FileCache(LRUCache[str, _Value]):
+    """A cache whose files total `max_bytes`, but which holds a few of any size."""
 
-    def measure_size(value: _Value) -> int:
-        size_bytes = max(Path(get_file(value)).stat().st_size, min_file_bytes)
-        return min(size_bytes, max_bytes // _MIN_ENTRY_COUNT)
+    def __init__(
+        self, max_bytes: int, get_file: Callable[[_Value], CacheFile], min_file_bytes: int = 0
+    ) -> None:
+        def measure_size(value: _Value) -> int:
+            size_bytes = max(os.path.getsize(get_file(value)), min_file_bytes)
+            return min(size_bytes, max_bytes // _MIN_ENTRY_COUNT)
 
-    return LRUCache(max_bytes, getsizeof=measure_size)
+        super().__init__(max_bytes, getsizeof=measure_size)
+        self._get_file = get_file
+
+    def __setitem__(self, key: str, value: _Value) -> None:
+        super().__setitem__(key, value)
+        missing_bytes = TARGET_FREE_BYTES - shutil.disk_usage(self._get_file(value)).free
+        max_bytes = max(self.currsize - missing_bytes, _MIN_SHARE * self.maxsize)
+        while self.currsize > max_bytes and len(self) > _MIN_ENTRY_COUNT:
+            self.popitem()

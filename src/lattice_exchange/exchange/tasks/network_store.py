@@ -9,7 +9,7 @@ from collections.abc import MutableMapping
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.placement.peer_files import PeerFiles
 from lattice_exchange.exchange.placement.peers import HOLDER_COUNT, PeerMethod, Peers
-from lattice_exchange.exchange.tasks.file_cache import create_file_cache
+from lattice_exchange.exchange.tasks.file_cache import FileCache
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.protocol.errors import ErrorCode
 
@@ -24,7 +24,7 @@ class NetworkStore:
 
     def __init__(self, peers: Peers, cache_directory: CacheDirectory) -> None:
         self._peers = peers
-        self._files: MutableMapping[str, CacheFile] = create_file_cache(
+        self._files: MutableMapping[str, CacheFile] = FileCache(
             _MAX_CACHED_BYTES, lambda file: file
         )
         self._peer_files = PeerFiles(peers, cache_directory, "networks", self._get_file)

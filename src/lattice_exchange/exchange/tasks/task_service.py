@@ -22,7 +22,7 @@ from lattice_exchange.exchange.placement.peer_files import PeerFiles
 from lattice_exchange.exchange.placement.peers import PeerMethod
 from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
 from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
-from lattice_exchange.exchange.tasks.file_cache import create_file_cache
+from lattice_exchange.exchange.tasks.file_cache import FileCache
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.storage_quota import StorageQuota
 from lattice_exchange.exchange.tasks.task_inputs import SplitRequest, UploadLoader
@@ -110,7 +110,7 @@ class TaskService:
         self._peer_files = PeerFiles(owners.peers, cache_directory, "task", self._get_cached_file)
         # One large task at a time bounds the memory. Another buyer gets an additional slot.
         self.large_task_slots = FairSlots(1)
-        self._cached_tasks: MutableMapping[str, CachedTask] = create_file_cache(
+        self._cached_tasks: MutableMapping[str, CachedTask] = FileCache(
             _MAX_CACHED_BYTES, lambda cached: cached.file
         )
         self._preparations: KeyedTasks[CachedTask] = KeyedTasks("prepare_task")
