@@ -4,6 +4,7 @@ import asyncio
 import math
 import shutil
 import time
+from collections.abc import Set
 
 from benchmarks.load.multi_host.layout import Host, NodeAddress
 from benchmarks.load.multi_host.results import read_metrics
@@ -18,6 +19,7 @@ _REPLACED_NODE_SHARE = 0.1
 _START_SHARE, _OUTAGE_SHARE = 0.15, 0.6
 _NODE_DOWNTIME_SECONDS = 15.0
 _POLL_INTERVAL_SECONDS = 1.0
+_DISCONNECTION_REASONS = frozenset({"offline", "presence_unconfirmed"})
 
 
 async def run_event(
@@ -35,7 +37,7 @@ async def run_event(
     elif event == "restart-sellers":
         restart = asyncio.create_task(asyncio.to_thread(_restart_sellers, state, faults))
         if host.name == host.layout.driver_hosts[0]:
-            figures["all_sellers_quotable"] = await _measure_reconnection(state, faults)
+            figures = await measure_reconnection(state, faults.faulty_ids)
         await restart
     elif event == "lose-site" and host.name in host.layout.site_hosts:
         servers = [*state.list_processes("exchange"), *state.list_processes("replica")]
@@ -72,16 +74,26 @@ def _restart_sellers(state: ClusterState, faults: SellerFaults) -> None:
         processes.start_process(record, None, {})
 
 
-async def _measure_reconnection(state: ClusterState, faults: SellerFaults) -> float:
-    """Return the seconds until the catalogue, having lost healthy sellers, offers all again."""
+async def measure_reconnection(state: ClusterState, faulty_ids: Set[str]) -> dict[str, float]:
+    """Return the seconds until the catalogue has offered each healthy seller again.
+
+    A seller counts once, because in a large market some seller is always replacing its commitment.
+    The other figures tell until when each reason applied to a seller that had not returned.
+    """
     started_at, api_key = time.monotonic(), next(iter(state.buyer_api_keys.values()))
+    figures, absent_ids, returned_ids, has_outage_begun = {}, set(), set(), False
     with Client(state.api_urls, api_key=api_key, ca_file=state.ca_file) as client:
-
-        def offers_all_sellers() -> bool:
-            entries = client.list_sellers()
-            return faults.faulty_ids >= {x.seller_id for x in entries if x.unavailable_reason}
-
-        for expected in (False, True):
-            while await asyncio.to_thread(offers_all_sellers) != expected:  # noqa: ASYNC110
-                await asyncio.sleep(_POLL_INTERVAL_SECONDS / 4)
-    return time.monotonic() - started_at
+        while absent_ids or not has_outage_begun:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS / 4)
+            entries = await asyncio.to_thread(client.list_sellers)
+            reasons = {
+                x.seller_id: x.unavailable_reason
+                for x in entries
+                if x.unavailable_reason and x.seller_id not in faulty_ids
+            }
+            if has_outage_begun:
+                returned_ids |= absent_ids - reasons.keys()
+            has_outage_begun |= not _DISCONNECTION_REASONS.isdisjoint(reasons.values())
+            absent_ids, seconds = reasons.keys() - returned_ids, time.monotonic() - started_at
+            figures |= {f"last_{reasons[seller_id]}": seconds for seller_id in absent_ids}
+    return figures | {"all_sellers_quotable": seconds}
