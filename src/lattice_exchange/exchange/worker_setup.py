@@ -3,6 +3,7 @@
 The fork server imports this module, and so the jobs, once for all workers.
 """
 
+import lattice_exchange.exchange.audits.audit_jobs
 import lattice_exchange.exchange.quotes.quote_jobs
 import lattice_exchange.exchange.quotes.simulation_jobs
 import lattice_exchange.exchange.settlement.model_selection

@@ -11,10 +11,9 @@ from dataclasses import dataclass
 import msgspec
 from prometheus_client import Counter
 
-from lattice_exchange.audit.errors import INVALID_PROOF_CODES, check_length
 from lattice_exchange.audit.parameters import SEED_SIZE
-from lattice_exchange.audit.possession import PossessionChallenge, verify_possession
-from lattice_exchange.audit.segment import SegmentVersion
+from lattice_exchange.audit.possession import PossessionChallenge
+from lattice_exchange.exchange.audits.audit_jobs import find_proof_error
 from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.audits.locks import (
     AUDIT_FAILED_REASON,
@@ -34,7 +33,6 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api_operator import AuditReport
-from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway import seller_messages
 from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.store.base import MarketClock, Put, Store
@@ -165,7 +163,7 @@ class Challenger:
             return f"the seller refused: {answer.code}"
         versions = await self.evidence.get_versions(audit.commitment_id)
         return await self.workers.run_urgent(
-            _find_proof_error, versions, audit.pending.challenge, answer
+            find_proof_error, versions, audit.pending.challenge, answer
         )
 
     async def record_verdict(self, audit: StoredAudit, failure: str | None) -> None:
@@ -232,22 +230,6 @@ def _draw_audit(
 ) -> PendingAudit:
     challenge = _draw_challenge(commitment_id, drawn_at)
     return PendingAudit(challenge, kind, due_at=drawn_at + timeout_seconds, drawn_at=drawn_at)
-
-
-def _find_proof_error(
-    versions: Sequence[SegmentVersion], challenge: PossessionChallenge, proofs: Sequence[bytes]
-) -> str | None:
-    """Verify `proofs` in a worker process. A failure of the worker is raised, not returned."""
-    try:
-        check_length("proofs", len(proofs), len(versions))
-        for version, proof in zip(versions, proofs, strict=True):
-            segment_challenge = msgspec.structs.replace(challenge, commitment_id=version.segment_id)
-            verify_possession(version, segment_challenge, proof)
-    except LatticeError as error:
-        if error.code not in INVALID_PROOF_CODES:
-            raise
-        return error.message
-    return None
 
 
 def _build_pending_key(seller_id: str) -> str:

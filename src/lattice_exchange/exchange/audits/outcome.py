@@ -10,24 +10,23 @@ Several nodes may audit one payment at once. The first verdict that is stored bi
 import asyncio
 import random
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import StrEnum, auto
 
 import msgspec
 
+from lattice_exchange.exchange.audits.audit_jobs import compare_pilots
 from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.audits.locks import OUTCOME_AUDIT_FAILED_REASON, delist_if_locked
 from lattice_exchange.exchange.audits.outcome_pilots import MissingPilot, OutcomePilots
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
 from lattice_exchange.exchange.gateway.presence import PresenceView
-from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.training.runner import PilotRunner
-from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Payment
@@ -37,14 +36,11 @@ from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.store.base import MarketClock, Put, Store
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import select_best_result
-from lattice_exchange.valuation.pilots.shortfall import has_operator_shortfall, has_shortfall
 
 _MIN_GAIN_AT_RISK = 0.5
 _UNAUDITED_TABLE_FACTOR = 3.0
 _HIGH_PRICE_POINTS = 10.0
 _MAX_AUDITED_LINE_COUNT = 4
-# An honest seller that has erased more of a class cannot repeat its earlier pilots on that class.
-_MAX_ERASED_SHARE = 1 / 3
 # Beyond the end of the payment's hold.
 _VERDICT_RETENTION_SECONDS = 7 * 86_400
 
@@ -201,14 +197,15 @@ class OutcomeAuditor:
         commitment_id = await self._get_trained_commitment_id(line, solo)
         if self.evidence.is_pilot_outdated(solo.pilot_id, commitment_id):
             return _Verdict.OUTDATED
-        verdict = await self.workers.run_urgent(
-            _compare_pilots,
+        comparison = await self.workers.run_urgent(
+            compare_pilots,
             await self.market_caches.get_context_file(line.commitment_id),
             await self.tasks.get_task_file(quote.buyer_id, quote.task_id),
             result,
             solo,
             await self._compute_erased_shares(solo, commitment_id),
         )
+        verdict = _Verdict(comparison)
         if verdict is not _Verdict.PASSED and result.commitment_ids != solo.commitment_ids:
             return _Verdict.SHORTFALL  # Appended rows may explain it, so the audit stays due.
         await self._pilots.record_score(line, solo)
@@ -272,22 +269,3 @@ class OutcomeAuditor:
 
 def _relies_on_pilots(quote: Quote) -> bool:
     return quote.paid_gain - quote.surrogate_gain >= _MIN_GAIN_AT_RISK
-
-
-def _compare_pilots(
-    context_file: FilePath,
-    task_file: FilePath,
-    audit: PilotResult,
-    solo: PilotResult,
-    erased_shares: Mapping[int, float],
-) -> _Verdict:
-    task = worker_state.load_task(task_file)
-    rows = task.restore_validation_rows()
-    # A quote still sells a class that is only partly erased.
-    unsold_class_ids = [x for x, share in erased_shares.items() if share == 1]
-    if not has_shortfall(task.scorer, rows, audit, solo, task.merge_classes, unsold_class_ids):
-        return _Verdict.PASSED
-    context = worker_state.load_shared_object(context_file)
-    depleted_class_ids = [x for x, share in erased_shares.items() if share > _MAX_ERASED_SHARE]
-    is_confirmed = has_operator_shortfall(context, audit, solo, depleted_class_ids)
-    return _Verdict.CONFIRMED_SHORTFALL if is_confirmed else _Verdict.SHORTFALL

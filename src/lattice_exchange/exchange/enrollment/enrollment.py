@@ -7,18 +7,16 @@ a keyed hash of the manifest, so that also holds for a store that was restored f
 """
 
 import asyncio
-import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
 
-from lattice_exchange.audit.enrollment_proof.verifier import verify_enrollment
 from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifest
-from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.audits.audit_jobs import verify_answer
 from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.enrollment.receipts import create_receipt, find_sequence
 from lattice_exchange.exchange.gateway.session import (
@@ -206,7 +204,7 @@ class EnrollmentService:
     async def _record_answer(
         self, offer: messages.ManifestOffer, enrollment: Enrollment, answer: bytes
     ) -> Enrollment:
-        sketch = await self.workers.run_job(_verify_answer, offer.manifest, enrollment.seed, answer)
+        sketch = await self.workers.run_job(verify_answer, offer.manifest, enrollment.seed, answer)
         sequence = find_sequence(self.derivation_secret, enrollment.manifest_hash, offer.receipt)
         schema = await self.schemas.resolve_hash(sketch.header.schema_hash)
         await self.evidence.record_segment(offer.manifest, sketch, sequence, schema.version)
@@ -224,10 +222,6 @@ class EnrollmentService:
         await send_request(
             session.channel, verdict, messages.Acknowledgement, _VERDICT_TIMEOUT_SECONDS
         )
-
-
-def _verify_answer(manifest: bytes, seed: bytes, answer: bytes) -> Sketch:
-    return verify_enrollment(decode_manifest(manifest), seed, answer, random_bytes=os.urandom)
 
 
 def _mark_failed(enrollment: Enrollment, reason: str) -> Enrollment:

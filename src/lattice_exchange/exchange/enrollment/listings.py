@@ -1,7 +1,6 @@
 """Changes to a listing: new versions of its segments, and the list of segments itself."""
 
 import asyncio
-import os
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -9,11 +8,11 @@ from dataclasses import dataclass
 import msgspec
 
 from lattice_exchange.audit.erasure_proof.statement import decode_update
-from lattice_exchange.audit.erasure_proof.verifier import verify_erasure
 from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.segment_list import check_segment_list
 from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.audits.audit_jobs import verify_update
 from lattice_exchange.exchange.audits.locks import delist_if_locked, is_locked
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.evidence import CommitmentEntry, EvidenceStore, SegmentClasses
@@ -74,7 +73,7 @@ class ListingService:
             await self._charge_update(seller_id, len(encoded_update))
             reference = SegmentReference(update.segment_id, update.previous_version_id)
             previous = await self._get_own_version(seller_id, reference)
-            version = await self.workers.run_job(_verify_update, previous, encoded_update)
+            version = await self.workers.run_job(verify_update, previous, encoded_update)
         except LatticeError as error:
             if error.code not in INVALID_PROOF_CODES:
                 raise
@@ -182,7 +181,3 @@ class ListingService:
             return _UpdateUsage(usage.reset_at, usage.byte_count + byte_count)
 
         await self.store.update_object(f"update-usage/{seller_id}", _UpdateUsage, add_bytes)
-
-
-def _verify_update(previous: SegmentVersion, encoded_update: bytes) -> SegmentVersion:
-    return verify_erasure(previous, encoded_update, random_bytes=os.urandom)

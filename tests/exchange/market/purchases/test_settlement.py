@@ -1,6 +1,8 @@
 """Holds, possession audits and payouts, with sellers and nodes that fail."""
 
 import asyncio
+import subprocess
+import sys
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -34,6 +36,26 @@ async def assert_paid(market, sellers, payment_count):
     for seller in sellers:
         account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
         assert account.available_cents + account.pending_cents == LINE_CENTS * payment_count
+
+
+@run_with_market()
+async def test_no_job_of_an_enrollment_or_a_payment_makes_its_worker_import_a_module(market):
+    def record_job(function, *arguments):
+        job_modules.add(function.__module__)
+        return asyncio.to_thread(function, *arguments)
+
+    job_modules, workers = set(), market.nodes[0].workers
+    workers.run_job = workers.run_urgent = record_job
+    program = "import sys, lattice_exchange.exchange.worker_setup; print(*sys.modules)"
+
+    payment = await market.pay_quote([await market.add_listed_seller()])
+    output = await asyncio.to_thread(subprocess.check_output, [sys.executable, "-c", program])
+
+    loaded_modules = set(output.decode().split())
+    assert payment.status == "settled"
+    assert "lattice_exchange.exchange.audits.audit_jobs" in job_modules
+    assert job_modules <= loaded_modules
+    assert loaded_modules.isdisjoint({"pymongo", "websockets"})
 
 
 @run_with_market(node_count=2)
