@@ -134,6 +134,13 @@ class RequestBuilder:
             ]
             yield from self._build_requests(index, task, "validation", states + changed)
 
+    def iterate_usual_requests(self) -> Iterator[Request]:
+        """Yield every mix of each task, only with all validation rows and unchanged sellers."""
+        for index, task in enumerate(self._tasks):
+            states: list[tuple[tuple[str, ...], EvidenceState]]
+            states = [(mix, "full") for mix in task.mixes if self._has_truth(task, mix)]
+            yield from self._build_requests(index, task, "validation", states)
+
     @property
     def _is_projected(self) -> bool:
         """Whether a seller is also valued with pilots of format 1, as in some wide markets."""

@@ -11,8 +11,8 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.accuracy.report import MarketResult, format_report, write_plot
 from benchmarks.accuracy.scores import format_scores
+from benchmarks.accuracy.scoring import Scoring
 from calibration.corpus.catalogue import load_market
-from calibration.corpus.tasks import list_tasks
 from lattice_exchange.protocol.specs import EstimateKind
 from testing.accuracy.records import read_run
 from testing.accuracy.runs import ResultDirectory, run_cluster, run_projektor
@@ -20,7 +20,7 @@ from testing.accuracy.workload import MARKET_NAMES, SEALED_MARKET_NAMES, build_t
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
-Names = Annotated[list[str] | None, typer.Argument(help="Default: the markets of the docs.")]
+Names = Annotated[list[str] | None, typer.Argument(help="Default: 35 markets with searches.")]
 Label = Annotated[str, typer.Option(help="The name under which a run is stored.")]
 Jobs = Annotated[int | None, typer.Option(help="Processes. Default: the CPU count.")]
 Workers = Annotated[int, typer.Option(help="Valuation processes.")]
@@ -47,13 +47,13 @@ def collect_quotes(
 ) -> None:
     """Start a cluster on each market, and store its quotes, rankings and purchases."""
     results, interpreter = ResultDirectory(corpus_directory), release_python or Path(sys.executable)
-    run_label = _build_run_label(label, estimate)
+    run_label = label if estimate == "fast" else f"{label}-{estimate}"
     for name in names or MARKET_NAMES:
         market, path = load_market(corpus_directory, name), results.get_run_path(run_label, name)
         run_cluster(
             market, build_tasks(market), path, interpreter, workers, cluster_directory, estimate
         )
-        results.train_weighted_mixes(market, run := read_run(path))
+        results.train_missing_mixes(market, run := read_run(path))
         print(f"{name}: {sum(len(record.failures) for record in run)} failed requests", flush=True)
 
 
@@ -61,20 +61,19 @@ def collect_quotes(
 def score_markets(
     corpus_directory: Path,
     names: Annotated[list[str] | None, typer.Argument(help="Default: the sealed markets.")] = None,
-    label: Label = "current",
     release_python: ReleasePython = None,
     cluster_directory: ClusterDirectory = None,
-    workers: Workers = 4,
-    estimate: Estimate = "fast",
+    workers: Workers = 2,
+    jobs: Annotated[int, typer.Option(help="Markets at a time.")] = 4,
 ) -> None:
-    """Collect the markets that have no run with the label, and print errors and coverage."""
-    directory, names = ResultDirectory(corpus_directory), names or list(SEALED_MARKET_NAMES)
-    run_label = _build_run_label(label, estimate)
-    if missing := [name for name in names if not directory.get_run_path(run_label, name).exists()]:
-        collect_quotes(
-            corpus_directory, missing, label, release_python, cluster_directory, workers, estimate
-        )
-    print(format_scores([MarketResult(directory, run_label, (), name) for name in names]))
+    """Compare both estimates with an earlier release, projektor and a constant.
+
+    An interrupted run resumes. Delete CORPUS_DIRECTORY/runs/fast and simulated to score new code.
+    """
+    scoring = Scoring(ResultDirectory(corpus_directory), release_python, cluster_directory, workers)
+    with ProcessPoolExecutor(jobs, initializer=threadpool_limits, initargs=(1,)) as executor:
+        markets = list(executor.map(scoring.score_market, names or SEALED_MARKET_NAMES))
+    print(format_scores(markets))
 
 
 @app.command("projektor")
@@ -82,9 +81,9 @@ def collect_projektor(corpus_directory: Path, names: Names = None, jobs: Jobs = 
     """Store projektor's predictions for the two smaller buyers. An interrupted run resumes."""
     with ProcessPoolExecutor(jobs, initializer=threadpool_limits, initargs=(1,)) as executor:
         futures = [
-            executor.submit(run_projektor, ResultDirectory(corpus_directory), name, index)
+            executor.submit(run_projektor, ResultDirectory(corpus_directory), name, task)
             for name in names or MARKET_NAMES
-            for index, task in enumerate(list_tasks(load_market(corpus_directory, name)))
+            for task in build_tasks(load_market(corpus_directory, name))
             if task.candidate_ids
         ]
         for future in futures:
@@ -112,10 +111,6 @@ def print_report(
     print(format_report(results, by_market=by_market))
     if plot is not None:
         write_plot(results, plot)
-
-
-def _build_run_label(label: str, estimate: EstimateKind) -> str:
-    return label if estimate == "fast" else f"{label}-{estimate}"
 
 
 if __name__ == "__main__":

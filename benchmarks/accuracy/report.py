@@ -29,7 +29,7 @@ class MarketResult:
         self, results: ResultDirectory, label: str, other_labels: Sequence[str], name: str
     ) -> None:
         market = load_market(results.corpus_directory, name)
-        evaluation = MarketEvaluation(market, results.read_scores())
+        evaluation = MarketEvaluation(market, results.read_scores(name))
 
         def list_estimates(records: list[TaskRecord], is_ranking: bool = False) -> list[Estimate]:
             estimates = (each for record in records for each in evaluation.list_estimates(record))

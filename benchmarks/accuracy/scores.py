@@ -1,35 +1,62 @@
-"""Errors and coverage by source and by mix size. A cell is `logistic regression / MLP`."""
+"""Each method's errors by source and by mix size. A cell is `logistic regression / MLP`."""
 
+import itertools
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from typing import TypeVar
 
-from benchmarks.accuracy.report import KIND_NAMES, MarketResult, format_table
+from benchmarks.accuracy.report import KIND_NAMES, format_table
+from benchmarks.accuracy.scoring import (
+    CONSTANT_LABEL,
+    ESTIMATE_LABELS,
+    PROJEKTOR_LABELS,
+    RANKING_LABEL,
+    RELEASE_LABEL,
+    MarketScores,
+)
 from calibration.corpus.catalogue import get_source
-from calibration.corpus.truth import METRICS
 from calibration.error_fit import MIN_COVERAGE
 from testing.accuracy.error_statistics import Estimate, summarize_errors
 
-_CELL_FORMATS = {
-    "Quotes": "{0.count}",
-    "MAE": "{0.mean_absolute_error:.1f}",
-    "Bias": "{0.bias:+.1f}",
-    "Coverage": "{0.coverage:.0%}",
-    "Width": "{0.mean_width:.1f}",
-}
-_ROW_COUNT_LIMITS = (20_000, 100_000, 500_000, 5_000_000)
+_Key = TypeVar("_Key", bound=Hashable)
+_EstimatesByLabel = dict[str, list[Estimate]]
+_CLUSTER_LABELS = (*ESTIMATE_LABELS, RELEASE_LABEL)
+_COLUMNS = ("Quotes", "MAE", "Bias", "Coverage", "Width", "Rank")
+_ROW_COUNT_LIMITS = (50_000, 250_000, 1_000_000, 5_000_000)
 
 
-def format_scores(results: Sequence[MarketResult]) -> str:
-    """Return Markdown tables of the quotes and the rankings in `results`."""
-    quotes = [estimate for result in results for estimate in result.estimates]
-    rankings = [estimate for result in results for estimate in result.rankings]
+def format_scores(markets: Sequence[MarketScores]) -> str:
+    """Return Markdown tables of `markets`. Those of no named metric are for accuracy."""
+
+    def select_estimates(
+        labels: Iterable[str], is_selected: Callable[[Estimate], bool] = lambda _: True
+    ) -> _EstimatesByLabel:
+        return {
+            label: [*filter(is_selected, (y for x in markets for y in x.estimates.get(label, ())))]
+            for label in labels
+        }
+
+    labels = (*_CLUSTER_LABELS, CONSTANT_LABEL)
+    accuracy = select_estimates(labels, lambda x: x.metric == "accuracy")
+    (projektor,) = select_estimates(PROJEKTOR_LABELS[:1]).values()
+    projektor_tasks = {(x.market_name, x.task_key, "accuracy") for x in projektor}
+    compared = select_estimates(
+        (*labels, *PROJEKTOR_LABELS),
+        lambda x: (x.market_name, x.task_key, x.metric) in projektor_tasks,
+    )
+    by_size = {label: sorted(x, key=lambda x: x.row_count) for label, x in accuracy.items()}
     sections = {
-        "Quotes": _format_groups(quotes, lambda _: "All"),
-        "Rankings": _format_groups(rankings, lambda _: "All"),
-        "Quotes by source": _format_groups(quotes, lambda x: f"`{get_source(x.market_name)}`"),
-        "Quotes by mix size": _format_groups(sorted(quotes, key=lambda x: x.row_count), _name_size),
-        f"Markets under {MIN_COVERAGE:.0%}": _format_misses(quotes),
-        "Failed requests": str(sum(result.failures.total() for result in results)),
+        "By metric": _format_groups(select_estimates((*labels, RANKING_LABEL)), lambda x: x.metric),
+        "By source": _format_groups(accuracy, lambda x: f"`{get_source(x.market_name)}`"),
+        "By mix size": _format_groups(by_size, _name_size),
+        "The tasks that projektor predicted": _format_groups(compared, lambda _: "All"),
+        "Those tasks by source": _format_groups(
+            {label: compared[label] for label in ("fast", *PROJEKTOR_LABELS)},
+            lambda x: f"`{get_source(x.market_name)}`",
+        ),
+        "Intervals of all metrics": _format_intervals(select_estimates(_CLUSTER_LABELS)),
+        f"Markets under {MIN_COVERAGE:.0%}": _format_misses(select_estimates(ESTIMATE_LABELS)),
+        "Failed requests": "\n".join(f"- {y}" for x in markets for y in x.failures) or "None.",
     }
     return "\n".join(f"### {title}\n\n{body}\n" for title, body in sections.items())
 
@@ -38,31 +65,67 @@ def _name_size(estimate: Estimate) -> str:
     return f"Up to {next(x for x in _ROW_COUNT_LIMITS if estimate.row_count <= x):,} rows"
 
 
-def _format_groups(estimates: Sequence[Estimate], get_group: Callable[[Estimate], str]) -> str:
+def _group_estimates(
+    estimates: Iterable[Estimate], get_key: Callable[[Estimate], _Key]
+) -> dict[_Key, list[Estimate]]:
     groups = defaultdict(list)
     for estimate in estimates:
-        groups[get_group(estimate), estimate.metric, estimate.kind].append(estimate)
-    rows = []
-    for name in dict.fromkeys(map(get_group, estimates)):
-        for metric in METRICS:
-            selections = (groups[name, metric, kind] for kind in KIND_NAMES)
-            summaries = [selection and summarize_errors(selection) for selection in selections]
-            cells = [
-                " / ".join(cell_format.format(x) if x else "-" for x in summaries)
-                for cell_format in _CELL_FORMATS.values()
-            ]
-            rows.append([name, metric, *cells])
-    return format_table(["Group", "Metric", *_CELL_FORMATS], rows)
+        groups[get_key(estimate)].append(estimate)
+    return groups
 
 
-def _format_misses(estimates: Sequence[Estimate]) -> str:
-    groups = defaultdict(list)
-    for estimate in estimates:
-        groups[estimate.market_name, KIND_NAMES[estimate.kind], estimate.metric].append(estimate)
-    rows = [
-        [*key, *(cell_format.format(summary) for cell_format in _CELL_FORMATS.values())]
-        for key, group in groups.items()
-        if (summary := summarize_errors(group)).coverage < MIN_COVERAGE
+def _format_summary(estimates: Sequence[Estimate]) -> list[str]:
+    """Return a cell for each of `_COLUMNS`. A method without intervals has no coverage."""
+    if not estimates:
+        return ["-"] * len(_COLUMNS)
+    summary = summarize_errors(estimates)
+    return [
+        str(summary.count),
+        f"{summary.mean_absolute_error:.2f}",
+        f"{summary.bias:+.1f}",
+        *((f"{summary.coverage:.0%}", f"{summary.mean_width:.1f}") if summary.mean_width else "--"),
+        f"{summary.rank_correlation:.2f}" if summary.rank_correlation else "-",
     ]
-    table = format_table(["Market", "Model", "Metric", *_CELL_FORMATS], rows)
-    return f"{len(rows)} of {len(groups)} combinations of a market, model and metric.\n\n{table}"
+
+
+def _format_groups(estimates: _EstimatesByLabel, get_group: Callable[[Estimate], str]) -> str:
+    groups = {label: _group_estimates(items, get_group) for label, items in estimates.items()}
+    rows = []
+    for name, label in itertools.product(list(groups["fast"]), estimates):
+        if group := groups[label].get(name):
+            kinds = (_format_summary([x for x in group if x.kind == kind]) for kind in KIND_NAMES)
+            rows.append([name, label, *map(" / ".join, zip(*kinds, strict=True))])
+    return format_table(["Group", "Method", *_COLUMNS], rows)
+
+
+def _find_misses(
+    estimates: Sequence[Estimate], get_group: Callable[[str], str]
+) -> tuple[dict[tuple[str, str, str], list[Estimate]], int]:
+    """Return the (group, model, metric) under `MIN_COVERAGE`, and the number of all of them."""
+    groups = _group_estimates(
+        estimates, lambda x: (get_group(x.market_name), KIND_NAMES[x.kind], x.metric)
+    )
+    misses = {key: x for key, x in groups.items() if summarize_errors(x).coverage < MIN_COVERAGE}
+    return misses, len(groups)
+
+
+def _format_intervals(estimates: _EstimatesByLabel) -> str:
+    rows = []
+    for label, items in estimates.items():
+        if items:
+            summary = summarize_errors(items)
+            counts = (_find_misses(items, get_group) for get_group in (get_source, str))
+            ratio = summary.mean_width / summary.mean_absolute_error
+            cells = (f"{len(misses)} of {count}" for misses, count in counts)
+            rows.append([label, f"{summary.coverage:.0%}", ratio, *cells])
+    columns = (f"{name} under {MIN_COVERAGE:.0%}" for name in ("Sources", "Markets"))
+    return format_table(["Method", "Coverage", "Width over MAE", *columns], rows)
+
+
+def _format_misses(estimates: _EstimatesByLabel) -> str:
+    rows = [
+        [label, *key, *_format_summary(group)]
+        for label, items in estimates.items()
+        for key, group in _find_misses(items, str)[0].items()
+    ]
+    return format_table(["Method", "Market", "Model", "Metric", *_COLUMNS], rows)

@@ -8,16 +8,17 @@ from pathlib import Path
 import msgspec
 
 from calibration.corpus.catalogue import load_market
-from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket
+from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket, Table
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import SCORES_PATH, TrueScores, append_scores, run_training
+from lattice_exchange.simulation.ground_truth import LabelledRows
 from testing.accuracy.evaluation import MarketEvaluation
 from testing.accuracy.projektor import Form, Predictions, predict_projektor_gains
 from testing.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
 
 _REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 # Its quadratic form has four coefficients a seller, which 66 pilots must determine.
-_PROJEKTOR_SELLER_COUNT = 6
+PROJEKTOR_SELLER_COUNT = 6
 
 
 class ProjektorRecord(msgspec.Struct, frozen=True):
@@ -41,17 +42,17 @@ class ResultDirectory:
         """Return the file of a `ProjektorRecord`."""
         return self.get_run_path("projektor", f"{market_name}.{task_index}")
 
-    @property
-    def _weighted_scores_path(self) -> Path:
-        return self.corpus_directory / "runs" / "weighted_scores.csv"
+    def _get_scores_path(self, market_name: str) -> Path:
+        return self.corpus_directory / "runs" / "true_scores" / f"{market_name}.csv"
 
-    def read_scores(self) -> TrueScores:
-        """Return the committed ground truth, and that of `train_weighted_mixes`."""
-        return TrueScores(SCORES_PATH, self._weighted_scores_path)
+    def read_scores(self, market_name: str) -> TrueScores:
+        """Return the committed ground truth, and that of `train_missing_mixes`."""
+        return TrueScores(SCORES_PATH, self._get_scores_path(market_name))
 
-    def train_weighted_mixes(self, market: CorpusMarket, run: list[TaskRecord]) -> None:
-        """Compute the ground truth of `run` that is not committed: new weights or a new market."""
-        scores = self.read_scores()
+    def train_missing_mixes(self, market: CorpusMarket, run: list[TaskRecord]) -> None:
+        """Compute the ground truth of `run` that is not committed, as for new weights or mixes."""
+        scores, path = self.read_scores(market.name), self._get_scores_path(market.name)
+        path.parent.mkdir(parents=True, exist_ok=True)
         evaluation = MarketEvaluation(market, scores)
         trainings = {
             task.get_training(mix)
@@ -62,8 +63,7 @@ class ResultDirectory:
         }
         for training in trainings:
             if not scores.has_scores(market, training):
-                row = run_training(market, training)
-                append_scores(self._weighted_scores_path, training.compute_key(market), row)
+                append_scores(path, training.compute_key(market), run_training(market, training))
 
     def read_projektor_run(
         self, market_name: str, form: Form, run: list[TaskRecord]
@@ -77,6 +77,7 @@ class ResultDirectory:
                 quotes = [
                     QuoteRecord(seller_ids=mix, predicted_gain=gain, gain_interval=(gain, gain))
                     for mix, gain in zip(stored.mixes, stored.gains[form][task.metric], strict=True)
+                    if mix in task.mixes
                 ]
                 records.append(TaskRecord(task, quotes))
         return records
@@ -109,27 +110,30 @@ def run_cluster(
         subprocess.run(command, cwd=_REPOSITORY_DIRECTORY, check=True)
 
 
-def run_projektor(results: ResultDirectory, market_name: str, task_index: int) -> None:
-    """Predict a task's mixes of large sellers, unless the result is stored."""
-    path = results.get_projektor_path(market_name, task_index)
+def run_projektor(results: ResultDirectory, market_name: str, task: BenchmarkTask) -> None:
+    """Predict the mixes of large sellers of `task`, unless the result is stored."""
+    path = results.get_projektor_path(market_name, task.corpus_index)
     if path.exists():
         return
     market = load_market(results.corpus_directory, market_name)
-    task = list_tasks(market)[task_index]
-    buyer = market.buyers[task.baseline.buyer_id]
+    baseline, buyer = list_tasks(market)[task.corpus_index].baseline, market.buyers[task.buyer_id]
+
+    def load_rows(table: Table) -> LabelledRows:
+        return table.load_rows()[0], baseline.map_labels(table.labels)
+
     sellers = {
-        seller_id: table.load_rows()
-        for seller_id, table in list(market.sellers.items())[:_PROJEKTOR_SELLER_COUNT]
+        seller_id: load_rows(table)
+        for seller_id, table in list(market.sellers.items())[:PROJEKTOR_SELLER_COUNT]
         if len(table.labels) >= LARGE_SELLER_ROW_COUNT
     }
     mixes = [mix for mix in task.mixes if set(mix) <= set(sellers)]
     gains = predict_projektor_gains(
-        buyer.train.load_rows(),
-        buyer.validation.load_rows(),
+        load_rows(buyer.train),
+        load_rows(buyer.validation),
         sellers,
         mixes,
-        task.baseline.model,
-        task.baseline.operating_point,
+        baseline.model,
+        baseline.operating_point,
     )
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(msgspec.json.encode(ProjektorRecord(mixes, gains)))

@@ -30,8 +30,10 @@ SEALED_MARKET_NAMES = (
         for family in ("flows", "imaging", "stages", "styles", "topics", "translations")
         for index in range(2)
     ),
-    *("flows-wide0", "topics-wide0", "styles-wide0", "imaging-tall0"),
+    *("folded-cameras0", "flows-wide0", "topics-wide0", "styles-wide0"),
+    *("imaging-tall0", "flows-tall6"),
 )
+_MAX_RANKED_SELLER_COUNT = 4
 _OPTIMIZED_MIX_COUNT = 2
 _GROUP_NAMES = ("benign", "malignant")
 
@@ -73,6 +75,22 @@ def build_tasks(market: CorpusMarket) -> list[BenchmarkTask]:
             mixes = task.mixes[:_OPTIMIZED_MIX_COUNT]
             tasks.append(replace(main_task, options={"weighting": "optimized"}, mixes=mixes))
     return tasks
+
+
+def build_scored_tasks(market: CorpusMarket) -> list[BenchmarkTask]:
+    """Like `build_tasks`, but with enough mixes for a rank correlation if there are few sellers.
+
+    The accuracy tasks then also quote each seller alone, and all of them together.
+    """
+    tasks, seller_ids = build_tasks(market), tuple(market.sellers)
+    if len(seller_ids) > _MAX_RANKED_SELLER_COUNT:
+        return tasks
+    return [
+        replace(task, mixes=tuple(dict.fromkeys((*task.mixes, *zip(seller_ids), seller_ids))))
+        if task.metric == "accuracy"
+        else task
+        for task in tasks
+    ]
 
 
 def _build_task(
