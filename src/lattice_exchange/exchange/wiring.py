@@ -239,7 +239,12 @@ class ExchangeNode:
         self.tls_files = TlsFiles(config.ca_file, config.certificate_file, config.key_file)
         self.router = SellerRouter(store, self.presence, self.tls_files)
         self.peer_transfers = PeerTransfers(self.router)
-        self.peer_cache = PeerCache(self.presence, self.peer_transfers, compute_code_fingerprint())
+        self.peer_cache = PeerCache(
+            self.presence,
+            self.peer_transfers,
+            compute_code_fingerprint(),
+            lambda url: url in self.peers.suspected_urls,
+        )
 
     def _build_chunk_storage(self, get_store: StoreLookup) -> None:
         chunk_store = ChunkStore(get_store)

@@ -197,6 +197,8 @@ async def replace_shared_table(market):
             {len(x.presence.rank_nodes(key, version)) for x in market.nodes} == {len(market.nodes)}
         )
     )
+    for node in market.nodes:  # On a busy machine, a probe can fail and move the ownership.
+        node.peer_cache.is_suspected = lambda _url: False
     await append_segment(seller)
     urls = market.nodes[0].presence.rank_nodes(key)
     return sorted(market.nodes, key=lambda node: urls.index(node.config.gateway_url))
@@ -214,6 +216,21 @@ async def test_only_the_owner_builds_a_profile_and_tests_it_for_copies(market, m
     assert [item["write_profile"] for item in counts] == [1, 0, 0]
     assert [item["screen_copies"] for item in counts] == [1, 0, 0]
     assert len({load_object(file).evidence_id for file in files}) == 1
+
+
+@run_with_market(node_count=3)
+async def test_the_next_node_answers_for_a_suspected_owner(market, monkeypatch):
+    disable_timeouts(monkeypatch)
+    owner, *nodes = await replace_shared_table(market)
+    owner.peer_cache.register_handler(owner_handler := AsyncMock(return_value=None))
+    counts = list(map(count_jobs, nodes))
+    for node in nodes:
+        node.peer_cache.is_suspected = owner.config.gateway_url.__eq__
+
+    await load_file(nodes[1], "seller-0")
+
+    assert [item["write_profile"] for item in counts] == [1, 0]
+    owner_handler.assert_not_called()
 
 
 @pytest.mark.parametrize("fault", ["dead", "silent", "stalled", "damaged", "upgraded"])

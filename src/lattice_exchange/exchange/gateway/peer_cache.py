@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import filterfalse
 
 from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
 from lattice_exchange.exchange.gateway.presence import PresenceView
@@ -17,11 +18,16 @@ _MAX_ATTEMPT_COUNT = 2
 
 @dataclass
 class PeerCache:
-    """Uses only the nodes that have a complete index and run the code `cache_version`."""
+    """Uses only the nodes that have a complete index and run the code `cache_version`.
+
+    Attributes:
+        is_suspected: Whether the node at a URL has failed a probe. Presence keeps it far longer.
+    """
 
     presence: PresenceView
     transfers: PeerTransfers
     cache_version: str
+    is_suspected: Callable[[str], bool]
 
     def __post_init__(self) -> None:
         self._node_urls: list[str] = []
@@ -54,7 +60,8 @@ class PeerCache:
 
         With `skip_self`, only an owner asks: it asks the node that would be the owner without it.
         """
-        urls = self.presence.rank_nodes(key, self.cache_version)[:_MAX_ATTEMPT_COUNT]
+        ranked_urls = self.presence.rank_nodes(key, self.cache_version)
+        urls = list(filterfalse(self.is_suspected, ranked_urls))[:_MAX_ATTEMPT_COUNT]
         if skip_self:
             urls = urls[1:] if self.presence.gateway_url in urls[:1] else []
         with suppress(TimeoutError):
