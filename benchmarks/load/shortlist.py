@@ -128,7 +128,7 @@ def measure_ranking(
     losses = np.subtract(
         *(np.sort(x[:, 0])[-DEFAULT_EXACT_COUNT:] for x in (exact, exact[is_screened]))
     )
-    gain, lower, upper = np.array([approximations[key] for key in seller_ids])[~is_screened].T
+    gain, lower, upper = approximations[~is_screened].T
     exact_gain, exact_lower, exact_upper = exact[~is_screened].T
     return {
         "screened_count": len(screening.gains),

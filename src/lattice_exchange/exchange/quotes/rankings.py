@@ -7,6 +7,8 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
 
+import numpy as np
+
 from lattice_exchange.exchange.background import gather_or_cancel
 from lattice_exchange.exchange.market.mapped_market import MissingProfiles
 from lattice_exchange.exchange.quotes import quote_jobs
@@ -16,7 +18,7 @@ from lattice_exchange.exchange.workers.scheduler import RequestWait
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import RankedSeller, add_gain
 from lattice_exchange.valuation.estimation.seller_features import DISTANCE, SellerFeatures
-from lattice_exchange.valuation.pricing.prices import round_figure
+from lattice_exchange.valuation.pricing.prices import round_figures
 from lattice_exchange.valuation.pricing.screening import MAX_EXHAUSTIVE_COUNT, Screening
 from lattice_exchange.valuation.types import Tariff, Valuation
 from lattice_exchange.valuation.valuator import round_interval
@@ -133,20 +135,23 @@ class RankingBuilder:
         exact_ids = {entry.seller_id for entry in exact_entries}
         max_gain = min(entry.predicted_gain for entry in exact_entries)
         seller_ids, values, *_ = screening.features
-        distances = dict(zip(seller_ids, values[:, DISTANCE].tolist(), strict=True))
-        gains = sorted(screening.approximate_gains().items(), key=lambda item: -item[1].gain)
+        gains = screening.approximate_gains()
+        order = np.argsort(-gains[:, 0], kind="stable")
+        gains[:, :2] = np.minimum(gains[:, :2], max_gain)
+        gains = gains.clip(*round_interval(baseline_score, -math.inf, math.inf))
+        columns = round_figures(np.column_stack([values[:, DISTANCE], gains])[order]).T.tolist()
         return [
             RankedSeller(
                 seller_id=seller_id,
                 commitment_id=self._selection.get_commitment_id(seller_id),
-                distance=round_figure(distances[seller_id]),
-                predicted_gain=min(round_interval(baseline_score, gain, max_gain)),
-                gain_interval=round_interval(baseline_score, min(lower, max_gain), upper),
+                distance=distance,
+                predicted_gain=gain,
+                gain_interval=(lower, upper),
                 priced_gain=None,
                 price_cents=None,
                 list_price_cents=None,
                 is_approximate=True,
             )
-            for seller_id, (gain, lower, upper) in gains
-            if seller_id not in exact_ids
+            for index, distance, gain, lower, upper in zip(order.tolist(), *columns, strict=True)
+            if (seller_id := seller_ids[index]) not in exact_ids
         ]

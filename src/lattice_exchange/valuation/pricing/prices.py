@@ -94,3 +94,9 @@ def round_figure(value: float) -> float:
     if not math.isfinite(value):
         raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the estimate is not finite")
     return round(float(value), 1) + 0.0
+
+
+def round_figures(values: FloatArray) -> FloatArray:
+    """Apply `round_figure` to thousands of `values`, once for each distinct result."""
+    tenths, indices = np.unique(np.rint(10 * values), return_inverse=True)
+    return np.array([round_figure(x / 10) for x in tenths.tolist()])[indices]

@@ -108,16 +108,16 @@ class Screening:
         """Return the indices of `features.seller_ids` by the regression's gain, best first."""
         return np.argsort(-self._fit_gains()[0][:, 0], kind="stable")
 
-    def approximate_gains(self) -> dict[str, SoloGain]:
-        """Return `gains`, and the regression's values for all other sellers.
+    def approximate_gains(self) -> FloatArray:
+        """Return a row of `SoloGain` for each seller: that of `gains`, or else the regression's.
 
         Each end of such an interval moves outwards by its largest leave-one-out error.
         """
         values, errors = self._fit_gains()
         values[:, 1] = np.minimum(values[:, 1] + errors[:, 1].min(), values[:, 0])
         values[:, 2] = np.maximum(values[:, 2] + errors[:, 2].max(), values[:, 0])
-        approximations = map(SoloGain._make, values.tolist())
-        return dict(zip(self.features.seller_ids, approximations, strict=True)) | self.gains
+        values[[self._indices[seller_id] for seller_id in self.gains]] = list(self.gains.values())
+        return values
 
     def _fit_gains(self) -> tuple[FloatArray, FloatArray]:
         """Return each seller's fitted `SoloGain`, and the leave-one-out errors of `gains`."""
