@@ -1,7 +1,7 @@
 """A ranking or a large mix runs as several worker jobs. A ranking is exact for its leaders."""
 
 import asyncio
-from dataclasses import replace
+from dataclasses import fields, replace
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
@@ -12,7 +12,7 @@ from lattice_exchange.exchange.quotes import quote_jobs
 from lattice_exchange.exchange.quotes.mix_preparation import prepare_mix
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection
-from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT, RankingRequest
+from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT, QuoteRequest, RankingRequest
 from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.valuation.estimation import classifiers
 from lattice_exchange.valuation.estimation.pilot_logits import evaluate_teacher
@@ -104,6 +104,34 @@ def rank_sellers(market, monkeypatch):
         return asyncio.run(service.rank_sellers("buyer", request)).sellers
 
     return request_ranking
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_is_bulk"),
+    [
+        ({}, True),
+        ({"seller_count": 40}, False),
+        ({"age_seconds": 60.0}, False),
+        ({"has_results": True}, False),
+        ({"is_search": False}, False),
+    ],
+)
+def test_only_the_first_search_of_a_new_task_yields_to_quotes(changes, expected_is_bulk):
+    defaults = {"seller_count": 41, "age_seconds": 1.0, "has_results": False, "is_search": True}
+    case, pool = SimpleNamespace(**defaults | changes), MagicMock(run_for_buyer=AsyncMock())
+    pool.has_valued_task.return_value, pool.count_idle_workers.return_value = case.has_results, 0
+    services = {field.name: MagicMock() for field in fields(QuoteService)}
+    service = QuoteService(**services | {"workers": pool, "clock": lambda: case.age_seconds})
+    service.schemas.get_schema.return_value.input_width = 64
+    seller_ids = tuple(map(str, range(case.seller_count)))
+    snapshot = MagicMock(run_with_profiles=lambda _seller_ids, run_job: run_job())
+    cached = MagicMock(file="task", task=MagicMock(created_at=0.0))
+    request = QuoteRequest("task", list(seller_ids), max_seller_count=3 if case.is_search else None)
+
+    selection = SellerSelection(snapshot, seller_ids, [])
+    asyncio.run(service._value_selection(cached, request, selection, {}, Tariff()))
+
+    assert pool.run_for_buyer.call_args.kwargs["is_bulk"] is expected_is_bulk
 
 
 @pytest.mark.parametrize(

@@ -50,6 +50,20 @@ def run_with_pool(scenario):
     asyncio.run(run_scenario())
 
 
+def test_task_counts_as_valued_after_its_first_success():
+    async def value_task(pool):
+        with pytest.raises(LatticeError):
+            await pool.run_for_buyer("buyer", "task", os.fstat, -1)
+        assert not pool.has_valued_task("task")
+
+        await pool.run_for_buyer("buyer", "task", os.getpid)
+
+        assert pool.has_valued_task("task")
+        assert not pool.has_valued_task("other")
+
+    run_with_pool(value_task)
+
+
 def test_errors_propagate_and_the_worker_survives():
     async def check_errors(pool):
         pid = await pool.run_job(os.getpid)

@@ -41,6 +41,7 @@ from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import MarketClock
 from lattice_exchange.valuation.pricing.requirements import Requirements
+from lattice_exchange.valuation.pricing.screening import MAX_EXHAUSTIVE_COUNT
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
 
@@ -48,6 +49,7 @@ ValueT = TypeVar("ValueT")
 
 # A search of the whole market names this many unavailable sellers, and counts the rest.
 _MAX_NAMED_UNAVAILABLE_COUNT = 16
+_NEW_TASK_SECONDS = 10.0
 
 
 @dataclass(frozen=True)
@@ -210,8 +212,20 @@ class QuoteService:
                 credits,
                 self.selector.get_min_prices(),
                 validation_row_count=cached.task.validation_row_count,
+                is_bulk=request.is_search and self._is_first_screening(cached, selection),
             )
             return await selection.snapshot.run_with_profiles(selection.available_ids, run_job)
+
+    def _is_first_screening(self, cached: CachedTask, selection: SellerSelection) -> bool:
+        """A new task's first search does a ranking's work, which costs about ten quotes.
+
+        An older task without results has moved to this node, so its buyer has already waited.
+        """
+        return (
+            len(selection.available_ids) > MAX_EXHAUSTIVE_COUNT
+            and self.clock() - cached.task.created_at < _NEW_TASK_SECONDS
+            and not self.workers.has_valued_task(os.fspath(cached.file))
+        )
 
     def _get_tariff(self) -> Tariff:
         settings = self.directory.settings

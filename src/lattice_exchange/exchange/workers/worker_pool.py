@@ -20,6 +20,7 @@ from functools import partial
 from typing import Any, Literal, TypeVar, TypeVarTuple
 
 import structlog
+from cachetools import LRUCache
 
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
@@ -66,6 +67,7 @@ _MIN_CACHED_ROW_COUNT = 8_192
 LARGE_UPLOAD_TIMEOUT_SECONDS = 7_200.0
 # The jobs on an upload cache no results, so their workers get the smallest cache.
 _UPLOAD_CACHED_ROW_COUNT = 16
+_MAX_VALUED_TASK_COUNT = 4_096
 
 _logger = structlog.get_logger()
 
@@ -102,6 +104,7 @@ class WorkerPool:
         self._scheduler: Scheduler[_Call] = Scheduler(worker_count)
         self._idle_workers: dict[int, asyncio.Future[Job[_Call]]] = {}
         self._pending_request_counts: Counter[tuple[str, bool]] = Counter()
+        self._valued_task_keys: LRUCache[str, None] = LRUCache(_MAX_VALUED_TASK_COUNT)
         self._started_worker_indices: set[int] = set()
         self._low_priority_workers: TemporaryWorkers | None = None
         self._idle_priority_workers: TemporaryWorkers | None = None
@@ -173,6 +176,10 @@ class WorkerPool:
         """Return how many jobs of such a task would start at once and share their results."""
         is_separate = validation_row_count >= LARGE_VALIDATION_ROW_COUNT
         return 0 if is_separate or self.count_queued_jobs() else len(self._idle_workers)
+
+    def has_valued_task(self, affinity_key: str) -> bool:
+        """Return whether a recent call of `run_for_buyer` with `affinity_key` has succeeded."""
+        return affinity_key in self._valued_task_keys
 
     def count_queued_jobs(self) -> int:
         """Return the number of jobs that wait for a worker."""
@@ -252,7 +259,7 @@ class WorkerPool:
     ) -> ResultT:
         """Run a valuation of the task `affinity_key`.
 
-        A valuation that `is_bulk` is one of a request's many. It yields to the buyer's others.
+        A valuation that `is_bulk` is part of a request that costs many quotes, and yields to those.
         The jobs of one request share a `wait`.
         """
         result: ResultT
@@ -268,6 +275,7 @@ class WorkerPool:
             kind: JobKind = "bulk" if is_bulk else "valuation"
             flow_id = buyer_id if kind == "valuation" else f"{kind}/{buyer_id}"
             result = await self._submit_job(function, arguments, flow_id, kind, affinity_key, wait)
+        self._valued_task_keys[affinity_key] = None
         return result
 
     async def run_upload_job(
