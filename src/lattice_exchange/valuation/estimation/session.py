@@ -1,6 +1,6 @@
 """One task's estimates, with the work that its requests share cached by evidence ID."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -82,7 +82,7 @@ class TaskSession:
 
     def get_seller_gain(self, profile: SellerProfile) -> float:
         """Return only the `predicted_gain` of `screen_seller`, which costs less."""
-        return self._get_screening_gain(self._build_solo_mix(profile))
+        return self._get_gain(profile.evidence_id, lambda: self._build_solo_mix(profile))
 
     def include_stored_rows(self, mix: Mix) -> Mix:
         """Return `mix` with the sellers' whole tables. Optimized weights keep their loss shares."""
@@ -106,8 +106,13 @@ class TaskSession:
         return self._optimized_mixes[pooled.key]
 
     def _get_screening_gain(self, mix: Mix) -> float:
+        return self._get_gain(mix.key, lambda: mix)
+
+    def _get_gain(self, mix_key: str, build_mix: Callable[[], Mix]) -> float:
         return self.cache.get_or_compute(
-            ("screening_gain", mix.key), lambda: self._get_screening(mix).gain, is_retained=True
+            ("screening_gain", mix_key),
+            lambda: self._get_screening(build_mix()).gain,
+            is_retained=True,
         )
 
     def _get_screening_estimate(self, mix: Mix) -> Estimate:

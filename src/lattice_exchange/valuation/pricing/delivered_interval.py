@@ -105,20 +105,21 @@ def _estimate_standard_error(
     """Return the sampling error, in points, of the metric's mean of the rows' `differences`."""
     if scorer.metric == "accuracy":
         return 100 * float(differences.std()) / math.sqrt(len(differences))
-    groups = [differences[x] for x in scorer.class_slices.values() if scorer.row_weights[x].any()]
-    prior_variance = float(np.mean([np.mean(values**2) for values in groups]))
-    variance = sum(
-        (len(values) * float(values.var()) + _PRIOR_ROW_COUNT * prior_variance)
-        / ((len(values) - 1 + _PRIOR_ROW_COUNT) * len(values))
-        for values in groups
-    )
+    starts = [rows.start for rows in scorer.class_slices.values()]
+    values, is_weighted = differences.astype(float), scorer.row_weights[starts] > 0
+    counts, sums, squares = np.add.reduceat(
+        [np.ones(len(values)), values, values * values], starts, axis=1
+    )[:, is_weighted]
+    prior_variance = float(np.mean(squares / counts))
+    deviations = np.maximum(squares - sums**2 / counts, 0) + _PRIOR_ROW_COUNT * prior_variance
+    variance = float(np.sum(deviations / ((counts - 1 + _PRIOR_ROW_COUNT) * counts)))
     if scorer.positive_class is not None:
         negative_count = len(negative_influences)
         variance += negative_count * negative_influences.var()
         if scorer.metric == "average_precision":  # It also varies with the share of positive rows.
-            variance += negative_influences.sum() ** 2 * (1 / negative_count + 1 / len(groups[0]))
+            variance += negative_influences.sum() ** 2 * (1 / negative_count + 1 / counts[0])
         return 100 * math.sqrt(variance)
     # New rows may have the absent classes.
-    variance += (class_count - len(groups)) * prior_variance
+    variance += (class_count - len(counts)) * prior_variance
     # Under AUROC a row also moves the values of the other classes' rows.
-    return 100 * math.sqrt(variance) / (len(groups) - (scorer.metric == "auroc"))
+    return 100 * math.sqrt(variance) / (len(counts) - (scorer.metric == "auroc"))
