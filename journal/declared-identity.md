@@ -46,6 +46,7 @@ On Fashion-MNIST embeddings (ResNet-18, 128 principal components, one key), all 
 
 In single runs, the first 1,900,000 took 52 CPU seconds and 824 MiB, against 67 and 759. Converting the 0.3.0 directory took 9.5 s and 1,095 MiB.
 `seller/records` went from 5,487 lines, with the limit for each release, to 4,552. Of that, 216 lines moved to `migrations`, and the reader of sheets is in `datasets`.
+The review's fixes added 122 lines. Later, `assign-ids` moved to `migrations`, and the commands came to share their row writer, report and refusal, which took 141 lines out.
 
 ## What failed
 

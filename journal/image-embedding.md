@@ -37,13 +37,42 @@ The first guess of 2% would refuse the second and third pipelines, so the limit 
 ## Speed
 
 The target was 90% of the runtime's rate. Three runs of 3,000 JPEGs of 600 x 450 on two shared cores gave 84.2, 87.4 and 87.7% by wall time,
-and 86.5, 89.3 and 86.7% by CPU time. **That is a miss.** Three later runs of 6,000 on four shared cores gave 84.7, 81.6 and 90.4% by wall time, and 88.1, 86.1 and 94.6% by CPU time.
+and 86.5, 89.3 and 86.7% by CPU time. That was a miss. Three later runs of 6,000 on four shared cores gave 84.7, 81.6 and 90.4% by wall time, and 88.1, 86.1 and 94.6% by CPU time.
 
 An image takes 30.9 ms of CPU in the runtime, 2.5 ms to decode and 0.2 ms to read and hash, which bounds the share at 92%. Starting takes 1.8 s.
 Of 2.3 ms of decoding in a later profile, 2.0 were inside Pillow's JPEG decoder, so the Python around it has little to give. Pillow's block cache and higher malloc thresholds changed nothing.
 
 At 12 megapixels, decoding takes 100 ms and the runtime 74 ms. Decoding at a quarter of the size (`Image.draft`) moved the features by 0.8 to 2.2%.
 It was not adopted: it would put preprocessing outside the graph, and change the pixel hashes.
+
+### Batches and buffers
+
+That profile ran the decoder alone, with warm caches. Between two calls of the encoder it is slower. These are single measurements on a busy EPYC, where two more runs of the old code gave 82 and 83% on three cores:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Each thread decodes up to eight small images, and then embeds them: CPU outside the runtime, for each image | 2.8 ms | 2.1 ms |
+| No garbage collection at exit | 0.6 s | 0.2 s |
+| Pillow keeps its blocks: decoding 12 megapixels | 113 ms | 92 ms |
+| And the pixels are copied in strips | 92 ms | 74 ms |
+| Feeding the decoder the whole file at once (not kept) | 1.6 ms | 1.7 ms |
+
+Starting and ending still take 2.6 s on one core, of which 0.7 to 0.9 s import `ml_dtypes` for `onnx`. So a run of under a minute can miss the target.
+
+### Throughput of the command
+
+`python -m benchmarks.images.throughput encoder.onnx` alternates the whole command with ONNX Runtime on pixels that are already decoded. Rates are images a second.
+
+| JPEGs | Cores | Images a core | Runtime | Command | Share by wall time, % | By CPU time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 600 x 450 | One, unshared | 2,000 | 41, 39, 39 | 37, 35, 38 | 91, 91, 95 | 91, 91, 95 |
+| | The same, for five minutes | 12,000 | 41 | 39 | 95 | 94 |
+| | Two, shared | 2,000 | 81 | 71 | 87 | 92 |
+| | Three, of which two were shared | 2,000 | 46, 96, 112 | 62, 84, 105 | 136, 88, 94 | 90, 92, 98 |
+| 12 megapixels | One, unshared | 150 | 13, 16, 15 | 6.8, 6.6, 6.9 | 51, 41, 45 | 51, 41, 45 |
+
+Other work makes the wall times on shared cores unreliable. Before these changes, 12 megapixels gave 28 to 30% on two cores.
+Many cores were not tried. There, the Python work that holds the interpreter's lock may limit the rate, above all for large images.
 
 ## Runs
 
@@ -63,15 +92,3 @@ It was not adopted: it would put preprocessing outside the graph, and change the
 - DICOM with several frames is refused. JPEG Lossless and JPEG-LS need a plugin, and were not run. DICOM was tested only on generated files.
 - Labels are checked against the schema by `add` and `create_task`, not before embedding.
 - The console does not offer the encoder, and `lattice cluster up` publishes none.
-
-## Throughput of the command
-
-`python -m benchmarks.images.throughput encoder.onnx` alternates the whole command with ONNX Runtime on pixels that are already decoded.
-These are three runs of a ResNet-18, on two shared cores of a busy AMD EPYC machine.
-
-| JPEGs | Options | Runtime, images/s | Command, images/s | Share |
-| --- | --- | --- | --- | --- |
-| 600 x 450 | `--images-per-core 1500` | 61 to 64 | 51 to 56 | 84 to 88% |
-| 12 megapixels | `--size 4000 3000 --images-per-core 80` | 27 | 7.4 to 8.1 | 28 to 30% |
-
-On four cores the first row's share was 82 to 90%. Decoding a 12-megapixel JPEG takes longer than computing its features. Each thread holds one decoded image, so `--threads` limits the memory.
