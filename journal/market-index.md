@@ -97,6 +97,6 @@ from 10.4 to 13.3 points. In 1 of 6 such tasks the holder was shortlisted but no
   that the pins of an early, small snapshot displaced the owners' new profiles, but did not confirm it. The first run had no such build, and a p99 of 0.50 and 0.58 s instead of 0.78.
 - A new seller's profile is built three times: with its sketch, and after each pilot.
 - A pair that passes the screen costs two builds. A benchmark whose repeated sellers shared their noise had thousands of such pairs, and did not finish in minutes.
-- The remaining 1.29 MB are all read by estimates. Embeddings in 16 bits would save 10%.
+- The remaining 1.29 MB are all read by estimates. Embeddings in 16 bits would save 10%. They were [shrunk later](profile-size.md).
 - A ranking uses a quarter of the workers even on an idle node. Its features take 0.86 core-seconds at 4,000, in independent jobs.
 - A seller that receives the schema leaves about 0.5 MB of buffers in the node until it reconnects.
