@@ -9,7 +9,7 @@ import asyncio
 import itertools
 import json
 from collections import Counter, defaultdict
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -52,9 +52,11 @@ class Scenario:
     quotes_per_task: int = 40
     has_proxy: bool = False
     retry_seconds: float = 30.0
+    costs: Costs = field(default_factory=Costs)
 
-    def compute_capacity(self, costs: Costs) -> float:
+    def compute_capacity(self) -> float:
         """Return the quotes a second at which the cores are full, if no work is repeated."""
+        costs = self.costs
         task_seconds = costs.loading_seconds + costs.training_seconds + costs.ranking_seconds
         task_seconds += 2 * costs.cold_seconds + costs.quote_seconds
         seconds = costs.quote_seconds + task_seconds / (self.quotes_per_task or np.inf)
@@ -63,6 +65,15 @@ class Scenario:
 
 _STEADY = Scenario((Period(0.6, 60), Period(0.8, 60), Period(0.9, 60)))
 _OVERLOAD = Scenario((Period(2.0, 300), Period(0.6, 30), Period(0.6, 30)))
+# About 0.4 core-seconds a quote, of which new tasks are half, as in a market of thousands.
+_LARGE_MARKET_COSTS = Costs(
+    quote_seconds=0.2,
+    cold_seconds=0.8,
+    ranking_seconds=2.0,
+    loading_seconds=1.2,
+    training_seconds=3.0,
+)
+_LARGE_MARKET = Scenario((Period(0.6, 60, 4, "paused"),), 12, 6, 135, costs=_LARGE_MARKET_COSTS)
 SCENARIOS = {
     "steady": _STEADY,
     "proxy": replace(_STEADY, has_proxy=True),
@@ -72,6 +83,9 @@ SCENARIOS = {
     "short_retries": replace(_OVERLOAD, node_count=3, quotes_per_task=0, retry_seconds=3.0),
     "paused_node": Scenario((Period(0.8, 60, 1, "paused"), Period(0.8, 30))),
     "lost_site": Scenario((Period(0.6, 60, 6, "paused"), Period(0.6, 30))),
+    "large_lost_site": _LARGE_MARKET,
+    "large_lost_site_68": replace(_LARGE_MARKET, periods=(Period(0.68, 60, 4, "paused"),)),
+    "large_overload": Scenario(_OVERLOAD.periods, 4, 4, 30, costs=_LARGE_MARKET_COSTS),
 }
 
 
@@ -144,7 +158,7 @@ class Simulation:
         """Return the figures of each period."""
         scenario, cluster = self._scenario, self._cluster
         await map_concurrently(self._replace_task, self._slots, scenario.node_count)
-        capacity, counts = scenario.compute_capacity(cluster.costs), []
+        capacity, counts = scenario.compute_capacity(), []
         periods = [Period(min(0.6, scenario.periods[0].load), WARM_UP_SECONDS), *scenario.periods]
         for period in periods:
             for index, node in enumerate(cluster.nodes.values()):
@@ -216,7 +230,9 @@ class Simulation:
 
 async def run_scenario(scenario: Scenario, seed: int) -> list[dict[str, float]]:
     """Return the figures of one simulation."""
-    async with run_cluster(scenario.node_count, scenario.worker_count, seed=seed) as cluster:
+    async with run_cluster(
+        scenario.node_count, scenario.worker_count, scenario.costs, seed
+    ) as cluster:
         return await Simulation(scenario, cluster, seed).run()
 
 

@@ -40,7 +40,8 @@ class BaseClient:
             within `timeout_seconds + retry_seconds`, plus the time to upload and prepare a task.
         retry_seconds: How long to keep retrying after a transient failure. With 0, each node is
             tried at most once. Under overload, a quote waits for its turn if that is expected
-            within twice this time, and is otherwise refused at once.
+            within twice this time, and is otherwise refused at once. While such refusals continue,
+            that limit falls to 2 s.
         public_key: The raw Ed25519 root key, which verifies quotes and receipts. Defaults to the
             key that the exchange publishes.
     """
