@@ -16,6 +16,7 @@ NODE_METRICS = {
     "lattice_worker_job_seconds_sum": "job",
     "lattice_worker_queue_seconds_sum": "queue",
     "lattice_quote_stage_seconds_sum": "stage",
+    "lattice_settlement_stage_seconds_sum": "settlement",
 }
 
 _MIB = 2**20

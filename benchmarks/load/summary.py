@@ -24,7 +24,7 @@ def format_period(summary: dict) -> str:
             if label in latencies
         ),
     ]
-    for kind in ("core", "job", "stage"):
+    for kind in ("core", "job", "stage", "settlement"):
         costs = summary[f"{kind}_ms_per_quote"].items()
         parts = (f"{name} {x:g}" for name, x in costs if x >= _MIN_REPORTED_MILLISECONDS)
         lines.append(f"{kind} ms: {', '.join(parts)}")
