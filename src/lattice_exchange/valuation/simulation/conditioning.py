@@ -1,6 +1,7 @@
 """Moves drawn rows until their statistics agree with the released ones, up to the noise."""
 
 from collections.abc import Sequence
+from typing import NamedTuple, Self
 
 import numpy as np
 from scipy.ndimage import uniform_filter1d
@@ -9,7 +10,7 @@ from lattice_exchange.mixtures.geometry import clip_rows, sum_groups
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.kernels import apply_linear_model
 from lattice_exchange.models.network import compute_softmax, split_layers
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.pilots.models import PilotModel
 from lattice_exchange.valuation.simulation.public_rows import PublicRows
 from lattice_exchange.valuation.simulation.row_operations import add_product
@@ -49,37 +50,61 @@ def match_second_moments(tables: Sequence[DrawnTable], sketch: ReleasedSketch) -
         sketch: The sum of the sketches of `tables`.
     """
     class_count, dimension = sketch.sums.shape
-    inputs = np.concatenate([table.rows[:, :dimension] for table in tables])
     labels = np.concatenate([table.labels for table in tables])
     listed = np.flatnonzero((np.bincount(labels, minlength=class_count) > 1) & (sketch.counts > 0))
     if not len(listed):
         return
-    members = [np.flatnonzero(labels == label) for label in listed]
+    groups = [_LabelGroup.from_tables(tables, label, dimension) for label in listed.tolist()]
     factors = get_input_scale(dimension) ** 2 / np.maximum(sketch.sample_counts, 1)
-    variances, clipped = (factors**2 * sketch.moment_noise_variance)[listed], clip_inputs(inputs)
-    changes = factors[listed, None, None] * sketch.second_moments[listed]
-    changes -= [x.T @ x / len(x) for x in (clipped[indices] for indices in members)]
-    sizes = np.array([len(x) for x in members])
+    variances = (factors**2 * sketch.moment_noise_variance)[listed]
+    sizes = np.array([len(group.offsets) for group in groups])
+    moments = np.array([group.clipped_moment for group in groups])
+    changes = factors[listed, None, None] * sketch.second_moments[listed] - moments
     # A sample's own noise is a part of `changes` that few rows cannot remove.
-    variances += np.mean(clipped**2) ** 2 * dimension / sizes**2 * 0.5 + 1e-12
+    mean_trace = np.average(np.einsum("cii->c", moments), weights=sizes)
+    variances += mean_trace**2 / dimension / sizes**2 * 0.5 + 1e-12
     weights = 1 / variances / np.sum(1 / variances)
-    cells = np.concatenate([x.labels + index * class_count for index, x in enumerate(tables)])
-    means = sum_groups(inputs, cells, cells.max() + 1)
-    means = (means / np.maximum(np.bincount(cells), 1)[:, None].astype(np.float32))[cells]
-    inputs -= means
-    scatter = inputs.T @ inputs / len(inputs)
+    scatters = [group.offsets.T @ group.offsets for group in groups]
+    pooled = np.sum(scatters, axis=0) / int(sizes.sum())
     common = _denoise_change(
-        np.tensordot(weights, changes, 1), float(weights**2 @ variances), scatter
+        np.tensordot(weights, changes, 1), float(weights**2 @ variances), pooled
     )
-    for indices, change, variance in zip(members, changes, variances, strict=True):
-        block = inputs[indices]
-        source = (block.T @ block + dimension * scatter) / (len(block) + dimension)
+    for group, scatter, change, variance in zip(groups, scatters, changes, variances, strict=True):
+        source = (scatter + dimension * pooled) / (len(group.offsets) + dimension)
         own = shrink_symmetric_matrix(change - common, variance)
-        inputs[indices] = block @ compute_transport(source, common + own)
-    inputs += means
-    bounds = np.cumsum([len(table.labels) for table in tables])[:-1]
-    for table, part in zip(tables, np.split(inputs, bounds), strict=True):
-        table.rows[:, :dimension] = part
+        group.write_inputs(tables, compute_transport(source, common + own))
+
+
+class _LabelGroup(NamedTuple):
+    """The model inputs of one label in several tables, as offsets from each table's mean."""
+
+    indices: Sequence[IntArray]
+    means: list[FloatArray]
+    offsets: FloatArray
+    clipped_moment: FloatArray
+
+    @classmethod
+    def from_tables(cls, tables: Sequence[DrawnTable], label: int, dimension: int) -> Self:
+        indices = [np.flatnonzero(table.labels == label) for table in tables]
+        inputs = np.concatenate(
+            [table.rows[rows, :dimension] for table, rows in zip(tables, indices, strict=True)]
+        )
+        clipped = clip_inputs(inputs)
+        means: list[FloatArray] = []
+        for part in _split_rows(inputs, indices):
+            means.append(np.full(len(part), 1 / max(len(part), 1), np.float32) @ part)
+            part -= means[-1]
+        return cls(indices, means, inputs, clipped.T @ clipped / len(clipped))
+
+    def write_inputs(self, tables: Sequence[DrawnTable], transport: FloatArray) -> None:
+        parts = _split_rows(self.offsets @ transport, self.indices)
+        for table, rows, mean, part in zip(tables, self.indices, self.means, parts, strict=True):
+            part += mean
+            table.rows[rows, : len(mean)] = part
+
+
+def _split_rows(rows: FloatArray, indices: Sequence[IntArray]) -> list[FloatArray]:
+    return np.split(rows, np.cumsum([*map(len, indices)])[:-1])
 
 
 def match_pilot(public: PublicRows, table: DrawnTable, pilot: PilotModel) -> None:

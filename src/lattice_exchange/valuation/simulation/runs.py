@@ -137,7 +137,7 @@ def run_trainings(
     partial_rows = rows.select_rows(np.flatnonzero(is_partial))
     results: list[FloatArray] = []
     for probabilities in train_models(
-        model, partial_rows, rows, pilot_labels, rng, is_sample=share < 1
+        model, partial_rows, rows, pilot_labels, rng, sample_share=share
     ):
         report_progress(_TRAINING_PROGRESS[len(results)])
         results.append(probabilities)

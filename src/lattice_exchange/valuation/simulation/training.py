@@ -20,13 +20,13 @@ from lattice_exchange.valuation.simulation.training_set import TrainingSet
 from lattice_exchange.valuation.tasks.baseline import MIN_SAMPLED_WIDTH, evaluate_network
 
 _MAX_VALUE_COUNT = 40_000_000
-_LOSS_TOLERANCE = 1e-4
+# A sample's own excess loss is about half of its parameters over its rows. A logistic fit's loss
+# tolerance is this factor times that ratio, within these limits.
+_LOSS_TOLERANCE_FACTOR, _LOSS_TOLERANCE_LIMITS = 2e-3, (1e-5, 5e-4)
 # Above this many steps times first-layer weights, an MLP's trainings are shortened.
 _MAX_STEP_WEIGHT_PRODUCT = 100_000_000
-# Fewer epochs overfit less and so raise a score, and fewer rows lower it. The relabelled training's
-# two shares cancel each other (journal/simulation-cost.md).
-_PARTIAL_EPOCH_SHARE, _SAMPLE_EPOCH_SHARE = 1 / 3, 2 / 3
-_RELABELLED_EPOCH_SHARE, _RELABELLED_ROW_SHARE = 1 / 2, 3 / 4
+# Fewer epochs, or fewer rows for the pilots' labels, raise the error (journal/simulation-cost.md).
+_PARTIAL_EPOCH_SHARE, _MIN_WHOLE_EPOCH_SHARE = 1 / 2, 2 / 3
 
 
 def get_row_limit(model: ModelSpec, feature_count: int, class_count: int) -> int:
@@ -45,13 +45,13 @@ def train_models(
     pilot_labels: IntArray,
     rng: np.random.Generator,
     *,
-    is_sample: bool,
+    sample_share: float,
 ) -> Iterator[FloatArray]:
     """Train on `partial` and on `whole`. An MLP with a fast estimate also takes `pilot_labels`."""
     if not model.has_fast_estimate:
         return (train_other_model(model, rows, rng) for rows in (partial, whole))
     if model.kind == "mlp":
-        return _train_mlps(model, partial, whole, pilot_labels, rng, is_sample)
+        return _train_mlps(model, partial, whole, pilot_labels, rng, sample_share)
     return _train_logistic_models(model, partial, whole)
 
 
@@ -67,8 +67,8 @@ def train_other_model(model: ModelSpec, rows: TrainingSet, rng: np.random.Genera
 def _train_logistic_models(
     model: ModelSpec, partial: TrainingSet, whole: TrainingSet
 ) -> Iterator[FloatArray]:
-    """The second fit starts from the first, and shares its preconditioner."""
-    classes, axes, weights = np.unique(whole.labels), None, None
+    """Both fits share a preconditioner. The first overfits too much to be a good start."""
+    classes, axes = np.unique(whole.labels), None
     architecture = Architecture(whole.features.shape[1], 0, len(classes))
     for rows in (partial, whole):
         targets, row_weights = classes.searchsorted(rows.labels), rows.compute_row_weights(model)
@@ -78,9 +78,9 @@ def _train_logistic_models(
         if l2_penalty > len(targets):
             weights = trainer.fit_weights(l2_penalty, row_weights)
         else:
-            weights = trainer.approach_minimum(
-                l2_penalty, row_weights, initial_weights=weights, loss_tolerance=_LOSS_TOLERANCE
-            )
+            ratio = architecture.parameter_count / len(targets)
+            tolerance = float(np.clip(_LOSS_TOLERANCE_FACTOR * ratio, *_LOSS_TOLERANCE_LIMITS))
+            weights = trainer.approach_minimum(l2_penalty, row_weights, loss_tolerance=tolerance)
         logits = evaluate_network(architecture, weights.T.ravel(), rows.validation_features)
         yield rows.expand_classes(classes, compute_softmax(logits))
 
@@ -91,21 +91,16 @@ def _train_mlps(
     whole: TrainingSet,
     pilot_labels: IntArray,
     rng: np.random.Generator,
-    is_sample: bool,
+    sample_share: float,
 ) -> Iterator[FloatArray]:
-    """The training on `whole` is shortened only if that `is_sample` of the mix."""
+    """The trainings on `whole` are shortened only as far as that is a sample of the mix."""
     row_count, width = whole.features.shape
     step_count = count_epochs(row_count) * math.ceil(row_count / BATCH_SIZE)
     is_shortened = step_count * width * model.hidden_units > _MAX_STEP_WEIGHT_PRODUCT
     yield _train_mlp(model, partial, _PARTIAL_EPOCH_SHARE if is_shortened else 1, rng)
-    yield _train_mlp(model, whole, _SAMPLE_EPOCH_SHARE if is_shortened and is_sample else 1, rng)
-    relabelled, epoch_share = replace(whole, labels=pilot_labels), 1.0
-    if is_shortened:
-        indices = np.flatnonzero(rng.random(row_count) < _RELABELLED_ROW_SHARE)
-        relabelled = replace(relabelled, masses=whole.masses / _RELABELLED_ROW_SHARE)
-        relabelled = relabelled.select_rows(indices)
-        epoch_share = _RELABELLED_EPOCH_SHARE * count_epochs(row_count) / count_epochs(len(indices))
-    yield _train_mlp(model, relabelled, epoch_share, rng)
+    epoch_share = max(sample_share, _MIN_WHOLE_EPOCH_SHARE) if is_shortened else 1
+    yield _train_mlp(model, whole, epoch_share, rng)
+    yield _train_mlp(model, replace(whole, labels=pilot_labels), epoch_share, rng)
 
 
 def _train_mlp(
