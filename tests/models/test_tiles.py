@@ -10,7 +10,7 @@ from lattice_exchange.models.tiles import NO_FLOOR, add_matrix_product
 @pytest.mark.parametrize("dtype", [np.float32, np.int16, np.int8])
 @pytest.mark.parametrize("floor", [NO_FLOOR, 0.0])
 @pytest.mark.parametrize("is_transposed", [False, True])
-@pytest.mark.parametrize(("row_count", "inner_count", "width"), [(4, 0, 32), (12, 7, 96)])
+@pytest.mark.parametrize(("row_count", "inner_count", "width"), [(4, 0, 64), (12, 7, 192)])
 def test_product_is_added_and_raised_to_the_floor(
     dtype, floor, is_transposed, row_count, inner_count, width
 ):
@@ -27,9 +27,9 @@ def test_product_is_added_and_raised_to_the_floor(
 
 
 def test_floor_keeps_nan():
-    sums = np.zeros(4 * 32, np.float32)
+    sums = np.zeros(4 * 64, np.float32)
 
-    add_matrix_product(np.full(4, np.nan, np.float32), 1, 1, np.ones(32, np.float32), sums, 32, 0.0)
+    add_matrix_product(np.full(4, np.nan, np.float32), 1, 1, np.ones(64, np.float32), sums, 64, 0.0)
 
     assert np.isnan(sums).all()
 

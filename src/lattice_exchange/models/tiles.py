@@ -25,8 +25,8 @@ from lattice_exchange.models.compilation import (
 TILE_SIZE = 4
 NO_FLOOR = float32(-np.inf)
 _STRIP_SIZE = TILE_SIZE**2
-# Eight registers of sums hide the latency of two multiply-add units.
-_COLUMN_STEP = 2 * _STRIP_SIZE if HAS_512_BIT_REGISTERS else _STRIP_SIZE
+# The sums take half of the registers, which hides the latency of two multiply-add units.
+_COLUMN_STEP = 4 * _STRIP_SIZE if HAS_512_BIT_REGISTERS else _STRIP_SIZE
 
 Tile: TypeAlias = Annotated[tuple[Any, Any, Any, Any], build_tuple_type(Scalar, TILE_SIZE)]
 _Strip: TypeAlias = Annotated[tuple[Tile, Tile, Tile, Tile], build_tuple_type(Tile, TILE_SIZE)]
@@ -113,10 +113,13 @@ def _add_scaled_strip(a: _Strip, factor: Scalar, b: _Strip) -> _Strip:
 
 
 @compile_tile_operation
-def _add_outer_product(
-    patch: _Patch, factors: Vector, start: Index, stride: Index, strip: _Strip
-) -> _Patch:
-    a, b, c, d = load_tile(factors, start, stride)
+def _load_factors(values: Vector, start: Index, stride: Index) -> Tile:
+    return load_tile(values, start, stride)
+
+
+@compile_tile_operation
+def _add_outer_product(patch: _Patch, factors: Tile, strip: _Strip) -> _Patch:
+    a, b, c, d = factors
     return (
         _add_scaled_strip(patch[0], a, strip),
         _add_scaled_strip(patch[1], b, strip),
@@ -137,26 +140,28 @@ def add_matrix_product(
 ) -> None:
     """Add the product of the strided `left` and `right` to `sums`, and raise those to `floor`.
 
-    `right` and `sums` are flat matrices of `width` columns, which is a multiple of 32. The row
+    `right` and `sums` are flat matrices of `width` columns, which is a multiple of 64. The row
     count of `sums` is a multiple of `TILE_SIZE`.
     """
     row_count, inner_count = len(sums) // width, len(right) // width
     for column in range(0, width, _COLUMN_STEP):
         for row in range(0, row_count, TILE_SIZE):
             start = row * width + column
-            first = second = _load_patch(sums, start, width)
+            a = b = c = d = _load_patch(sums, start, width)
             if HAS_512_BIT_REGISTERS:
-                second = _load_patch(sums, start + _STRIP_SIZE, width)
+                b = _load_patch(sums, start + _STRIP_SIZE, width)
+                c = _load_patch(sums, start + 2 * _STRIP_SIZE, width)
+                d = _load_patch(sums, start + 3 * _STRIP_SIZE, width)
             for index in range(inner_count):
-                left_start, right_start = (
-                    row * row_stride + index * inner_stride,
-                    index * width + column,
-                )
-                strip = _load_strip(right, right_start)
-                first = _add_outer_product(first, left, left_start, row_stride, strip)
+                factors = _load_factors(left, row * row_stride + index * inner_stride, row_stride)
+                offset = index * width + column
+                a = _add_outer_product(a, factors, _load_strip(right, offset))
                 if HAS_512_BIT_REGISTERS:
-                    strip = _load_strip(right, right_start + _STRIP_SIZE)
-                    second = _add_outer_product(second, left, left_start, row_stride, strip)
-            _store_patch(first, floor, sums, start, width)
+                    b = _add_outer_product(b, factors, _load_strip(right, offset + _STRIP_SIZE))
+                    c = _add_outer_product(c, factors, _load_strip(right, offset + 2 * _STRIP_SIZE))
+                    d = _add_outer_product(d, factors, _load_strip(right, offset + 3 * _STRIP_SIZE))
+            _store_patch(a, floor, sums, start, width)
             if HAS_512_BIT_REGISTERS:
-                _store_patch(second, floor, sums, start + _STRIP_SIZE, width)
+                _store_patch(b, floor, sums, start + _STRIP_SIZE, width)
+                _store_patch(c, floor, sums, start + 2 * _STRIP_SIZE, width)
+                _store_patch(d, floor, sums, start + 3 * _STRIP_SIZE, width)
