@@ -16,7 +16,7 @@ Figures are single runs of `benchmarks.load.market_size` on four cores of a mach
 | Restart; empty start, s | 18.9; 39.2 | 5.4; 5.2 |
 | p99 of named quotes: logistic; MLP, s | 0.26; 0.33 | 0.30; 0.32 |
 
-Of the 5 s, most is the start of the process and its workers. [docs/measurements/market-index.md](../docs/measurements/market-index.md) has the figures at 4,000.
+Of the 5 s, most is the start of the process and its workers. At 4,000 sellers on three nodes, a restart took 7.3 s, an empty start 6.4 s, and a ranking 2.0 to 2.7 s.
 
 ## The screen for copies
 
