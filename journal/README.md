@@ -57,6 +57,8 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The cost of fusion, search and prices](pricing-cost.md)
 - [Shortlisting a large market](shortlist.md)
 - [The cost of a wide quote, a simulation and a delivery](quote-cost.md)
+- [The cost of a narrow quote in a busy cluster](narrow-quote-cost.md)
+- [Matrix products whose sums stay in registers](register-tiles.md)
 - [The reserve](reserve.md)
 - [Privacy accounting and noise](privacy-accounting.md)
 - [Review of the proofs and of everything that a seller releases](privacy-review.md)
