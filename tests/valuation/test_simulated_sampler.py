@@ -1,5 +1,7 @@
 """The moments of drawn rows, against the covariance that is computed without them."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -80,3 +82,15 @@ def test_the_mean_offset_of_each_label_is_its_shift(public):
 
     means = np.array([rows[labels == label].mean(axis=0, dtype=float) for label in range(3)])
     assert means == pytest.approx(shifts, abs=1e-3)
+
+
+def test_the_covariance_does_not_depend_on_the_distance_from_the_origin(public):
+    offsets = 100 * (public.labels[:, None] - 1).astype(np.float32)
+    moved, shares = replace(public, rows=public.rows + offsets), ROW_COUNTS / ROW_COUNTS.sum()
+    # The clusters behind these statistics would differ by rounding.
+    vars(moved).update(covariance=public.covariance, pooled_row_count=public.pooled_row_count)
+    expected = compute_offset_covariance(public, build_shapes(public, public.classes), shares)
+
+    covariance = compute_offset_covariance(moved, build_shapes(moved, moved.classes), shares)
+
+    assert covariance == pytest.approx(expected, abs=2e-4)

@@ -5,11 +5,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.models.compilation import pack_floats
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.simulation.public_rows import Partition, PublicRows
 from lattice_exchange.valuation.simulation.row_operations import measure_directions
 
 _MIN_NORM_COUNT = 20
+_MAX_CANCELLATION = 20
 
 
 class Shape(NamedTuple):
@@ -82,12 +84,16 @@ def compute_offset_covariance(
     """Return the covariance of offsets, of which `shares` have each of `shapes`."""
     pooled_trace = float(np.trace(public.covariance))
     weights = shares * [np.mean(x.norms**2) / (pooled_trace + x.trace) for x in shapes]
-    row_weights, halves = np.zeros(len(public.rows), np.float32), []
-    for shape, weight in zip(shapes, weights.tolist(), strict=True):
-        squares = weight * shape.factors**2
+    row_weights, totals = np.zeros(len(public.rows)), []
+    for shape, weight in zip(shapes, weights, strict=True):
+        squares = weight * shape.factors.astype(float) ** 2
         row_weights[shape.indices] += squares
-        totals = np.bincount(shape.cells, squares, 2).astype(np.float32)[:, None]
-        halves.append(weight * shape.cell_sums + totals / 2 * shape.cell_means)
-    rows = public.rows * np.sqrt(row_weights)[:, None]
-    cross = np.vstack([shape.cell_means for shape in shapes]).T @ np.vstack(halves)
-    return np.asarray(float(weights.sum()) * public.covariance + rows.T @ rows - cross - cross.T)
+        totals.append(np.bincount(shape.cells, squares, 2))
+    means, cell_weights = np.vstack([x.cell_means for x in shapes]), np.hstack(totals)[:, None]
+    # The scatter about the origin and that of the means cancel, so their size sets the precision.
+    mean_trace = np.vecdot(means, means) @ cell_weights[:, 0]
+    dtype = np.float64 if mean_trace > _MAX_CANCELLATION * weights.sum() else np.float32
+    halves = np.repeat(weights, 2)[:, None] * np.vstack([x.cell_sums for x in shapes])
+    cross = means.T @ (halves + cell_weights / 2 * means).astype(dtype)
+    rows = np.multiply(public.rows, np.sqrt(row_weights).astype(dtype)[:, None])
+    return pack_floats(rows.T @ rows - cross - cross.T + weights.sum() * public.covariance)
