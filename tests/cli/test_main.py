@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from lattice_exchange import __version__
 from lattice_exchange.cli.main import COMMAND_GROUPS
 from lattice_exchange.cli.output import print_result
 from testing.cli import call_lattice, run_lattice
@@ -24,6 +25,18 @@ def test_root_help_imports_no_group_and_no_heavy_library():
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
 
     assert {"aiohttp", "litestar", "numpy", "lattice_exchange.cli.buyer"}.isdisjoint(modules)
+
+
+def test_version_option_prints_the_release():
+    assert run_lattice("--version").stdout == f"{__version__}\n"
+
+
+@pytest.mark.parametrize("command", ["status", "run"])
+def test_missing_seller_configuration_names_the_next_step(tmp_path, command):
+    process = run_lattice("seller", command, "--config", tmp_path / "seller.toml", check=False)
+
+    assert process.returncode == 1
+    assert "seller.toml does not exist: run `lattice seller join`" in process.stderr
 
 
 def test_refusal_is_json_on_stderr_with_exit_status_1(tmp_path):

@@ -228,6 +228,15 @@ def test_quote_compares_with_the_current_model(current_score, expected_improveme
     assert ("Warning" in split_sections(quote)) == (expected_improvement != "clear")
 
 
+@pytest.mark.parametrize(("interval", "is_shown"), [((0.0, 0.0), False), ((-0.4, 0.3), True)])
+def test_quote_without_lines_shows_pooled_training_only_if_a_mix_was_valued(interval, is_shown):
+    quote = build_quote(
+        lines=[], price_cents=0, priced_gain=0.0, predicted_gain=0.0, gain_interval=interval
+    )
+
+    assert ("Pooled training" in str(quote)) == is_shown
+
+
 def test_quote_text_states_negative_gain_price_and_omissions():
     text = str(verify_quote(SIGNED_QUOTE, SIGNER.public_key))
 

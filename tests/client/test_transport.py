@@ -339,6 +339,11 @@ def test_call_fails_over_from_a_url_whose_proxy_has_no_route(network):
     assert network.create_client(build_proxy_page(404), ACCOUNT).get_account().available_cents == 5
 
 
+def test_gateway_port_is_named_as_the_cause_of_its_refusal(network):
+    with pytest.raises(InputError, match="HTTP 426; use the API's port"):
+        network.create_client(build_proxy_page(426)).get_account()
+
+
 def test_urls_that_all_lead_to_another_server_are_refused_without_waiting(network):
     with pytest.raises(InputError, match="answered HTTP 404"):
         network.create_client(build_proxy_page(404)).settle_quote(SIGNED_QUOTE, "key")

@@ -66,6 +66,13 @@ def run_failing_command(config_file, *arguments):
     return json.loads(process.stderr)
 
 
+def test_status_states_that_all_buyers_are_approved_by_default(config_file):
+    arguments = ("seller", "status", "--config", config_file)
+
+    assert "approved_buyer_ids all buyers" in " ".join(run_lattice(*arguments).stdout.split())
+    assert run_lattice_json(*arguments)["approved_buyer_ids"] is None
+
+
 def test_commit_for_a_stopped_node_succeeds_only_if_asked_to_queue(config_file, tmp_path):
     records_file = write_records(tmp_path / "records.npz", 500, seed=1)
     checked = run_lattice_json(

@@ -282,6 +282,7 @@ def test_outdated_quote_is_refused_and_its_replacement_is_free(cluster, page):
     page.get_by_label("Budget").fill("0.01")
     page.get_by_role("button", name="Search for the best mix").click()
     expect(page.get_by_role("main")).to_contain_text("The budget is below the cheapest offer")
+    expect(page.get_by_role("main")).not_to_contain_text("Pooled training")
 
 
 def test_lists_name_the_task_and_fit_a_phone(cluster, page, purchase):

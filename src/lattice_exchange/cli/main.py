@@ -3,10 +3,11 @@
 import os
 import sys
 from importlib import import_module
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import typer
 
+from lattice_exchange import __version__
 from lattice_exchange.cli.option_checks import CheckedCommand
 from lattice_exchange.cli.output import print_error
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -37,10 +38,25 @@ COMMAND_GROUPS = {
 _IMAGE_MODULES = ("PIL", "google", "onnx", "onnxruntime", "pydicom")
 
 
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(__version__)
+        raise typer.Exit
+
+
+def _parse_root_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the release.")
+    ] = False,
+) -> None:
+    """Declare the options that precede a command group."""
+
+
 def build_app(invoked_group_name: str | None) -> typer.Typer:
     """Return the root application. Groups other than `invoked_group_name` have no commands."""
     app = typer.Typer(
         help="Lattice Exchange: price private training data before purchase.",
+        callback=_parse_root_options,
         no_args_is_help=True,
         add_completion=False,
         pretty_exceptions_enable=False,  # Rich tracebacks can print records held in locals.

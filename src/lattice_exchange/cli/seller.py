@@ -720,6 +720,8 @@ def _print_report(report: msgspec.Struct, as_json: bool, **extra_fields: object)
     if as_json:
         print_result(fields, as_json=True)
     else:
+        if fields.get("approved_buyer_ids", ()) is None:  # A dash would read as no buyer.
+            fields["approved_buyer_ids"] = "all buyers"
         tables = ("classes", "similar_records")
         names = [name for name in fields if name not in (*tables, "warnings", "omissions", "plan")]
         print_result(fields, as_json=False, text_fields=names)

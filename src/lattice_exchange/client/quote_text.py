@@ -53,7 +53,7 @@ def _list_sections(quote: Quote) -> list[_Section]:
         _Section("Sellers", _list_line_rows(quote) if quote.lines else ()),
         _Section(
             "Pooled training: what training on all of this data would give, not what you receive",
-            _list_pooled_rows(quote),
+            _list_pooled_rows(quote) if quote.has_prediction else (),
         ),
         _Section("Terms", [("Expires", format_time(quote.expires_at)), *_list_omissions(quote)]),
     ]

@@ -504,6 +504,11 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         return self._rebuild_request().has_requirements
 
     @property
+    def has_prediction(self) -> bool:
+        """Whether a mix was valued. Otherwise, as after an empty search, the gains are zeros."""
+        return bool(self.lines) or any(self.gain_interval)
+
+    @property
     def has_delivered_breakdown(self) -> bool:
         """Whether the delivered model is compared with the buyer's by class and subgroup."""
         return self.has_current_scores or self.delivered_model is None

@@ -9,6 +9,7 @@ from msgspec import Meta
 
 from lattice_exchange.audit.parameters import DUPLICATE_ALLOWANCES
 from lattice_exchange.protocol.config_files import read_config_file
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.gateway.message_types import Identifier
 from lattice_exchange.protocol.network import proxies
@@ -91,6 +92,11 @@ def load_config(path: Path) -> SellerConfig:
     Raises:
         LatticeError: The file is missing or invalid.
     """
+    if not path.exists():
+        raise LatticeError(
+            ErrorCode.INVALID_FILE,
+            f"{path} does not exist: run `lattice seller join`, or name its file with --config",
+        )
     return resolve_config_paths(read_config_file(path, SellerConfig), path.absolute().parent)
 
 

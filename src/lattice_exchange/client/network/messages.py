@@ -180,7 +180,8 @@ def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) 
         error = decode_open_json(content, ErrorResponse)
     except (msgspec.DecodeError, UnicodeDecodeError):  # A proxy answered instead of the exchange.
         code = _PROXY_CODES_BY_STATUS.get(status, ErrorCode.UNAVAILABLE)
-        error = ErrorResponse(code, f"{api_url} answered HTTP {status}")
+        hint = "; use the API's port, not the gateway's" if status == 426 else ""
+        error = ErrorResponse(code, f"{api_url} answered HTTP {status}{hint}")
         is_proxy_refusal = code is ErrorCode.UNAVAILABLE and not is_ambiguous
     return Failure(
         error.code,

@@ -61,6 +61,10 @@ async def join_market(
     Raises:
         LatticeError: The token was refused, or no gateway could be reached.
     """
+    for url in gateway_urls:
+        if not url.startswith("wss://"):
+            message = f"a gateway URL must be wss://HOST:PORT, not the API's URL; got {url!r}"
+            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
     settings: dict[str, object] = {"gateway_urls": gateway_urls}
     if proxy_url is not None:
         settings["proxy_url"] = proxy_url

@@ -18,6 +18,13 @@ from tests.exchange.market.connections.test_seller_connections import SELLER_ID,
 from tests.exchange.market.harness import run_with_market
 
 
+def test_api_url_is_refused_with_the_form_of_a_gateway_url(tmp_path):
+    options = {"token": "token", "ca_file": tmp_path / "ca.pem"}
+
+    with pytest.raises(LatticeError, match=r"must be wss://HOST:PORT.*'https://127.0.0.1:1'"):
+        asyncio.run(joining.join_market(tmp_path, gateway_urls=["https://127.0.0.1:1"], **options))
+
+
 @run_with_market()
 async def test_lost_client_certificate_is_not_blamed_on_the_token(market, monkeypatch):
     # A proxy that inspects TLS presents no client certificate to the gateway.
