@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import json
 import signal
-from collections import Counter
 from contextlib import aclosing, closing
 from dataclasses import replace
 from functools import partial
@@ -33,7 +32,7 @@ from testing.faults.injector import Injector
 from testing.faults.layout import Layout
 from testing.faults.quote_load import create_large_task
 from testing.faults.quote_processes import QuoteProcesses, read_quote_samples
-from testing.faults.report import summarize_history
+from testing.faults.report import print_violations, summarize_history
 from testing.faults.schedule import (
     NODE_AND_SELLER_FAULTS,
     REPLICA_FAULTS,
@@ -51,7 +50,6 @@ CRASH_TIMEOUT_SECONDS = 5.0
 MIN_WARM_UP_GAIN = 1.05
 # Every machine must have found the leader before any of them applies the fault.
 LEAD_SECONDS = 0.5
-EXAMPLES_PER_PROMISE = 5
 
 MarketOption = Annotated[Path, typer.Option(envvar="FAULTS_MARKET", resolve_path=True)]
 StateOption = Annotated[Path, typer.Option(envvar="FAULTS_STATE", resolve_path=True)]
@@ -222,13 +220,7 @@ def check_run(run_directory: Path) -> None:
     """Print the figures and violations of a run. The exit status is 1 if there is a violation."""
     history = _read_run(run_directory)
     print(json.dumps(summarize_history(history), indent=1))
-    counts: Counter[str] = Counter()
-    for promise, message in check_history(history):
-        counts[promise] += 1
-        if counts[promise] <= EXAMPLES_PER_PROMISE:
-            print(f"{promise}: {message}")
-    print(f"violations: {dict(counts)}")
-    raise typer.Exit(1 if counts else 0)
+    raise typer.Exit(print_violations(check_history(history)))
 
 
 @app.command("compare-quotes")

@@ -10,16 +10,26 @@ from typing import Literal
 
 import msgspec
 
+from lattice_exchange.protocol.api_access import ApiKey
+from lattice_exchange.protocol.api_events import Event, EventPage
 from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus, OperatorAction, Party
 from lattice_exchange.protocol.api_payments import Account, Delivery, Payment, StatementEntry
 from lattice_exchange.protocol.api_quotes import QuoteRequest, Task, ValuationJob
 from lattice_exchange.protocol.gateway.seller_messages import Policy
+from lattice_exchange.protocol.key_ring import KeyRing
 from lattice_exchange.protocol.signatures import SignedDocument
 from testing.faults.record_log import RecordLog, iterate_records
 
 HISTORY_FILE_NAME = "history.jsonl.gz"
 # The code of a call that never reached a node, because no connection could be opened.
 NOT_SENT = "not_sent"
+# The kind of the fault in which all disks are lost, and the archive is restored.
+RESTORE_KIND = "restored_archive"
+# The `node_index` of a call through the SDK, which chooses its nodes and retries.
+SDK_NODE_INDEX = -1
+# The nodes of a full run build the model of a task with one of these names from all but the first
+# of its sellers, or fail to build it.
+WEAKENED_TASK_NAME, FAILING_TASK_NAME = "weakened-build", "failing-build"
 
 CallKind = Literal[
     "deposit",
@@ -45,6 +55,14 @@ CallKind = Literal[
     "reissue",
     "set_policy",
     "get_cluster_status",
+    "change_schema",
+    "get_provenance",
+    "list_events",
+    "create_named_key",
+    "revoke_named_key",
+    "use_named_key",
+    "rotate_signing_key",
+    "revoke_signing_key",
 ]
 Outcome = Literal["success", "refusal", "unknown"]
 
@@ -60,7 +78,9 @@ class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
         code: The error code of a call that did not succeed.
         subject: The ID of the quote, payment or job in the request, the status to set, or the
             seller's command.
-        value: The commitment ID after a reissue, or the SHA-256 digest of a model.
+        value: The commitment ID after a reissue, the SHA-256 digest of a model, or the ID of a
+            signing key that was activated or revoked.
+        key_name: The named key that paid, or that the call created, revoked or tried.
         api_key: The key that the call issued or tried. Only buyers that never trade have one here.
         score: The accuracy of a downloaded model on its buyer's validation set, in percent.
         policy: The clinic's whole policy after its command.
@@ -90,6 +110,9 @@ class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
     score: float | None = None
     policy: Policy | None = None
     unavailable_message: str | None = None
+    key_name: str | None = None
+    provenance: SignedDocument | None = None
+    event_page: EventPage | None = None
 
     def format_summary(self) -> str:
         """Return the fields that locate this call in the history and in the nodes' logs."""
@@ -125,9 +148,12 @@ class History(msgspec.Struct, kw_only=True):
     """A run on a ledger that was empty at its start.
 
     Attributes:
+        forging_seller_ids: Their first pilots are honest, and those of outcome audits useless.
         load_end_time: When the last request of the load arrived.
         idle_time: When no funds were held or pending any more.
         statements: Each party's statement. It and the later fields are read after `idle_time`.
+        events: All events of the parties that `list_events` calls have followed.
+        named_keys: By buyer ID.
     """
 
     format_version: Literal[1] = 1
@@ -135,6 +161,7 @@ class History(msgspec.Struct, kw_only=True):
     replica_count: int
     node_count: int
     cheating_seller_ids: list[str] = []
+    forging_seller_ids: list[str] = []
     load_end_time: float = 0.0
     idle_time: float = 0.0
     tasks: list[Task] = []
@@ -145,6 +172,9 @@ class History(msgspec.Struct, kw_only=True):
     parties: list[Party] = []
     failed_audits: list[AuditReport] = []
     actions: list[OperatorAction] = []
+    events: dict[str, list[Event]] = {}
+    named_keys: dict[str, list[ApiKey]] = {}
+    key_ring: KeyRing | None = None
 
     def list_calls(self, *kinds: CallKind, outcome: Outcome | None = None) -> list[Call]:
         """Return the calls of `kinds`, with any outcome unless `outcome` is given."""

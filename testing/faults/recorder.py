@@ -46,7 +46,7 @@ class Recorder:
     """Each request method appends one `Call` to `calls` and returns it.
 
     Attributes:
-        api_keys: The latest key of each buyer.
+        api_keys: The latest key of each buyer, and each named key by its name.
     """
 
     def __init__(
@@ -72,13 +72,13 @@ class Recorder:
         """Record a `deposit` or a `withdrawal`."""
         call = Call(kind=kind, party_id=party_id, amount_cents=amount_cents, idempotency_key=key)
         request = TransferRequest(party_id, amount_cents, key)
-        call.account = await self._send_request(call, None, TRANSFER_ROUTES[kind], request)
+        call.account = await self.send_request(call, None, TRANSFER_ROUTES[kind], request)
         return call
 
     async def get_account(self, party_id: str) -> Call:
         """Read a balance as the operator."""
         call = Call(kind="get_account", party_id=party_id)
-        call.account = await self._send_request(
+        call.account = await self.send_request(
             call, None, api_routes.GET_PARTY_ACCOUNT, party_id=party_id
         )
         return call
@@ -87,7 +87,7 @@ class Recorder:
         """Read the newest lines of a statement as the operator."""
         call = Call(kind="get_statement", party_id=party_id)
         route, query = api_routes.LIST_PARTY_STATEMENT, {"limit": STATEMENT_PAGE_SIZE}
-        page = await self._send_request(call, None, route, query=query, party_id=party_id)
+        page = await self.send_request(call, None, route, query=query, party_id=party_id)
         call.statement = page and page.items
         return call
 
@@ -121,19 +121,19 @@ class Recorder:
     async def use_key(self, buyer_id: str, api_key: str) -> Call:
         """Read a buyer's balance with `api_key`, which may have been replaced."""
         call = Call(kind="use_key", party_id=buyer_id, api_key=api_key)
-        call.account = await self._send_request(call, api_key, api_routes.GET_ACCOUNT)
+        call.account = await self.send_request(call, api_key, api_routes.GET_ACCOUNT)
         return call
 
     async def get_cluster_status(self) -> Call:
         """Read the states of the replicas and sellers."""
         call = Call(kind="get_cluster_status", party_id="operator")
-        call.cluster_status = await self._send_request(call, None, api_routes.GET_CLUSTER_STATUS)
+        call.cluster_status = await self.send_request(call, None, api_routes.GET_CLUSTER_STATUS)
         return call
 
     async def request_quote(self, buyer_id: str, request: QuoteRequest) -> Call:
         """Request a new quote."""
         call = Call(kind="request_quote", party_id=buyer_id, quote_request=request)
-        call.quote = await self._send_request(
+        call.quote = await self.send_request(
             call, self.api_keys[buyer_id], api_routes.CREATE_QUOTE, request
         )
         return call
@@ -141,7 +141,7 @@ class Recorder:
     async def get_quote(self, buyer_id: str, quote_id: str) -> Call:
         """Read an issued quote back."""
         call = Call(kind="get_quote", party_id=buyer_id, subject=quote_id)
-        call.quote = await self._send_request(
+        call.quote = await self.send_request(
             call, self.api_keys[buyer_id], api_routes.GET_QUOTE, quote_id=quote_id
         )
         return call
@@ -152,7 +152,7 @@ class Recorder:
             kind="submit_job", party_id=buyer_id, idempotency_key=key, quote_request=request
         )
         body = ValuationJobRequest(key, quote=request)
-        call.job = await self._send_request(
+        call.job = await self.send_request(
             call, self.api_keys[buyer_id], api_routes.SUBMIT_VALUATION, body
         )
         return call
@@ -160,20 +160,19 @@ class Recorder:
     async def get_job(self, buyer_id: str, job_id: str) -> Call:
         """Read a valuation job."""
         call = Call(kind="get_job", party_id=buyer_id, subject=job_id)
-        call.job = await self._send_request(
+        call.job = await self.send_request(
             call, self.api_keys[buyer_id], api_routes.GET_VALUATION, job_id=job_id
         )
         return call
 
-    async def pay_quote(self, signed: SignedDocument, key: str, wait_seconds: int = 0) -> Call:
-        """Submit a payment as the quote's buyer."""
-        quote = decode_document(signed, Quote)
-        call = Call(
-            kind="pay", party_id=quote.buyer_id, subject=quote.quote_id, idempotency_key=key
-        )
-        call.payment = await self._send_request(
+    async def pay_quote(
+        self, signed: SignedDocument, key: str, wait_seconds: int = 0, key_name: str | None = None
+    ) -> Call:
+        """Submit a payment as the quote's buyer, with its primary key or with `key_name`."""
+        call = build_pay_call(signed, key, key_name)
+        call.payment = await self.send_request(
             call,
-            self.api_keys[quote.buyer_id],
+            self.api_keys[key_name or call.party_id],
             api_routes.CREATE_PAYMENT,
             PaymentRequest(signed, key),
             query={"wait_seconds": wait_seconds},
@@ -185,7 +184,7 @@ class Recorder:
         call = Call(kind="get_payment", party_id=buyer_id, subject=payment_id)
         query = {"wait_seconds": wait_seconds}
         route = api_routes.GET_PAYMENT
-        call.payment = await self._send_request(
+        call.payment = await self.send_request(
             call, None, route, query=query, payment_id=payment_id
         )
         return call
@@ -194,7 +193,7 @@ class Recorder:
         """Read the delivery of a settled payment."""
         call = Call(kind="get_delivery", party_id=buyer_id, subject=payment_id)
         route = api_routes.GET_DELIVERY
-        call.delivery = await self._send_request(
+        call.delivery = await self.send_request(
             call, self.api_keys[buyer_id], route, payment_id=payment_id
         )
         return call
@@ -202,7 +201,7 @@ class Recorder:
     async def get_model(self, buyer_id: str, payment_id: str) -> Call:
         """Download a delivered model, and record its digest and its accuracy."""
         call = Call(kind="get_model", party_id=buyer_id, subject=payment_id)
-        content = await self._send_request(
+        content = await self.send_request(
             call, self.api_keys[buyer_id], api_routes.GET_MODEL, payment_id=payment_id
         )
         if content is not None:
@@ -229,16 +228,16 @@ class Recorder:
         )
         subject = f"{route.method} {route.format_path(**path)}"
         call = Call(kind="access_foreign", party_id=buyer_id, subject=subject)
-        await self._send_request(call, self.api_keys[buyer_id], route, body, **path)
+        await self.send_request(call, self.api_keys[buyer_id], route, body, **path)
         return call
 
     async def replace_commitment(self, seller_id: str, commands: list[list[str]]) -> Call:
         """Run the `lattice seller` `commands` of a seller on this machine, as a `reissue` call."""
         last_command = [*commands[-1], "--timeout-seconds", str(REISSUE_TIMEOUT_SECONDS)]
         call = Call(kind="reissue", party_id=seller_id, subject=last_command[0])
-        with self._record_call(call):
+        with self.record_call(call):
             for command in [*commands[:-1], last_command]:
-                output = await self._run_seller_command(seller_id, command)
+                output = await self.run_seller_command(seller_id, command)
         if output is not None:
             call.value = msgspec.json.decode(output)["commitment_id"]
         if call.value is not None:
@@ -248,13 +247,13 @@ class Recorder:
     async def set_policy(self, seller_id: str, command: list[str], policy: Policy) -> Call:
         """Run the `lattice seller` `command` that results in `policy`. It needs no exchange."""
         call = Call(kind="set_policy", party_id=seller_id, subject=command[0], policy=policy)
-        with self._record_call(call):
-            if await self._run_seller_command(seller_id, command) is None:
+        with self.record_call(call):
+            if await self.run_seller_command(seller_id, command) is None:
                 raise RuntimeError(f"{command=} failed for {seller_id=}")
         call.outcome, call.code = "success", None
         return call
 
-    async def _run_seller_command(self, seller_id: str, command: list[str]) -> bytes | None:
+    async def run_seller_command(self, seller_id: str, command: list[str]) -> bytes | None:
         """Return the JSON output of `command`, or None if it fails."""
         options = ["--json", "--config", self._state.get_process(seller_id).config_file]
         process = await asyncio.create_subprocess_exec(
@@ -266,7 +265,7 @@ class Recorder:
         return None if process.returncode else output
 
     @contextmanager
-    def _record_call(self, call: Call) -> Iterator[None]:
+    def record_call(self, call: Call) -> Iterator[None]:
         """Write `call` with an unknown outcome before it is sent, and again with its result."""
         index = len(self.calls)
         self.calls.append(call)
@@ -285,12 +284,12 @@ class Recorder:
         directory = None
         while directory is None:
             read = Call(kind="get_directory_version", party_id="operator")
-            directory = await self._send_request(read, None, api_routes.GET_DIRECTORY_VERSION)
+            directory = await self.send_request(read, None, api_routes.GET_DIRECTORY_VERSION)
             await asyncio.sleep(RETRY_DELAY_SECONDS * (directory is None))
         query = {"directory_version": directory.version}
-        return await self._send_request(call, None, route, body, query, **path)
+        return await self.send_request(call, None, route, body, query, **path)
 
-    async def _send_request(
+    async def send_request(
         self, call: Call, api_key: str | None, route: Route, body=None, query=None, **path
     ):
         """Complete `call`, as the operator if `api_key` is None, and return its result or None."""
@@ -300,7 +299,7 @@ class Recorder:
         content = None if body is None else msgspec.json.encode(body)
         headers = {"Authorization": f"Bearer {api_key or state.operator_api_key}"}
         try:
-            with self._record_call(call):
+            with self.record_call(call):
                 async with self._session.request(
                     route.method, url, data=content, params=query, headers=headers
                 ) as response:
@@ -320,6 +319,13 @@ class Recorder:
         if route.response_type is bytes:
             return received
         return msgspec.json.decode(received, type=route.response_type)
+
+
+def build_pay_call(signed: SignedDocument, key: str, key_name: str | None = None) -> Call:
+    """Return the unsent call that pays for `signed` with the idempotency key `key`."""
+    quote = decode_document(signed, Quote)
+    fields = {"subject": quote.quote_id, "idempotency_key": key, "key_name": key_name}
+    return Call(kind="pay", party_id=quote.buyer_id, **fields)
 
 
 async def retry_call(make_call: Callable[..., Awaitable[Call]], *arguments) -> Call:

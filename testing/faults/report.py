@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from testing.faults.availability import LEAD_SECONDS, NO_FAULT
+from testing.faults.checker import Violation
 from testing.faults.checker.escrow_model import replay_statements
 from testing.faults.checker.linearizability import linearize_calls
 from testing.faults.checker.quotes import decode_quote, index_quotes
@@ -23,12 +24,24 @@ LEADER_LOSS_KINDS = (
 # A pause of settlement this close to a loss of the leader may lengthen the gap.
 PAUSE_MARGIN_SECONDS = 6.0
 REPORTED_GAP_COUNT = 5
+EXAMPLES_PER_PROMISE = 5
 
 
 class _Settlement(NamedTuple):
     quote_id: str
     earliest_time: float
     latest_time: float
+
+
+def print_violations(violations: list[Violation]) -> int:
+    """Print some examples for each broken promise and the counts, and return an exit status."""
+    counts: Counter[str] = Counter()
+    for promise, message in violations:
+        counts[promise] += 1
+        if counts[promise] <= EXAMPLES_PER_PROMISE:
+            print(f"{promise}: {message}")
+    print(f"violations: {dict(counts)}")
+    return int(bool(counts))
 
 
 def summarize_history(history: History) -> dict:
@@ -48,6 +61,7 @@ def summarize_history(history: History) -> dict:
         "payments": Counter(payment.void_reason or payment.status for payment in history.payments),
         "audit_timeouts": _count_audit_timeouts(history),
         "refunded_payment_count": sum(payment.refunded_cents > 0 for payment in history.payments),
+        "deliveries": _count_deliveries(history),
         "delivery_seconds": _measure_deliveries(history),
         "drain_seconds": round(history.idle_time - history.load_end_time, 1),
         "final_statuses": Counter(party.status for party in history.parties),
@@ -119,6 +133,22 @@ def _count_audit_timeouts(history: History) -> Counter[str]:
     )
 
 
+def _count_deliveries(history: History) -> Counter[str]:
+    """Count the final deliveries by what they exercised."""
+    quotes, counts = index_quotes(history), Counter()
+    deliveries = {call.subject: call.delivery for call in history.calls if call.delivery}
+    for payment in history.payments:
+        if delivery := deliveries.get(payment.payment_id):
+            quote, refunded_cents = quotes[payment.quote_id], payment.refunded_cents
+            counts[delivery.model_source or delivery.status] += 1
+            counts["ran a training job"] += delivery.round_count > 0
+            counts["partly refunded"] += 0 < refunded_cents < payment.amount_cents
+            counts["fully refunded"] += 0 < refunded_cents == payment.amount_cents
+            counts["simulated"] += quote.estimate == "simulated"
+            counts["second schema"] += quote.get_schema_version() > 1
+    return counts
+
+
 def _measure_deliveries(history: History) -> dict:
     """Return percentiles of the time from a polled delivery's settlement to its end.
 
@@ -130,7 +160,7 @@ def _measure_deliveries(history: History) -> dict:
             start_times.setdefault(call.subject, call.start)
             if call.kind == "get_delivery" and call.code in ("forbidden", "unauthenticated"):
                 end_times.setdefault(call.subject, math.nan)
-            elif call.delivery and call.delivery.status == "delivered":
+            elif call.delivery and call.delivery.status in ("delivered", "failed"):
                 end_times.setdefault(call.subject, call.end)
     seconds = [end_times.get(key, history.idle_time) - start for key, start in start_times.items()]
     return {f"p{rank}": round(float(np.nanpercentile(seconds, rank)), 1) for rank in (50, 99, 100)}

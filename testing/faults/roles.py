@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from lattice_exchange.simulation.market_directory import MarketDirectory
 
 REISSUING_SELLER_COUNT = 2
+# Starts the ID of a party that has no role in the common workload.
+EXTRA_PREFIX = "extra-"
 
 
 @dataclass(frozen=True)
@@ -19,6 +21,7 @@ class Roles:
         funded_buyer_ids: The last is suspended again and again.
         mix_buyer_id: It buys only one mix. The other buyers' credit from single sellers covers most
             lines of a mix, so few of their payments credit several sellers.
+        extra_buyer_ids: Only the traffic of a full run uses these, and `extra_seller_ids`.
     """
 
     reissuing_seller_ids: list[str]
@@ -29,6 +32,8 @@ class Roles:
     funded_buyer_ids: list[str]
     revoked_buyer_ids: list[str]
     mix_buyer_id: str
+    extra_buyer_ids: list[str]
+    extra_seller_ids: list[str]
 
     @property
     def honest_seller_ids(self) -> list[str]:
@@ -43,7 +48,8 @@ class Roles:
 
 def assign_roles(market: MarketDirectory) -> Roles:
     """Split the parties of `market` in order of their IDs."""
-    seller_ids, (*buyer_ids, mix_buyer_id) = market.list_seller_ids(), market.list_buyer_ids()
+    seller_ids, extra_seller_ids = _split_extra_ids(market.list_seller_ids())
+    (*buyer_ids, mix_buyer_id), extra_buyer_ids = _split_extra_ids(market.list_buyer_ids())
     seller_count, buyer_count = max(1, len(seller_ids) // 8), max(1, len(buyer_ids) // 6)
     poor_count = max(1, len(buyer_ids) // 4)
     return Roles(
@@ -55,4 +61,11 @@ def assign_roles(market: MarketDirectory) -> Roles:
         funded_buyer_ids=buyer_ids[poor_count:-buyer_count],
         revoked_buyer_ids=buyer_ids[-buyer_count:],
         mix_buyer_id=mix_buyer_id,
+        extra_buyer_ids=extra_buyer_ids,
+        extra_seller_ids=extra_seller_ids,
     )
+
+
+def _split_extra_ids(party_ids: list[str]) -> tuple[list[str], list[str]]:
+    extra_ids = [party_id for party_id in party_ids if party_id.startswith(EXTRA_PREFIX)]
+    return [party_id for party_id in party_ids if party_id not in extra_ids], extra_ids

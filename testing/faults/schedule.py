@@ -151,7 +151,9 @@ SITE_FAULTS: dict[str, list[Step]] = {
     f"lost_{site}": [Step("partition", site, 0, 15)] for site in ("site_0", "site_1", "site_2")
 }
 SINGLE_SITE_FAULTS = REPLICA_FAULTS | NODE_AND_SELLER_FAULTS | MULTI_HOST_FAULTS
-FAULT_KINDS = SINGLE_SITE_FAULTS | SITE_FAULTS
+# Only a full run can cut off one seller, because the sellers of other runs share hosts.
+SELLER_PARTITIONS = {"isolated_seller": [Step("partition", "seller", 0, 12)]}
+FAULT_KINDS = SINGLE_SITE_FAULTS | SITE_FAULTS | SELLER_PARTITIONS
 # These leave no majority, or no exchange node.
 OUTAGE_KINDS = (
     *("no_majority_paused", "no_majority_killed", "no_majority_long"),

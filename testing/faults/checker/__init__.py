@@ -12,16 +12,21 @@ from testing.faults.checker import (
     consent,
     credits,
     deliveries,
+    events,
+    named_keys,
     payments,
     quotes,
     recovery,
+    schemas,
     sellers,
+    signing,
     tables,
     timestamps,
 )
 from testing.faults.checker.escrow_model import replay_statements
 from testing.faults.checker.linearizability import linearize_calls
 from testing.faults.checker.operator_actions import OperatorActionChecker, check_action_log
+from testing.faults.checker.restores import forget_unarchived_results
 from testing.faults.checker.violations import Violation
 from testing.faults.history import History
 
@@ -30,6 +35,7 @@ __all__ = ["Violation", "check_history"]
 
 def check_history(history: History) -> list[Violation]:
     """Return every violation in `history`."""
+    history = forget_unarchived_results(history)
     quotes_by_id = quotes.index_quotes(history)
     timeline = replay_statements(history)
     linearization = linearize_calls(history, timeline, quotes_by_id)
@@ -53,8 +59,14 @@ def check_history(history: History) -> list[Violation]:
             recovery.check_final_state(history, timeline),
             sellers.check_audits(history, linearization),
             sellers.check_sellers(history),
+            sellers.check_outcome_audits(history, quotes_by_id),
             consent.check_consent(history, quotes_by_id),
             tables.check_table_changes(history),
             timestamps.check_timestamps(history),
+            named_keys.check_named_keys(history, timeline),
+            events.check_events(history, linearization),
+            signing.check_signing_keys(history),
+            signing.check_provenances(history),
+            schemas.check_schemas(history, linearization, quotes_by_id),
         )
     )

@@ -13,11 +13,12 @@ CLOCK_MARGIN_SECONDS = 0.25
 BUYER_CALL_KINDS = (
     *("request_quote", "get_quote", "submit_job", "get_job"),
     *("pay", "get_delivery", "get_model", "use_key"),
+    *("get_provenance", "use_named_key", "create_named_key", "revoke_named_key"),
 )
 # `get_cluster_status` is missing because an operator needs it most during an outage.
 MAJORITY_CALL_KINDS = (
     *BUYER_CALL_KINDS,
-    *("deposit", "withdrawal", "get_account", "get_statement", "get_payment"),
+    *("deposit", "withdrawal", "get_account", "get_statement", "get_payment", "list_events"),
     *("set_status", "pause_seller", "pause_settlement", "set_tariff", "issue_key"),
 )
 SUSPENSION_CODES = ("account_suspended", "forbidden", "unauthenticated")
@@ -29,6 +30,7 @@ EXPECTED_CODES = {
     "deposit": ("idempotency_conflict",),
     "withdrawal": ("insufficient_funds", "idempotency_conflict"),
     "get_model": ("not_found",),
+    "get_provenance": ("not_found",),
     "access_foreign": ("not_found",),
     "set_status": ("invalid_request", "version_conflict"),
     **dict.fromkeys(

@@ -23,17 +23,17 @@ class _CommitmentLifetimes:
         self._replaced_by: dict[str, float] = {}
         self._current_until: dict[str, float] = defaultdict(lambda: -math.inf)
         self._first_reissue_times: dict[str, float] = defaultdict(lambda: math.inf)
-        for seller_id in history.cheating_seller_ids:  # A failed audit delists it at any time.
-            self._first_reissue_times[seller_id] = -math.inf
+        for seller_id in history.cheating_seller_ids + history.forging_seller_ids:
+            self._first_reissue_times[seller_id] = -math.inf  # A failed audit delists it.
         self._erasures = list(_iterate_erasures(history.list_calls("reissue")))
         sightings: dict[str, list[tuple[str, Call]]] = defaultdict(list)
         for call in history.list_calls("request_quote", outcome="success"):
             for line in decode_quote(call).lines:
                 sightings[line.seller_id].append((line.commitment_id, call))
-        for call in history.list_calls("reissue"):
+        for call in history.list_calls("reissue", "change_schema"):
             first_time = self._first_reissue_times[call.party_id]
             self._first_reissue_times[call.party_id] = min(first_time, call.start)
-            if call.outcome == "success":
+            if call.value is not None:
                 sightings[call.party_id].append((call.value, call))
         for seller_sightings in sightings.values():
             self._add_seller(sorted(seller_sightings, key=lambda sighting: sighting[1].end))

@@ -9,7 +9,7 @@ from lattice_exchange.protocol.api_quotes import Quote
 from testing.faults.checker.escrow_model import Timeline
 from testing.faults.checker.quotes import decode_quote
 from testing.faults.checker.violations import Violation
-from testing.faults.history import Call, History
+from testing.faults.history import FAILING_TASK_NAME, WEAKENED_TASK_NAME, Call, History
 
 REFUND_THRESHOLD_POINTS = 0.1
 # At most three figures enter a comparison, and a buyer sees each rounded to 0.1 points.
@@ -24,6 +24,7 @@ def check_deliveries(
     No fault is a reason for the status `failed`. A revoked buyer may never have seen its delivery.
     """
     revoked_ids = {party.party_id for party in history.parties if party.status == "revoked"}
+    failing_ids = {task.task_id for task in history.tasks if task.name == FAILING_TASK_NAME}
     deliveries, downloads = defaultdict(list), defaultdict(list)
     for call in history.list_calls("get_delivery", outcome="success"):
         is_final = call.delivery.status in ("delivered", "failed")
@@ -38,6 +39,10 @@ def check_deliveries(
         if is_missing or max(len(results), len(digests)) > is_settled:
             message = f"{payment.status} {payment.payment_id} has {results=} and {digests=}"
             yield Violation("delivery", message)
+        elif results and payment.task_id in failing_ids:
+            outcome = (results[0].status, results[0].refunded_cents, payment.refunded_cents)
+            if digests or outcome != ("failed", payment.amount_cents, payment.amount_cents):
+                yield Violation("refund", f"{payment} cannot be built, but has {results=}")
         elif results and (quote := quotes.get(payment.quote_id)):
             refunds = timeline.refunds[payment.payment_id]
             yield from _check_delivery(*results, payment, quote, calls, refunds)
@@ -48,7 +53,11 @@ def check_deliverable_gains(history: History, quotes: dict[str, Quote]) -> Itera
 
     The deliverable gain of an MLP is an estimate, so only its refund is checked.
     """
-    task_ids = {task.task_id for task in history.tasks if task.model.kind == "logistic_regression"}
+    task_ids = {
+        task.task_id
+        for task in history.tasks
+        if task.model.kind == "logistic_regression" and task.name != WEAKENED_TASK_NAME
+    }
     last_request_times = {
         _identify_offer(decode_quote(call)): call.start
         for call in history.list_calls("request_quote", outcome="success")

@@ -21,6 +21,7 @@ from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.api_quotes import Quote
 from testing.faults.checker.credits import CreditModel
 from testing.faults.checker.escrow_model import TRANSFER_KINDS, Balance, Timeline
+from testing.faults.checker.named_keys import SpendingModel
 from testing.faults.checker.quotes import decode_quote
 from testing.faults.checker.violations import Violation
 from testing.faults.history import Call, History
@@ -97,6 +98,12 @@ class _OperationBuilder:
         self._timeline = timeline
         self._quotes = quotes
         self._credits = CreditModel(history.payments, timeline)
+        self._spending = SpendingModel(history, timeline)
+        self._failed_ids = {
+            call.subject
+            for call in history.calls
+            if call.delivery and call.delivery.status == "failed"
+        }
         self._payments_by_quote = {payment.quote_id: payment for payment in history.payments}
         self._statements = {
             party_id: sorted(lines, key=lambda line: line.journal_sequence)
@@ -118,11 +125,16 @@ class _OperationBuilder:
                 start = self._first_start_times[_identify_request(call)]
                 find = partial(self._credits.find_outdated_position, self._quotes[call.subject])
                 yield _Operation(start, call.end, call, find)
+            elif call.code == "spending_limit_exceeded":
+                start = self._first_start_times[_identify_request(call)]
+                price_cents = self._quotes[call.subject].price_cents
+                find = partial(self._spending.find_excess_position, call.key_name, price_cents)
+                yield _Operation(start, call.end, call, find)
             elif find_position := self._select_finder(call):
                 yield _Operation(call.start, call.end, call, find_position)
 
     def _select_finder(self, call: Call) -> PositionFinder | None:
-        if call.kind == "request_quote" and call.quote is not None:
+        if call.kind == "request_quote" and call.outcome == "success":
             return partial(self._credits.find_issue_position, decode_quote(call))
         if call.payment is not None:
             return self._build_payment_finder(call, call.payment)
@@ -154,7 +166,9 @@ class _OperationBuilder:
         steps = defaultdict(lambda: math.inf, self._timeline.steps[call.subject])
         if call.kind == "get_model" and call.outcome == "success":
             return partial(_find_in_range, steps["settlement"], math.inf)
-        if call.kind == "get_model" and call.code != "not_found":
+        if call.kind == "get_model" and (
+            call.code != "not_found" or call.subject in self._failed_ids
+        ):
             return None
         if call.delivery is not None and call.delivery.status in ("delivered", "failed"):
             return partial(_find_in_range, steps["release"], math.inf)

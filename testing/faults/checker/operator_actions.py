@@ -100,6 +100,8 @@ class OperatorActionChecker:
     def _is_refusal_justified(self, call: Call) -> bool:
         if call.kind == "access_foreign" and call.code == "forbidden":
             return True
+        if call.kind == "use_named_key":  # `check_named_keys` judges it.
+            return True
         is_unknown_key = call.kind == "use_key" and call.code == "unauthenticated"
         if is_unknown_key and self._list_api_keys(call) != {call.api_key}:
             return True

@@ -14,7 +14,7 @@ from testing.faults.history import Call, History
 # Refusals of the ledger that are final for their idempotency key.
 FINAL_REFUSAL_CODES = (
     *("insufficient_funds", "commitment_replaced", "quote_expired"),
-    *("account_suspended", "settlement_paused", "quote_outdated"),
+    *("account_suspended", "settlement_paused", "quote_outdated", "spending_limit_exceeded"),
 )
 
 

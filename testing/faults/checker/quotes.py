@@ -18,9 +18,12 @@ UNAVAILABILITY_REASONS = frozenset(
         *("offline", "unresponsive", "paused", "buyer_not_approved", "paused_by_operator"),
         *("suspended", "revoked", "not_listed", "audit_overdue", "commitment_changing"),
         *("evidence_pending", "evidence_invalid", "second_node"),
-        *("presence_unconfirmed", "policy_unconfirmed"),
+        *("presence_unconfirmed", "policy_unconfirmed", "other_schema"),
     }
 )
+
+# The documented bound between processors, and the error of a float.
+MAX_DELIVERABLE_DIFFERENCE_POINTS = 0.201
 
 
 def decode_quote(call: Call) -> Quote:
@@ -30,7 +33,9 @@ def decode_quote(call: Call) -> Quote:
 
 def index_quotes(history: History) -> dict[str, Quote]:
     """Return the issued quotes by ID."""
-    quotes = map(decode_quote, history.list_calls("request_quote", outcome="success"))
+    documents = [call.quote for call in history.list_calls("request_quote")]
+    documents += [call.job.quote for call in history.calls if call.job]
+    quotes = (decode_document(signed, Quote) for signed in documents if signed)
     return {quote.quote_id: quote for quote in quotes}
 
 
@@ -55,6 +60,20 @@ def check_quotes(history: History, quotes: dict[str, Quote]) -> Iterator[Violati
         if has_changed or call.code == "not_found":
             message = f"{call.format_summary()} does not return the issued quote"
             yield Violation("durability", message)
+
+
+def check_equal_offers(history: History) -> Iterator[Violation]:
+    """Equal evidence has one deliverable gain for a task, on any node and with any `estimate`.
+
+    `check_history` omits this, because the market's prior moves while the first sellers enroll.
+    """
+    groups = defaultdict(list)
+    for quote in index_quotes(history).values():
+        evidence = frozenset((x.commitment_id, frozenset(x.pilot_ids)) for x in quote.lines)
+        groups[quote.task_id, evidence].append((quote.deliverable_gain, quote.quote_id))
+    for (_, evidence), gains in groups.items():
+        if evidence and max(gains)[0] - min(gains)[0] > MAX_DELIVERABLE_DIFFERENCE_POINTS:
+            yield Violation("quote", f"equal evidence has the gains {min(gains)} and {max(gains)}")
 
 
 def check_jobs(history: History) -> Iterator[Violation]:
@@ -105,6 +124,7 @@ def _evaluate_quote(request: QuoteRequest, quote: Quote) -> dict[str, bool]:
     budget_cents = math.inf if request.budget_cents is None else request.budget_cents
     return {
         "names its task": quote.task_id == request.task_id,
+        "has the requested estimate": quote.estimate == request.estimate or not sold_ids,
         "has lines that sum to its price": (
             sum(line.amount_cents for line in quote.lines) == quote.price_cents
         ),

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from testing.faults.checker.access import TRANSIENT_CODES
 from testing.faults.checker.escrow_model import Timeline
 from testing.faults.checker.violations import Violation
-from testing.faults.history import History
+from testing.faults.history import SDK_NODE_INDEX, History
 
 FINAL_ENTRY_KINDS = {"settled": "settlement", "voided": "void"}
 
@@ -15,6 +15,7 @@ def check_final_state(history: History, timeline: Timeline) -> Iterator[Violatio
     last_calls = {
         call.node_index: call for call in sorted(history.calls, key=lambda call: call.start)
     }
+    last_calls.pop(SDK_NODE_INDEX, None)
     for call in last_calls.values():
         if call.code in TRANSIENT_CODES:
             yield Violation("recovery", f"a node's last call is {call.format_summary()}")

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from lattice_exchange.protocol.api_payments import Payment
+from lattice_exchange.protocol.api_quotes import Quote
 from testing.faults.checker.access import CLOCK_MARGIN_SECONDS
 from testing.faults.checker.linearizability import Linearization
 from testing.faults.checker.violations import Violation
@@ -12,6 +13,7 @@ from testing.faults.history import History
 
 EPSILON_TOLERANCE = 1e-9
 HOLD_SECONDS = 600.0
+MIN_AUDITED_POINTS = 0.5
 
 
 def check_audits(history: History, linearization: Linearization) -> Iterator[Violation]:
@@ -37,13 +39,15 @@ def check_sellers(history: History) -> Iterator[Violation]:
     for report in history.failed_audits:
         # A pilot's noise can fall short by chance, but absence fails no audit.
         is_chance = report.kind == "outcome" and "buyer's task" in report.reason
-        if not is_chance and report.seller_id not in history.cheating_seller_ids:
+        is_forged = report.kind == "outcome" and report.seller_id in history.forging_seller_ids
+        if not (is_chance or is_forged or report.seller_id in history.cheating_seller_ids):
             yield Violation("seller", f"an honest seller has {report}")
     exposed_ids = {report.seller_id for report in history.failed_audits if report.kind != "outcome"}
+    dishonest_ids = {*history.cheating_seller_ids, *history.forging_seller_ids}
     spent_epsilons = defaultdict(list)
     for call in history.list_calls("get_cluster_status", outcome="success"):
         for seller in call.cluster_status.sellers:
-            is_honest = seller.seller_id not in history.cheating_seller_ids
+            is_honest = seller.seller_id not in dishonest_ids
             is_exposed = seller.seller_id in exposed_ids and call.start > history.idle_time
             if is_honest and seller.state in ("rejected", "delisted"):
                 yield Violation("seller", f"{call.format_summary()} reports {seller}")
@@ -57,6 +61,27 @@ def check_sellers(history: History) -> Iterator[Violation]:
         final_epsilon, peak_epsilon = max(samples)[1], max(epsilon for _, epsilon in samples)
         if final_epsilon < peak_epsilon - EPSILON_TOLERANCE:
             yield Violation("seller", f"{seller_id} has {final_epsilon=} after {peak_epsilon=}")
+
+
+def check_outcome_audits(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
+    """A failed outcome audit voids its payment, and each such void has a report.
+
+    A run with forging sellers audits every payment that it may, so they earn nothing for a pilot.
+    """
+    reports = [report for report in history.failed_audits if report.kind == "outcome"]
+    failed_ids = {report.payment_id for report in reports}
+    for payment in history.payments:
+        payment_id, quote = payment.payment_id, quotes.get(payment.quote_id)
+        if payment.void_reason == "outcome_audit_failed" and payment_id not in failed_ids:
+            yield Violation("refusal", f"{payment_id} was voided without a failed outcome audit")
+        if payment.status != "settled" or quote is None:
+            continue
+        is_forged = quote.paid_gain - quote.surrogate_gain > MIN_AUDITED_POINTS and any(
+            line.seller_id in history.forging_seller_ids and line.pilot_ids and line.amount_cents
+            for line in quote.lines
+        )
+        if is_forged or payment_id in failed_ids:
+            yield Violation("audit", f"{payment_id} settled without passing an outcome audit")
 
 
 def _check_void_reason(

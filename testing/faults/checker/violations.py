@@ -28,6 +28,11 @@ Promise = Literal[
     "seller",
     "table",
     "clock",
+    "event",
+    "named_key",
+    "signing_key",
+    "schema",
+    "leak",
 ]
 
 

@@ -18,8 +18,8 @@ async def read_final_state(context: TrafficContext, transient_buyer_ids: list[st
     """Wait until no work is left or the recovery timeout has passed, and complete the history."""
     recorder, history, roles = context.recorder, context.history, context.roles
     deadline = read_clock() + context.options.recovery_timeout_seconds
-    buyer_ids = [*roles.buyer_ids, roles.mix_buyer_id]
-    trading_ids = buyer_ids + roles.honest_seller_ids + roles.cheating_seller_ids
+    buyer_ids = [*roles.buyer_ids, roles.mix_buyer_id, *roles.extra_buyer_ids]
+    seller_ids = roles.honest_seller_ids + roles.cheating_seller_ids + roles.extra_seller_ids
 
     async def poll_all(is_final: Callable[..., Awaitable[bool]], items: Iterable) -> None:
         async def poll_item(item) -> None:
@@ -30,14 +30,14 @@ async def read_final_state(context: TrafficContext, transient_buyer_ids: list[st
 
     # Sellers come last, because a settlement moves funds from a buyer's escrow to them.
     await poll_all(_is_account_idle, buyer_ids)
-    await poll_all(_is_account_idle, roles.honest_seller_ids + roles.cheating_seller_ids)
+    await poll_all(_is_account_idle, seller_ids)
     history.idle_time = read_clock()
     submissions = history.list_calls("submit_job", outcome="success")
     await poll_all(_is_job_final, {(call.party_id, call.job.job_id) for call in submissions})
     await poll_all(_does_ledger_follow_status, transient_buyer_ids)
     await asyncio.to_thread(_read_lists, context)
     context.writer.write_state(history)
-    await _call_for_each(lambda key: retry_call(recorder.get_account, key), trading_ids)
+    await _call_for_each(lambda key: retry_call(recorder.get_account, key), buyer_ids + seller_ids)
     settled = [payment for payment in history.payments if payment.status == "settled"]
     await _call_for_each(lambda item: _read_purchase(context, *item), enumerate(settled))
     await retry_call(recorder.get_cluster_status)
@@ -97,6 +97,7 @@ def _read_lists(context: TrafficContext) -> None:
             for line in history.statements[buyer_id]
             if line.kind == "hold"
         ]
-    for buyer_id in [*roles.poor_buyer_ids, *roles.funded_buyer_ids, roles.mix_buyer_id]:
+    buyer_ids = [*roles.poor_buyer_ids, *roles.funded_buyer_ids, *roles.extra_buyer_ids]
+    for buyer_id in [*buyer_ids, roles.mix_buyer_id]:
         with context.cluster.create_client(buyer_id) as client:
             history.payments += client.iterate_payments()

@@ -1,0 +1,62 @@
+"""The search for planted records finds each form of a leak, and the checks of releases fail."""
+
+import base64
+import hashlib
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.gateway.training_messages import TrainingRound, TrainingUpdate
+from testing.faults.full_run.gateway_traffic import Reply, check_releases
+from testing.faults.full_run.record_search import RecordSearch
+from tests.faults.example_history import build_history
+
+RANDOM = np.random.default_rng(0)
+FEATURES = RANDOM.normal(size=(50, 64)).astype("float16")
+ROWS = RANDOM.integers(-127, 128, (50, 64), dtype="i1")
+HASHES = RANDOM.integers(2**63, size=50, dtype="u8")
+NOISE = RANDOM.bytes(10_001)
+PREFIX = "PLANTEDIDENTIFIER"
+RECORD_ID = f"{PREFIX}-7"
+PAID_JOB_ID = "job-" + hashlib.sha256(b"job/p1/0").hexdigest()[:24]
+VOIDED_JOB_ID = "job-" + hashlib.sha256(b"job/p2/0").hexdigest()[:24]
+
+
+@pytest.mark.parametrize(
+    ("leak", "expected_form"),
+    [
+        (b"", None),
+        *((FEATURES[7, 3:18].astype(x).tobytes(), "features") for x in ("f2", "f4", "f8")),
+        (f" {FEATURES[7].tolist()} ".encode(), "features"),
+        (f" {FEATURES[7]} ".encode(), "features"),
+        (ROWS[7, 5:36].tobytes(), "stored row"),
+        (f" {ROWS[7]} ".encode(), "stored row"),
+        (HASHES[7].tobytes(), "keyed hash"),
+        (RECORD_ID.lower().encode(), "ID"),
+        (np.array([RECORD_ID]).tobytes(), "ID"),
+        (base64.b64encode(b"x" + RECORD_ID.encode()), "ID"),
+        (hashlib.sha256(RECORD_ID.encode()).digest(), "ID digest"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_leak_is_found_at_an_odd_offset(leak, expected_form):
+    search = RecordSearch()
+    search.add_features("s", FEATURES)
+    search.add_stored_rows("s", ROWS.tobytes())
+    search.add_keyed_hashes("s", HASHES)
+    search.add_ids("s", [RECORD_ID], PREFIX)
+
+    matches = search.find_matches(NOISE + leak + NOISE, is_text=True)
+
+    assert matches == ({("s", expected_form)} if expected_form else set())
+
+
+@pytest.mark.parametrize(
+    ("job_id", "second_answer", "expected_count"),
+    [(PAID_JOB_ID, b"a", 0), (PAID_JOB_ID, b"b", 1), (VOIDED_JOB_ID, b"a", 1)],
+)
+def test_round_has_one_answer_and_a_settled_payment(job_id, second_answer, expected_count):
+    request = TrainingRound(job_id, 0, b"", (), 0.0)
+    replies = [Reply("s", request, TrainingUpdate(answer)) for answer in (b"a", second_answer)]
+
+    assert len(list(check_releases(replies, build_history()))) == expected_count
