@@ -111,6 +111,26 @@ async def test_all_nodes_agree_on_one_new_owner_after_a_fault(cluster, state, lo
     assert cluster.counts["restoration"] == 1
 
 
+@pytest.mark.parametrize("state", ["down", "paused", "isolated"])
+@pytest.mark.parametrize("lost_directory_count", [0, 1])
+@run_in_cluster
+async def test_all_nodes_agree_on_one_new_owner_of_a_task_with_a_standby(
+    cluster, state, lost_directory_count
+):
+    await request_at_each_node(cluster)
+    await asyncio.sleep(1)
+    _, standby_url = list_holder_urls(cluster, "buyer", "task")
+    urls = cluster.nodes["node-0"].peers.rank_nodes("buyer/task")
+    for url in ["node-0", *[x for x in urls if x != "node-0"][:lost_directory_count]]:
+        cluster.nodes[url].state = state
+
+    async with asyncio.timeout(5):
+        (owner_url,) = await request_at_each_node(cluster)
+
+    assert cluster.nodes[owner_url].state == "up"
+    assert cluster.counts["restoration"] == (cluster.nodes[standby_url].state != "up")
+
+
 def list_holder_urls(cluster, *key):
     return [url for url, node in cluster.nodes.items() if node.is_prepared(*key)]
 
