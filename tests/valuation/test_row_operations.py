@@ -6,7 +6,7 @@ import pytest
 from lattice_exchange.valuation.simulation import row_operations
 
 RANDOM = np.random.default_rng(0)
-ROWS, VECTORS, MATRIX = (RANDOM.standard_normal((x, 7), np.float32) for x in (2_500, 4, 7))
+ROWS, VECTORS = (RANDOM.standard_normal((x, 7), np.float32) for x in (2_500, 4))
 GROUPS, WEIGHTS = RANDOM.integers(3, size=len(ROWS)), RANDOM.random(len(ROWS), np.float32)
 
 
@@ -19,22 +19,26 @@ def test_sums_of_groups_include_an_empty_one():
 def test_rows_change_in_place():
     rows = ROWS.copy()
 
-    row_operations.add_vectors(rows, VECTORS, GROUPS, -2)
-    row_operations.transform_rows(rows, MATRIX)
     row_operations.add_product(rows, ROWS[:, :4], VECTORS)
 
-    expected = (ROWS - 2 * VECTORS[GROUPS]) @ MATRIX + ROWS[:, :4] @ VECTORS
+    expected = ROWS + ROWS[:, :4] @ VECTORS
     np.testing.assert_allclose(rows, expected, atol=1e-4)
 
 
-def test_directions_have_the_given_norms():
-    indices = np.arange(0, len(ROWS), 3)
+def test_factors_give_the_offsets_their_scales():
+    norms, factors, sums = row_operations.measure_directions(ROWS, VECTORS, GROUPS, WEIGHTS)
 
-    directions, norms = row_operations.compute_directions(ROWS, indices, VECTORS, GROUPS, WEIGHTS)
-
-    offsets = (ROWS - VECTORS[GROUPS])[indices]
+    offsets = ROWS - VECTORS[GROUPS]
     np.testing.assert_allclose(norms, np.linalg.norm(offsets, axis=1), rtol=1e-5)
-    np.testing.assert_allclose(directions, offsets * (WEIGHTS[indices] / norms)[:, None], atol=1e-5)
+    np.testing.assert_allclose(factors, WEIGHTS / norms, rtol=1e-5)
+    np.testing.assert_allclose(sums, np.eye(4)[:, GROUPS] * factors**2 @ offsets, atol=1e-3)
+
+
+def test_a_row_at_its_center_has_no_direction():
+    _, factors, sums = row_operations.measure_directions(VECTORS, VECTORS, np.arange(4), WEIGHTS)
+
+    assert not factors.any()
+    assert not sums.any()
 
 
 def test_arguments_that_would_corrupt_memory_or_lose_the_result_are_refused():
