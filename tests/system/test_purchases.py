@@ -278,5 +278,5 @@ def test_requirement_that_cannot_be_checked_is_never_ignored(cluster, client, bu
     assert (printed_quote["min_group_gain"], printed_quote["no_sale_reason"]) == (0, None)
     with pytest.raises(InputError, match="min_group_gain needs a validation set with subgroups"):
         client.request_quote(task, min_group_gain=0)
-    with pytest.raises(InputError, match="target_score"):
+    with pytest.raises(InputError, match="target_score` is a percentage"):
         client.request_quote(task, target_score=0.9)

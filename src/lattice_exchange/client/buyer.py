@@ -528,6 +528,11 @@ def _build_quote_request(
     estimate: EstimateKind = "fast",
     **requirements: Any,
 ) -> QuoteRequest:
+    if isinstance(score := requirements.get("target_score"), Real) and 0 < float(score) <= 1:
+        raise InputError(
+            ErrorCode.INVALID_REQUEST,
+            f"`target_score` is a percentage above 1, such as 85 for a score of 0.85, got {score}",
+        )
     return _SparseQuoteRequest(
         _get_id(task, "task_id"),
         _list_seller_ids(seller_ids),
