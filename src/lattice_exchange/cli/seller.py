@@ -557,7 +557,7 @@ def set_min_price(
 def _apply_policy(config: Path, as_json: bool, timeout_seconds: float, **changes: object) -> None:
     with _open_clinic(config) as clinic:
         clinic.update_policy(**changes)
-        if not clinic.wait_for_policy(timeout_seconds):
+        if not clinic.wait_for_policy(timeout_seconds) and clinic.has_enrolled():
             _print_warnings([_PENDING_POLICY_WARNING])
         _print_report(clinic.get_status(), as_json)
 

@@ -20,7 +20,13 @@ from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.state.connection import read_connection_status
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, MixtureRelease, Settings, StoredStatement
+from lattice_exchange.seller.state.documents import (
+    Batch,
+    MixtureRelease,
+    Segment,
+    Settings,
+    StoredStatement,
+)
 from lattice_exchange.seller.state.locks import is_node_running
 from lattice_exchange.seller.state.sessions import close_sessions
 
@@ -257,6 +263,10 @@ class Clinic:
                 "see its log and `lattice seller status`",
             )
         return self.get_status()
+
+    def has_enrolled(self) -> bool:
+        """Return whether the node has ever offered a segment, which any payment requires."""
+        return bool(self.state.get_all(Segment))
 
     def wait_for_policy(self, timeout_seconds: float) -> bool:
         """Wait while the node is connected, and return whether the exchange has its approvals."""
