@@ -136,6 +136,29 @@ def test_every_omitted_row_and_image_is_named():
     assert read_output("record_id", "patient_id", "label") == EXPECTED_ROWS
 
 
+def test_many_skipped_images_are_named_in_a_file():
+    unlisted_files = [f"unlisted{index:02}.png" for index in range(25)]
+    for file in unlisted_files:
+        Path("images", file).touch()
+    skip_file = Path("out.parquet.skipped.txt")
+
+    process = call_embed(SHEET)
+
+    expected = [f"{file!r} has no row in the sheet" for file in unlisted_files]
+    assert process.stderr.splitlines() == [
+        *(f"skipped: {line}" for line in expected[:10]),
+        f"skipped: 15 more; {skip_file} names every skipped image",
+    ]
+    assert json.loads(process.stdout)["skipped_count"] == 25
+    assert skip_file.read_text().splitlines() == expected
+    assert skip_file.stat().st_mode & 0o077 == 0
+
+    for file in unlisted_files:
+        Path("images", file).unlink()
+    assert call_embed(SHEET).stderr == ""
+    assert not skip_file.exists()
+
+
 @pytest.mark.parametrize("max_decoded_bytes", [0, 2 * PIXELS[0].nbytes, 2**23])
 def test_batches_keep_each_image_with_its_row(monkeypatch, max_decoded_bytes):
     monkeypatch.setattr(pipeline, "_MIN_BATCHES_PER_THREAD", 1)

@@ -19,10 +19,12 @@ from lattice_exchange.embedding.parallel import count_usable_cores, map_in_threa
 from lattice_exchange.embedding.pixels import Pixels, decode_pixels, enable_buffer_reuse
 from lattice_exchange.embedding.record_files import write_record_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import write_private_file
 
 _MAX_BATCH_SIZE = 8
 _MIN_BATCHES_PER_THREAD = 16
 _MAX_DECODED_BYTES = 2**23
+_MAX_REPORTED_SKIP_COUNT = 10
 
 
 @dataclass(frozen=True)
@@ -57,7 +59,7 @@ class EmbeddingRun:
     """One run of `lattice embed`.
 
     Attributes:
-        report_message: Receives one line for each failed or skipped image or row.
+        report_message: Receives one line for each failure, and for the first skipped images.
         report_progress: Receives the completed and the total image count.
         allows_partial: Write the other records if some fail.
         keeps_checkpoint: Keep the checkpoint also after a run without failures.
@@ -72,7 +74,7 @@ class EmbeddingRun:
     keeps_checkpoint: bool = False
     _resumed_count: int = field(default=0, init=False)
     _failed_count: int = field(default=0, init=False)
-    _skipped_count: int = field(default=0, init=False)
+    _skip_messages: list[str] = field(default_factory=list, init=False)
 
     def write_records(
         self, rows: Sequence[ImageRecord] | None, output_file: Path
@@ -84,6 +86,7 @@ class EmbeddingRun:
             file_hashes = self._embed_records(records, checkpoint)
             has_pixel_ids = records[0].record_id is None
             records = self._remove_repeated_ids(file_hashes, has_pixel_ids=has_pixel_ids)
+            self._write_skip_file(output_file.with_name(f"{output_file.name}.skipped.txt"))
             if not records:
                 raise LatticeError(ErrorCode.EMPTY_DATASET, "no image could be embedded")
             if self._failed_count and not self.allows_partial:
@@ -100,7 +103,7 @@ class EmbeddingRun:
             )
         if not (self.keeps_checkpoint or self._failed_count):
             checkpoint_file.unlink()
-        counts = (len(records), self._resumed_count, self._failed_count, self._skipped_count)
+        counts = (len(records), self._resumed_count, self._failed_count, len(self._skip_messages))
         return EmbeddingReport(output_file, self.encoder.sha256, *counts)
 
     def _select_records(self, rows: Sequence[ImageRecord] | None) -> list[ImageRecord]:
@@ -213,8 +216,18 @@ class EmbeddingRun:
         self.report_message(f"failed: {message}")
 
     def _report_skipped(self, message: str) -> None:
-        self._skipped_count += 1
-        self.report_message(f"skipped: {message}")
+        self._skip_messages.append(message)
+        if len(self._skip_messages) <= _MAX_REPORTED_SKIP_COUNT:
+            self.report_message(f"skipped: {message}")
+
+    def _write_skip_file(self, path: Path) -> None:
+        """List every skipped image in `path` if some were not reported, or else delete `path`."""
+        unreported_count = len(self._skip_messages) - _MAX_REPORTED_SKIP_COUNT
+        if unreported_count <= 0:
+            path.unlink(missing_ok=True)
+            return
+        write_private_file(path, "".join(f"{line}\n" for line in self._skip_messages).encode())
+        self.report_message(f"skipped: {unreported_count} more; {path} names every skipped image")
 
 
 def _count_pixel_bytes(result: _ImageResult | str) -> int:
