@@ -325,10 +325,6 @@ class ReplicaSet:
         with self._connect_directly(index) as client:
             return client.admin.command("serverStatus")["electionMetrics"]
 
-    def count_sent_bytes(self, index: int) -> int:
-        with self._connect_directly(index) as client:
-            return client.admin.command("serverStatus")["network"]["bytesOut"]
-
     def count_keepalive_entries(self) -> int:
         with self._connect_directly(self.wait_for_primary()) as client:
             return client.local["oplog.rs"].count_documents({"o.msg": "keepalive"})

@@ -1,1 +1,1 @@
-"""Conversions of stored data. No other package knows the formats of an earlier release."""
+"""Conversions of the data that an earlier release stored."""
