@@ -45,3 +45,14 @@ def test_cache_shrinks_to_a_quarter_before_the_disk_is_full(
 
     assert len(list(tmp_path.iterdir())) == expected_file_count
     assert "199" in cache
+
+
+def test_idle_cache_shrinks_when_another_fills_the_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _path: SimpleNamespace(free=2**40))
+    idle_cache = fill_cache(tmp_path / "idle", 10, 100)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _path: SimpleNamespace(free=0))
+
+    active_cache = fill_cache(tmp_path / "active", 10, 1)
+
+    assert (len(idle_cache), len(active_cache)) == (25, 1)
+    assert len(list((tmp_path / "idle").iterdir())) == 25

@@ -1,13 +1,14 @@
 """A bound on the disk space of a node's tasks, whose files range from 1 MB to hundreds.
 
 The caches share the disk with the durable copies of chunks, and yield to them: when it is nearly
-full, each shrinks to `_MIN_SHARE` of its size.
+full, a write to any of them shrinks each to as little as `_MIN_SHARE` of its size.
 """
 
 import os
 import shutil
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
@@ -33,10 +34,23 @@ class FileCache(LRUCache[str, _Value]):
 
         super().__init__(max_bytes, getsizeof=measure_size)
         self._get_file = get_file
+        _caches[id(self)] = self
 
     def __setitem__(self, key: str, value: _Value) -> None:
         super().__setitem__(key, value)
         missing_bytes = TARGET_FREE_BYTES - shutil.disk_usage(self._get_file(value)).free
-        max_bytes = max(self.currsize - missing_bytes, _MIN_SHARE * self.maxsize)
+        if missing_bytes > 0:
+            for cache in (self, *_caches.values()):
+                missing_bytes -= cache._evict_files(missing_bytes)
+
+    def _evict_files(self, missing_bytes: int) -> int:
+        """Return the number of evicted bytes."""
+        initial_bytes = self.currsize
+        max_bytes = max(initial_bytes - missing_bytes, _MIN_SHARE * self.maxsize)
         while self.currsize > max_bytes and len(self) > _MIN_ENTRY_COUNT:
             self.popitem()
+        return int(initial_bytes - self.currsize)
+
+
+# All caches of this process, by `id`, because a mapping is not hashable.
+_caches = WeakValueDictionary[int, FileCache[Any]]()
