@@ -117,3 +117,4 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Several schemas](schemas.md)
 - [Upgrades without a stop](rolling-upgrades.md)
 - [Review of keys, approvals and events](access-review.md)
+- [Review of the packed profiles, the caches and the kernels](cache-review.md)

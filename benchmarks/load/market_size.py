@@ -10,6 +10,7 @@ import json
 import resource
 import shutil
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import partial
@@ -161,7 +162,9 @@ class Measurement:
             task = client.create_task(**files, model=workload.MODELS[model_index])
             client.request_quote(task, [format_seller_id(0)])
             with self.record_step(f"{label}_ranking") as figures:
-                figures["entry_count"] = len(client.rank_sellers(task).sellers)
+                ranking = client.rank_sellers(task)
+                figures["entry_count"] = len(ranking.sellers)
+                figures["omitted_counts"] = Counter(seller.reason for seller in ranking.omitted)
             with self.record_step(f"{label}_search") as figures:
                 figures["offered_gain"] = client.request_quote(
                     task, max_seller_count=4
