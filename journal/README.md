@@ -77,6 +77,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Review of the new releases, surfaces and defaults](release-review.md)
 - [Which releases serve simulation, the fast estimate and delivery](release-designs.md)
 - [The simulated estimate](simulated-estimate.md)
+- [The cost of a simulated quote](simulation-cost.md)
 - [Review of both estimates and the detection metrics](estimate-review.md)
 - [Repeated and later purchases](repeat-purchases.md)
 - [Credit instead of lineages](credit.md)
