@@ -19,6 +19,7 @@ from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from testing.clusters import admit_new_buyer, create_buyer_task
 
 MAX_MIX_SIZE = 4
+MAX_TASK_COUNT, MAX_MIXES_PER_TASK = 16, 16
 PAYMENTS_PER_CLIENT = 6
 MIN_PAYMENT_COUNT = 30
 
@@ -83,15 +84,17 @@ class PaymentLoad:
         client = self._stack.enter_context(
             self._cluster.create_client(admit_new_buyer(self._cluster))
         )
-        (files_id,) = self._choose_skewed(self._cluster.market.list_buyer_ids(), 1)
-        task = create_buyer_task(self._cluster, client, files_id)
-        while True:
-            mix = self._choose_skewed(seller_ids, self._generator.randint(1, MAX_MIX_SIZE))
-            started_at = time.monotonic()
-            quote = client.request_quote(task, sorted(set(mix)))
-            self.quote_seconds.append(time.monotonic() - started_at)
-            if quote.lines:
-                return client, quote
+        # In a small market, no seller may improve a given task.
+        for files_id in self._choose_skewed(self._cluster.market.list_buyer_ids(), MAX_TASK_COUNT):
+            task = create_buyer_task(self._cluster, client, files_id)
+            for _ in range(MAX_MIXES_PER_TASK):
+                mix = self._choose_skewed(seller_ids, self._generator.randint(1, MAX_MIX_SIZE))
+                started_at = time.monotonic()
+                quote = client.request_quote(task, sorted(set(mix)))
+                self.quote_seconds.append(time.monotonic() - started_at)
+                if quote.lines:
+                    return client, quote
+        raise RuntimeError(f"no mix had an offer for any of {MAX_TASK_COUNT} tasks")
 
     def _count_audits(self) -> int:
         audit_count = 0
