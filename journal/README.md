@@ -50,6 +50,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The cost of new training rows](task-cost.md)
 - [MongoDB 7.0 or 8.0](mongodb-version.md)
 - [Floods, bursts and overload](overload.md)
+- [A lost site, the backlog of an overload, and slow settlements](failover-and-recovery.md)
 - [Continuing a pilot after each append](pilot-continuation.md)
 - [When pilots run, and who pays](pilot-schedule.md)
 - [Solo pilots, once a commitment](pilots.md)
