@@ -31,6 +31,9 @@ async def read_final_state(context: TrafficContext, transient_buyer_ids: list[st
     # Sellers come last, because a settlement moves funds from a buyer's escrow to them.
     await poll_all(_is_account_idle, buyer_ids)
     await poll_all(_is_account_idle, seller_ids)
+    # No balance shows that a payment of 0 cents is unfinished.
+    await asyncio.to_thread(_read_lists, context)
+    await poll_all(_is_purchase_final, [x for x in history.payments if not x.amount_cents])
     history.idle_time = read_clock()
     submissions = history.list_calls("submit_job", outcome="success")
     await poll_all(_is_job_final, {(call.party_id, call.job.job_id) for call in submissions})
@@ -56,6 +59,15 @@ async def _call_for_each(function: Callable[..., Awaitable], items: Iterable) ->
 async def _is_account_idle(context: TrafficContext, party_id: str) -> bool:
     account = (await retry_call(context.recorder.get_account, party_id)).account
     return not (account.held_cents or account.pending_cents)
+
+
+async def _is_purchase_final(context: TrafficContext, payment: Payment) -> bool:
+    recorder, arguments = context.recorder, (payment.buyer_id, payment.payment_id)
+    payment = (await retry_call(recorder.get_payment, *arguments)).payment
+    if payment is None or payment.status != "settled":
+        return payment is None or payment.status == "voided"
+    delivery = (await retry_call(recorder.get_delivery, *arguments)).delivery
+    return delivery is None or delivery.status in ("delivered", "failed")
 
 
 async def _is_job_final(context: TrafficContext, owner_and_id: tuple[str, str]) -> bool:
