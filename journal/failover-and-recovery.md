@@ -89,7 +89,10 @@ A client whose queue never reaches 60 s still drains all of it, so a mild overlo
   were some worker's first. The fork server now loads those jobs. The rows above differ in more than this change, so they do not show its gain.
 - **The payments of 20 s or more were not reproduced.** An outcome audit trains a pilot before the payout, which would explain them, but these sellers are too small to get that pilot.
 
-Purchases a second on several nodes were not measured again.
+`python -m benchmarks.settlement --node-count 3 --max-seller-rows 40000 --client-counts 16` bought 96 Zipf mixes of 16 narrow sellers, once, on five cores of a machine at a load
+average of 57 to 86. It settled 6.8 a second, with a p50 of 2.1 s and a p99 of 3.9, and delivered 5.3. A purchase cost 0.74 core-seconds: 0.30 in the replicas, 0.20 in the nodes' main
+processes, 0.15 in the sellers, 0.07 in the workers and 0.03 in the archiver. So the cores were the limit, and the replicas used the most. The hot sellers were not, because payments shared their
+audits, at 0.74 a line. Two larger runs timed out while preparing their quotes: one looped on a task that no seller improved, which is fixed, and the other shared its cores.
 
 ## Restarted sellers
 
