@@ -114,7 +114,8 @@ def test_proof_sent_without_the_self_check_reveals_a_lost_feature():
 
 def test_provers_import_no_scipy():
     program = (
-        "import sys; from lattice_exchange.audit import commitment, enrollment_prover, possession;"
+        "import sys; from lattice_exchange.audit import commitment, possession;"
+        "import lattice_exchange.audit.enrollment_proof.prover;"
         "sys.exit('scipy' in sys.modules)"
     )
     assert subprocess.run([sys.executable, "-c", program], check=False).returncode == 0
