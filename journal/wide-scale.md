@@ -73,3 +73,37 @@ The first series left the floors missed, and its causes have since been changed 
 3. What do a lost site, the loss of half of the nodes and a restart of all sellers cost now?
 
 The reference needs 32 cores of the same machines. The large market needs about 320, because 4,000 real sellers do not fit on fewer.
+
+## Second series: runs
+
+Default settings, 10,000 rows a seller, and single runs on Zen 4 machines as before. The large cluster had 38 machines of 8 cores and three replicas of 4. No answer failed a check.
+
+| Market and code | Seconds | Offered | Served | Quote p50; p99, s | First answer p50; p99 | Busy cores; stolen | Failed quotes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 400 sellers, 32 cores, `a177165d` | 40 | 199 | 197 | 0.36; 1.8 | 7.9; 18 | 25; 2.6 | 0 |
+| | 45 | 410 | 313 | 3.0; 29 | 27; 49 | 29; 2.3 | 143 of 5,130 |
+| One of four machines paused for 36 s | 60 | 166 | 160 | 0.61; 11 | 26; 60 | 25; 2.5 | 0 |
+| The same market, `3496bedf` | 45 | 133 | 132 | 0.30; 1.1 | 6.3; 11 | 19; 3.5 | 0 |
+| | 300 | 310 | 285 | 2.8; 74 | 39; 96 | 30; 1.4 | 1,618 of 25,834 |
+| 4,000 sellers, 316 cores, `3496bedf` | 45 | 981 | 965 | 0.41; 2.0 | 7.7; 17 | 173; 26 | 0 |
+| 12 of 38 nodes and a replica paused for 36 s | 60 | 1,302 | 1,183 | 2.4; 17 | 23; 47 | 193; 19 | 0 |
+| | 300 | 2,397 | 1,848 | 9.8; 111 | 52; 134 | 287; 16 | 35,720 of 199,750 |
+
+Nearly all failures are HTTP 429 or unfinished calls. The last run also had 61 `unavailable` and 22 refusals for a seller whose commitment was changing.
+
+- **The share per core rose from 41% to 66% with default settings**, which is still under 75%. The large cluster was overloaded by 30% and the reference by 9%, which may understate it.
+- For each served quote, the elapsed job times of the large market over the reference's are 1.1 for training, 1.4 for valuations, 1.7 for screening and 8 for scoring all sellers.
+  The main processes use 1.7 times the CPU. The primary used 2.3 cores.
+- Enrollment took 13 minutes at `6ce3edbe`, and MongoDB's logs show only the initial election. After a change of code, all profiles were rebuilt and quotable in 134 s.
+- Settlement still took 5 s at the median at half load. The nodes' disks kept 7 GB or more free.
+- A further run, with twice the peak, restarted sellers and half of the nodes paused, was lost because its cluster ended before the results were copied.
+
+## Many nodes with scripted sellers, in an earlier release
+
+At `3545dab`, 100 exchange processes held 20,000 scripted sellers with 16 features and no random audits, in two runs:
+
+| | 25 nodes (one run) | 100 nodes |
+| --- | --- | --- |
+| The primary's cores: idle; a change a second | 0.41; 0.52 | 0.83; 1.01 to 1.06 |
+| Its MB/s | 0.3; 0.6 | 0.9; 1.0 |
+| Longest time until quotable, on 10 nodes a change | 1.2 s | 1.6 s |
