@@ -8,11 +8,14 @@ from pathlib import Path
 
 import bson
 import msgspec
+import pytest
 from pymongo import MongoClient
 
 from lattice_exchange.exchange.config import load_config
+from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.simulation.cluster.state import read_state
 from lattice_exchange.store.mongodb_store.client import REPLICA_SET_NAME, build_client_options
+from testing.archives import open_backup
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 BUYER_ID = "b0000"
@@ -21,8 +24,20 @@ SELLER_ID = "s0000"
 CHANGED_SELLER_ID = "s0001"
 ERASED_PATIENT_ID = "Mrn-000007"
 ERASED_RECORD_ID = "Image-002500"
+# From release 0.4.0: the buyer's named API keys. The first one has paid.
+PAYING_KEY_NAME, REVOKED_KEY_NAME = "purchasing", "revoked"
 # Replaces the directory of the original run in configuration files.
 ROOT_PLACEHOLDER = "@ROOT@"
+# These wrote a backup as one file, and a ledger without credit.
+EARLY_RELEASES = ("0.1.0", "0.2.0", "0.3.0")
+RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURE_DIRECTORY.glob("*.tar.xz"))
+LATER_RELEASES = [release for release in RELEASES if release not in EARLY_RELEASES]
+
+
+def select_releases(releases):
+    """Return a mark that limits the fixture `paths` to `releases`."""
+    archive_paths = [FIXTURE_DIRECTORY / f"{release}.tar.xz" for release in releases]
+    return pytest.mark.parametrize("paths", archive_paths, ids=releases, indirect=True)
 
 
 class Expectations(msgspec.Struct):
@@ -34,6 +49,7 @@ class Expectations(msgspec.Struct):
         spent_budget: The output of `lattice seller budget`.
         probabilities: The delivered model's output for `features`.
         changed_spent_budget: The same as `spent_budget`, for the changed seller.
+        named_api_keys: The secret of each named key, by name.
     """
 
     ports: list[int]
@@ -44,6 +60,7 @@ class Expectations(msgspec.Struct):
     features: list[list[float]]
     probabilities: list[list[float]]
     changed_spent_budget: object = None
+    named_api_keys: dict[str, str] = {}
 
 
 class FixturePaths:
@@ -62,10 +79,14 @@ class FixturePaths:
         # The replicas' database in the layout of `mongodump`: one BSON file for each collection.
         self.mongodb_dump = root / "mongodb"
         self.sqlite_store = root / "lattice.sqlite3"
+        # A file until release 0.3.0, and then a directory.
         self.backup = root / "market.backup"
         self.quote = root / "quote.json"
         self.payment = root / "payment.json"
         self.model = root / "model.npz"
+        # From release 0.4.0. The ring revokes the key that signed the quote and the receipt.
+        self.key_ring = root / "key-ring.json"
+        self.provenance = root / "provenance.json"
         self.expectations = root / "expectations.json"
 
     def list_config_files(self) -> list[Path]:
@@ -76,6 +97,10 @@ class FixturePaths:
         pattern = "|".join(rf"(?<!\w){re.escape(text)}(?!\w)" for text in replacements)
         for path in self.list_config_files():
             path.write_text(re.sub(pattern, lambda match: replacements[match[0]], path.read_text()))
+
+    def iterate_backup_documents(self, prefix: str = ""):
+        saved = BackupFile(self.backup) if self.backup.is_file() else open_backup(self.backup)
+        return saved.iterate_documents("", prefix)
 
     def connect_to_replicas(self) -> MongoClient:
         """Return a client with the certificate of the exchange node."""
@@ -113,6 +138,8 @@ def collect_answers(cluster) -> dict[str, object]:
             "accounts": [operator.get_account(party.party_id) for party in parties],
             "statements": [list(operator.iterate_statement(party.party_id)) for party in parties],
             "payments": payments,
+            "credits": buyer.get_credits(),
+            "events": [item for item in buyer.iterate_events() if item.payment_id],
             "quotes": [buyer.get_quote(payment.quote_id).signed for payment in payments],
             "deliveries": [
                 buyer.get_delivery(item) for item in payments if item.status == "settled"

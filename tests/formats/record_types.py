@@ -54,6 +54,7 @@ DOCUMENT_TYPES = {
     "audit/review/*": reports._StoredReport,
     "audit/selection/*": outcome._Selection,
     "blob/*": blobs._Manifest,
+    "blob-chunk/*": None,
     "chunk-location/*": chunk_store._Location,
     "consent/*": consent.Consent,
     "directory/action/*": directory._HistoryEntry,

@@ -3,25 +3,9 @@
 import pytest
 
 from testing.cli import run_lattice, run_lattice_json
-from tests.formats.fixture import (
-    FIXTURE_DIRECTORY,
-    assert_fields_preserved,
-    unpack_fixture,
-)
+from tests.formats.fixture import RELEASES, assert_fields_preserved, select_releases
 
-RELEASES = sorted(
-    {path.name.removesuffix(".tar.xz") for path in FIXTURE_DIRECTORY.glob("*.tar.xz")} - {"0.1.0"}
-)
-
-
-@pytest.fixture(params=RELEASES)
-def release(request):
-    return request.param
-
-
-@pytest.fixture
-def paths(release, tmp_path):
-    return unpack_fixture(FIXTURE_DIRECTORY / f"{release}.tar.xz", tmp_path)
+pytestmark = select_releases([release for release in RELEASES if release != "0.1.0"])
 
 
 def run_seller_command(paths, *arguments):

@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from lattice_exchange import LatticeError
-from lattice_exchange.client import verify_quote
-from lattice_exchange.migrations.backup_file import BackupFile
+from lattice_exchange.client import read_key_ring, verify_quote
 from lattice_exchange.protocol.api_operator import MarketSettings
+from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION
 from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.simulation.cluster import LocalCluster, processes
@@ -26,6 +26,8 @@ from lattice_exchange.store.replication.provisioning import (
 from testing.cli import run_lattice_json
 from tests.formats.fixture import (
     BUYER_ID,
+    PAYING_KEY_NAME,
+    REVOKED_KEY_NAME,
     SELLER_ID,
     Expectations,
     assert_fields_preserved,
@@ -40,7 +42,8 @@ def renew_certificates(paths):
         (directory / "ca.pem").unlink()
     authority = CertificateAuthority.load_or_create(paths.state / "keys")
     authority.issue_files(node / "keys", "exchange", node.name)
-    authority.issue_files(paths.seller_config.with_name("keys"), "seller", SELLER_ID)
+    for directory in (paths.state / "sellers").iterdir():
+        authority.issue_files(directory / "keys", "seller", directory.name)
     endpoints = load_replica_config(replicas / "replica-0" / "replica.toml").endpoints
     provision_replica_set(replicas, endpoints)
     for path in (replicas / "client").glob("*.pem"):
@@ -93,7 +96,12 @@ def assert_payment_became_credit(paths, buyer, payment):
     # The earlier release issued this quote before `payment`, and nobody has paid it.
     paid_ids = {item.quote_id for item in buyer.iterate_payments()}
     open_quote = next(x for x in read_stored_quotes(paths) if x.quote_id not in paid_ids)
-    with pytest.raises(LatticeError, match="quote_outdated"):
+    expected_codes = "quote_outdated"
+    if open_quote.format_version == QUOTE_FORMAT_VERSION:
+        # The refusal depends on the date: the quote expires, and then the store drops the copy
+        # without which its revoked key is refused.
+        expected_codes = "commitment_replaced|quote_expired|invalid_signature"
+    with pytest.raises(LatticeError, match=expected_codes):
         buyer.settle_quote(open_quote, idempotency_key="open quote")
     assert buyer.get_account() == account
 
@@ -101,8 +109,20 @@ def assert_payment_became_credit(paths, buyer, payment):
 def read_stored_quotes(paths):
     """Read the quotes from the backup, because a running node purges the unsold ones."""
     public_key = msgspec.json.decode(paths.expectations.read_bytes(), type=Expectations).public_key
-    documents = BackupFile(paths.backup).iterate_documents("", "quote/")
+    documents = paths.iterate_backup_documents("quote/")
     return [verify_quote(document.decode(SignedDocument), public_key) for document in documents]
+
+
+def assert_named_keys_keep_their_rights(cluster, api_keys, payment):
+    with cluster.create_client(BUYER_ID, api_key=api_keys[PAYING_KEY_NAME]) as client:
+        assert client.get_payment(payment).key_name == PAYING_KEY_NAME
+        with pytest.raises(LatticeError, match="forbidden"):
+            client.create_api_key("further", ["read"])
+    with (
+        cluster.create_client(BUYER_ID, api_key=api_keys[REVOKED_KEY_NAME]) as client,
+        pytest.raises(LatticeError, match="unauthenticated"),
+    ):
+        client.get_account()
 
 
 def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
@@ -128,6 +148,10 @@ def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
             buyer.settle_quote(old_quote, idempotency_key="refused")
 
         assert_payment_became_credit(paths, buyer, payment)
+        if expectations.named_api_keys:
+            assert_named_keys_keep_their_rights(cluster, expectations.named_api_keys, payment)
+        if paths.key_ring.exists():
+            assert buyer.get_key_ring().revocations == read_key_ring(paths.key_ring).revocations
 
         # This values the stored task on the stored evidence, and audits the stored table.
         quote = buyer.request_quote(old_quote.task_id, seller_ids=[SELLER_ID])

@@ -11,7 +11,7 @@ from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.cli import run_lattice
 from testing.stores import anyio_backend
-from tests.formats.fixture import BUYER_ID
+from tests.formats.fixture import BUYER_ID, EARLY_RELEASES, select_releases
 
 __all__ = ["anyio_backend"]
 pytestmark = pytest.mark.anyio
@@ -46,6 +46,7 @@ async def test_restored_backup_has_credit(restored_store_file, expectations):
     await store.close()
 
 
+@select_releases(EARLY_RELEASES)
 async def test_migration_resumes_after_a_crash_at_each_write(paths, expectations, monkeypatch):
     monkeypatch.setattr(credit, "_BATCH_ROW_COUNT", 1)
     store = await SqliteStore.open(paths.sqlite_store)

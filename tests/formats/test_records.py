@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import secrets
 import sqlite3
 
@@ -12,11 +13,16 @@ import pytest
 from lattice_exchange.audit.enrollment_proof.verifier import verify_enrollment
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.sketch import Sketch
-from lattice_exchange.client import load_estimator, verify_quote, verify_receipt
+from lattice_exchange.client import (
+    load_estimator,
+    read_key_ring,
+    verify_provenance,
+    verify_quote,
+    verify_receipt,
+)
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.ledger.types import Listing
-from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.migrations.seller import conversion, format_1_documents
 from lattice_exchange.migrations.seller.directory import migrate_data_directory
 from lattice_exchange.migrations.store.runner import migrate_stores
@@ -24,6 +30,7 @@ from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.gateway.seller_messages import Checkpoint, Heartbeat
+from lattice_exchange.protocol.gateway.training_messages import MixtureAnswer
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.text.explanations import describe_no_sale
 from lattice_exchange.seller.state import documents
@@ -32,7 +39,13 @@ from lattice_exchange.seller.state.segment_files import SegmentFiles
 from lattice_exchange.store.blobs import get_blob
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.cli import call_lattice, run_lattice_json
-from tests.formats.fixture import SELLER_ID, assert_fields_preserved
+from tests.formats.fixture import (
+    EARLY_RELEASES,
+    LATER_RELEASES,
+    SELLER_ID,
+    assert_fields_preserved,
+    select_releases,
+)
 from tests.formats.record_types import BLOB_TYPES, DOCUMENT_TYPES, get_record_type
 
 # They described lineages, which credit has replaced.
@@ -81,7 +94,9 @@ def test_every_record_of_the_exchange_decodes_without_loss(paths):
     stored, contents = read_sqlite_store(paths)
 
     for key, document in stored.items():
-        if (record_type := get_record_type(DOCUMENT_TYPES, key)) is None:
+        if key.startswith("blob-chunk/task/"):
+            assert key.endswith(hashlib.sha256(document.value).hexdigest())
+        elif (record_type := get_record_type(DOCUMENT_TYPES, key)) is None:
             assert document.value == b""
         else:
             assert_record_preserved(document.value, record_type, key)
@@ -92,13 +107,20 @@ def test_every_record_of_the_exchange_decodes_without_loss(paths):
 
 
 def test_backup_verifies_and_holds_the_same_records(paths, expectations):
-    saved_values = {x.key: x.value for x in BackupFile(paths.backup).iterate_documents("")}
+    saved_values = {x.key: x.value for x in paths.iterate_backup_documents()}
 
     report = run_lattice_json("ledger", "verify-backup", paths.backup)
 
     assert (report["journal_hash"], report["problems"]) == (expectations.journal_hash, [])
     stored, _ = read_sqlite_store(paths, is_migrated=False)
     assert saved_values == {key: document.value for key, document in stored.items()}
+
+
+@select_releases(LATER_RELEASES)
+def test_continuous_archive_verifies(paths, expectations):
+    report = run_lattice_json("ledger", "verify-backup", paths.state / "archive")
+
+    assert (report["journal_hash"], report["problems"]) == (expectations.journal_hash, [])
 
 
 def test_backup_restores_and_continues_as_an_archive(paths, expectations, tmp_path):
@@ -110,6 +132,7 @@ def test_backup_restores_and_continues_as_an_archive(paths, expectations, tmp_pa
         assert (process.returncode, expectations.journal_hash in process.stdout) == (0, True)
 
 
+@select_releases(EARLY_RELEASES)
 @pytest.mark.parametrize("damage", [lambda x: x[:-40], lambda x: x.replace(b"b0000", b"b0001")])
 def test_damaged_backup_is_refused(paths, damage):
     paths.backup.write_bytes(damage(paths.backup.read_bytes()))
@@ -126,6 +149,7 @@ def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
         "Commitment": format_1_documents.Commitment,
         "StoreVersion": conversion.StoreVersion,
         "Heartbeat": Heartbeat,
+        "MixtureAnswer": MixtureAnswer,
     }
 
     for kind, value in rows:
@@ -192,6 +216,20 @@ def test_quote_and_receipt_verify_offline(paths, expectations):
         assert_fields_preserved(
             omit_removed_fields(msgspec.json.decode(payload)), current, type(record).__name__
         )
+
+
+@select_releases(LATER_RELEASES)
+def test_documents_of_a_revoked_key_verify_with_the_key_ring(paths, expectations):
+    payment = decode_record(paths.payment.read_bytes(), Payment, msgspec.json.decode)
+    statement = msgspec.json.decode(paths.provenance.read_bytes())
+    signed = msgspec.convert(statement["signed_provenance"], SignedDocument)
+    key_ring = read_key_ring(paths.key_ring)
+
+    receipt = verify_receipt(payment.receipt, expectations.public_key, key_ring)
+    provenance = verify_provenance(signed, expectations.public_key, paths.model, key_ring)
+
+    assert list(key_ring.revocations) == [signed.key_id]
+    assert (receipt.payment_id, provenance.payment_id) == (payment.payment_id,) * 2
 
 
 def test_quote_with_a_removed_no_sale_reason_decodes(paths):

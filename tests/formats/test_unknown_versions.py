@@ -26,7 +26,7 @@ from lattice_exchange.store.config import load_store_config
 from lattice_exchange.store.replication.config import load_replica_config
 from lattice_exchange.store.sqlite import SqliteStore, _encode_row
 from testing.cli import run_lattice
-from tests.formats.fixture import BUYER_ID, SELLER_ID
+from tests.formats.fixture import BUYER_ID, EARLY_RELEASES, SELLER_ID, select_releases
 
 UNKNOWN_VERSION = 999
 
@@ -114,6 +114,7 @@ def test_checkpoint_file_of_a_seller_is_refused_and_kept(paths):
     assert checkpoint_file.read_bytes() == expected_content
 
 
+@select_releases(EARLY_RELEASES)
 @pytest.mark.parametrize("name", [b"backup", b"store"])
 def test_backup_is_refused(paths, name):
     replacement = b"%s %d" % (name, UNKNOWN_VERSION)

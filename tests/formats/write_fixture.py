@@ -12,6 +12,7 @@ import pytest
 
 from lattice_exchange import LatticeError, ModelSpec, __version__
 from lattice_exchange.client import load_estimator
+from lattice_exchange.protocol.chunks import MAX_INLINE_BYTES
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.cluster.state import write_state
 from lattice_exchange.simulation.market_directory import MarketDirectory, write_table
@@ -26,6 +27,8 @@ from tests.formats.fixture import (
     ERASED_PATIENT_ID,
     ERASED_RECORD_ID,
     FIXTURE_DIRECTORY,
+    PAYING_KEY_NAME,
+    REVOKED_KEY_NAME,
     SELLER_ID,
     Expectations,
     FixturePaths,
@@ -37,6 +40,8 @@ WIDTH = 28
 LABEL_SHIFT = 3.0
 PUBLIC_SITE, SELLER_SITE, CHANGED_SELLER_SITE = 0, 1, 2
 EXPORT_ROW_COUNTS = (2_000, 7_000, 200)
+# Enough for the features to be sent as a chunk.
+CHUNKED_ROW_COUNT = MAX_INLINE_BYTES // (4 * WIDTH) + 1
 
 
 def generate_rows(random, row_count, sites):
@@ -75,17 +80,30 @@ def write_market(paths: FixturePaths) -> None:
     shutil.copy(paths.exports[0], market.get_seller_path(CHANGED_SELLER_ID))
 
 
-def record_purchases(cluster: LocalCluster, paths: FixturePaths) -> None:
+def create_named_keys(cluster: LocalCluster) -> dict[str, str]:
+    """Leave a key with a monthly limit and a revoked key, and return their secrets by name."""
+    with cluster.create_client(BUYER_ID) as buyer:
+        secrets = {
+            name: buyer.create_api_key(name, ["read", "pay"], monthly_limit_cents=10**9).api_key
+            for name in (PAYING_KEY_NAME, REVOKED_KEY_NAME)
+        }
+        buyer.revoke_api_key(REVOKED_KEY_NAME)
+    return secrets
+
+
+def record_purchases(cluster: LocalCluster, paths: FixturePaths, paying_api_key: str) -> None:
     """Leave a delivered payment, a voided one, a stored refusal, an unsold quote and a job."""
     with cluster.create_client(BUYER_ID) as buyer, cluster.create_operator_client() as operator:
         task = create_buyer_task(cluster, buyer, model=ModelSpec(kind="logistic_regression"))
         sold, _unsold, refused = [buyer.request_quote(task, [SELLER_ID]) for _ in range(3)]
         buyer.wait_for_job(buyer.submit_quote_job(task, max_seller_count=1))
-        payment = buyer.settle_quote(sold, idempotency_key="sold")
+        with cluster.create_client(BUYER_ID, api_key=paying_api_key) as payer:
+            payment = payer.settle_quote(sold, idempotency_key="sold")
         buyer.wait_for_delivery(payment)
         buyer.download_model(payment, paths.model)
         paths.quote.write_bytes(msgspec.json.encode({"signed": sold.signed}))
         paths.payment.write_bytes(msgspec.json.encode(payment))
+        paths.provenance.write_bytes(msgspec.json.encode(buyer.get_provenance(payment)))
         wait_until(lambda: operator.get_account(SELLER_ID).available_cents, "credits are released")
         operator.record_withdrawal(SELLER_ID, 1, idempotency_key="payout")
 
@@ -101,8 +119,21 @@ def record_purchases(cluster: LocalCluster, paths: FixturePaths) -> None:
             buyer.settle_quote(refused, idempotency_key="refused")
 
 
+def replace_signing_key(cluster: LocalCluster, paths: FixturePaths) -> None:
+    """Leave a key ring that revokes the key of all documents so far."""
+    root_key_file = paths.state / "keys" / "signing.key"
+    with cluster.create_operator_client() as operator:
+        (old_key,) = operator.list_node_keys()
+        operator.rotate_key(old_key.node_id, root_key_file)
+        operator.revoke_key(old_key.key_id, root_key_file)
+        paths.key_ring.write_bytes(msgspec.json.encode(operator.get_key_ring()))
+
+
 def record_changes(cluster: LocalCluster, paths: FixturePaths) -> None:
-    """Leave an appended segment, an erasure, a buffered batch, and a second purchase."""
+    """Leave an appended segment, an erasure, a buffered batch, and a second purchase.
+
+    That purchase is of a simulated quote, for a task whose validation rows are in a chunk.
+    """
 
     def run_seller_command(*arguments):
         run_lattice("seller", *arguments, "--config", paths.changed_seller_config)
@@ -123,8 +154,10 @@ def record_changes(cluster: LocalCluster, paths: FixturePaths) -> None:
     run_seller_command("add", paths.exports[2])
     cluster.start()
     with cluster.create_client(BUYER_ID) as buyer, cluster.create_operator_client() as operator:
-        task = create_buyer_task(cluster, buyer, model=ModelSpec(kind="logistic_regression"))
-        quote = buyer.request_quote(task, seller_ids=[CHANGED_SELLER_ID])
+        rows = generate_rows(np.random.default_rng(2), CHUNKED_ROW_COUNT, [CHANGED_SELLER_SITE])
+        model = ModelSpec(kind="logistic_regression")
+        task = create_buyer_task(cluster, buyer, validation=rows, model=model)
+        quote = buyer.request_quote(task, seller_ids=[CHANGED_SELLER_ID], estimate="simulated")
         buyer.wait_for_delivery(buyer.settle_quote(quote, idempotency_key="second purchase"))
         wait_until(
             lambda: operator.get_account(CHANGED_SELLER_ID).available_cents, "credits are released"
@@ -134,7 +167,7 @@ def record_changes(cluster: LocalCluster, paths: FixturePaths) -> None:
 def save_stores(cluster: LocalCluster, paths: FixturePaths) -> str:
     """Save the replicas' content in each of its three forms, and return the journal's hash."""
     node = cluster.state.list_processes("exchange")[0]
-    for process_id in (SELLER_ID, CHANGED_SELLER_ID, node.id):
+    for process_id in (SELLER_ID, CHANGED_SELLER_ID, node.id, cluster.state.archivers[0].id):
         cluster.stop_process(process_id)
     with paths.connect_to_replicas() as client:
         # Only the same code reads a prepared task, so it is no stored format.
@@ -150,9 +183,9 @@ def save_stores(cluster: LocalCluster, paths: FixturePaths) -> str:
 
 
 def remove_transient_files(cluster: LocalCluster, paths: FixturePaths) -> None:
-    for process in cluster.state.processes:
+    for process in cluster.state.processes + cluster.state.archivers:
         process.pid = None
-        if process.role != "seller":
+        if process.role in ("exchange", "replica"):
             shutil.rmtree(process.data_directory)
     write_state(paths.state, cluster.state)
     shutil.rmtree(paths.market / "sellers")
@@ -169,7 +202,9 @@ def write_fixture(paths: FixturePaths) -> None:
     write_market(paths)
     options = ClusterOptions(node_count=1, worker_count=1, replica_count=3)
     with LocalCluster(paths.market, paths.state, options) as cluster:
-        record_purchases(cluster, paths)
+        named_api_keys = create_named_keys(cluster)
+        record_purchases(cluster, paths, named_api_keys[PAYING_KEY_NAME])
+        replace_signing_key(cluster, paths)
         record_changes(cluster, paths)
         answers = collect_answers(cluster)
         with cluster.create_client(BUYER_ID) as buyer:
@@ -187,6 +222,7 @@ def write_fixture(paths: FixturePaths) -> None:
         changed_spent_budget=run_lattice_json(
             "seller", "budget", "--config", paths.changed_seller_config
         ),
+        named_api_keys=named_api_keys,
     )
     paths.expectations.write_bytes(msgspec.json.format(msgspec.json.encode(expectations)))
     remove_transient_files(cluster, paths)

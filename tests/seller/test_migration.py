@@ -26,7 +26,7 @@ from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.seller.state.locks import lock_data_directory
 from tests.formats.conftest import paths  # noqa: F401 (a fixture)
-from tests.formats.fixture import FIXTURE_DIRECTORY
+from tests.formats.fixture import select_releases
 from tests.seller.crash_images import CrashRecorder, restore_image
 from tests.seller.harness import (
     FEATURES,
@@ -84,6 +84,7 @@ def record_migration_images(directory):
     return recorder.images
 
 
+@select_releases(MIGRATED_RELEASES)
 def test_listing_survives_a_crash_at_any_step_and_old_secrets_do_not(paths, tmp_path):  # noqa: F811
     directory = paths.seller_data / "commitments"
     shutil.copytree(directory / "1", directory / "2")  # A `retire` during `commit` left this.
@@ -107,12 +108,7 @@ def test_listing_survives_a_crash_at_any_step_and_old_secrets_do_not(paths, tmp_
         assert not any(noise in read_stored_bytes(tmp_path / "crashed") for noise in noises)
 
 
-@pytest.mark.parametrize(
-    "paths",
-    [FIXTURE_DIRECTORY / f"{release}.tar.xz" for release in MIGRATED_RELEASES],
-    ids=MIGRATED_RELEASES,
-    indirect=True,
-)
+@select_releases(MIGRATED_RELEASES)
 def test_directory_of_a_running_node_is_not_migrated(paths):  # noqa: F811
     with lock_data_directory(paths.seller_data), pytest.raises(LatticeError, match="stop it first"):
         migrate_data_directory(paths.seller_data)
