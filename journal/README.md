@@ -118,5 +118,6 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Named keys, approvals, events and alerts](teams.md)
 - [Several schemas](schemas.md)
 - [Upgrades without a stop](rolling-upgrades.md)
+- [Checking release 0.4.0 against the earlier ones](release-check.md)
 - [Review of keys, approvals and events](access-review.md)
 - [Review of the packed profiles, the caches and the kernels](cache-review.md)

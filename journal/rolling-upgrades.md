@@ -49,6 +49,7 @@ conda-forge still has only 8.0.23, with the kernel restriction of [the earlier d
 
 ## The upgrade from 0.3.0
 
-`python -m benchmarks.upgrade DIRECTORY OLD_PYTHON` restarts three replicas, two nodes and 12 sellers, without an archive, while four
-buyers quote and pay. In one run on a busy 32-core machine, the longest time without a quote was 10 s. No call failed, and all 29 payments
+`python -m benchmarks.upgrade DIRECTORY OLD_PYTHON` restarted three replicas, two nodes and 12 sellers, without an archive, while four
+buyers quoted and paid. In one run on a busy 32-core machine, the longest time without a quote was 10 s. No call failed, and all 29 payments
 were delivered. It also checks that a seller without an outcome audit spends no sketch or pilot budget, except on its mixture.
+[Later runs](release-check.md#upgrades-under-load) follow every step.
