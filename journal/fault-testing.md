@@ -402,3 +402,43 @@ Open:
 exchange reported a seller's spent epsilon as 7.28 after it had reported 7.51. The seller's own accountant still
 had 7.51, so it regained no budget. It had failed over to another node, and was revoked five seconds later, so it
 never reported again. The probable cause is that an older report replaced the last one. [That was the cause](bugs/older-report-replaces-newer.md).
+
+## The second campaign's summary
+
+Three markets of commit `894cdcb` ran [`testing.faults`](../testing/faults/README.md#a-run-on-separate-machines), each
+with 32 sellers on 11 virtual machines: 6 nodes of 4 cores and 3 replicas of 2. The default SDK requested 357 to 409
+distinct quotes a second, **80% of each market's measured peak**. Figures are the worst run's, until the next fault.
+No quote wrongly omitted a seller.
+
+| Fault | Runs | Longest gap, s | p99, s | Failed quotes |
+| --- | ---: | ---: | ---: | ---: |
+| None | 3 | 0.1 | 1.0 | 0 |
+| Leader killed, paused or isolated | 8 | 0.4 | 1.4 | 0 |
+| Leader cut from all nodes | 2 | 0.3 | 1.0 | 0 |
+| Leader cut from a follower, then dead | 3 | 0.3 | 1.1 | 0 |
+| Leader 300 ms slow | 2 | 0.3 | 1.1 | 0 |
+| Leader's disk at 20 IOPS | 3 | 0.3 | 1.6 | 0 |
+| Node paused or powered off | 6 | 0.3 | 2.8 | 0 |
+| Node 400 or 800 ms slow | 6 | 0.2 | 1.3 | 0 |
+| Node cut from the others | 3 | 0.2 | 1.1 | 0 |
+| Client's connections dropped | 3 | 0.4 | 1.4 | 0 |
+| 10,000 silent connections | 3 | 0.2 | 0.9 | 0 |
+| A task of 200,000 rows | 3 | 0.2 | 1.9 | 0 |
+| Overlapping faults | 6 | 0.4 | 3.8 | 0 |
+| One of three sites lost for 15 s | 8 | 0.7 | 25.6 | 71 |
+
+- **A lost site misses the target** of a 3 s p99 at that load, with 5.3 s at best: the other two have too little capacity. At 60% of the peak,
+  in [network namespaces](background-pacing.md#a-lost-site), five losses failed no quote, with a p99 of 1.5 to 7.6 s. The other sites
+  also start with cold caches, so keep three sites below half of their peak.
+- **Settlement** resumed within 5 s after all 16 single losses of the leader (median 3.5 s, maximum 4.6), 4 of 6 with
+  overlapping faults (8.7), and 2 of 3 with a lost site (5.4). Those runs predate the release of a dead node's lock: with a paused primary and then
+  a dead holder, the ledger now commits after 2.4 to 2.7 s (five runs on one machine).
+- **Without a majority or any node**, quotes wait. Every market recovered by itself from 15 such outages, with gaps of
+  4 to 31 s, but up to 10,715 quotes failed in one outage and its backlog.
+- **The histories** lack their final statements, so escrow, linearizability and deliveries were not checked. The checks of
+  quotes, commitments, keys, minorities and sellers found no violation in 352,544 calls.
+- **A fourth market**, of `4667cbc` at 448 quotes a second, passed the whole checker with 1,323 payments. Its eight single faults had
+  a p99 of 1.7 s at most and no failed quote, and its four losses of the leader cost 3.5 s at most. In the backlog after 25 s
+  without a majority, 1,003 quotes failed, three with an unexplained `internal_error`.
+- **In network namespaces** on one machine, at 30% of the peak, the whole checker passed on 2,589 payments and 26 faults.
+  Settlement resumed within 4.0 s after all 21 losses of the leader.

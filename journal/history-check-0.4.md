@@ -202,3 +202,55 @@ Other alarms were errors of the checker: a stored `forbidden`, an empty quote of
 
 Not checked: a wrong clock of a replica or in native code, a change of month, refunds, outcome audits, training jobs, buyer stores, several schemas, `revoke-key --force`, the replacement of a root,
 the later copy of chunks to the store, and a restore. `finalize-upgrade` ran under faults, but had nothing to convert.
+
+## A fourth check: refunds, jobs, outcome audits, a restore, a second schema and planted records
+
+The scripts of the first three checks were outside the repository, and were lost. So a reviewer who wrote none of the product extended `testing/faults` instead:
+[its README](../testing/faults/README.md#a-full-run) has the method. No history was run twice, and [the guarantees](../docs/concepts/guarantees.md#measured-under-faults) have seeds 6 and 7.
+
+| Seed | 2 | 3 | 4 | 5 |
+| --- | ---: | ---: | ---: | ---: |
+| Faults | 17 | 18 | 32 | 33 |
+| Calls | 14,454 | 24,785 | 29,321 | 27,047 |
+| Payments; refunded | 248; 17 | 241; 30 | 502; 70 | 686; 95 |
+| Deliveries that ran a training job | 0 | 4 | 7 | 5 |
+| Payments voided by an outcome audit | 0 | 0 | 3 | 13 |
+| Losses, leaks and wrong answers | 0 | 0 | 0 | 0 |
+
+Seed 1 ended early with an error of the recorder. With seed 2, nobody bought from the control seller, so the search of the traffic and the logs proved nothing.
+
+### What failed to exercise the features
+
+- A generated `dermatology` market sold under 1.5 points, and gave no training job: its offered gains were below the deliverable ones. With two modes a class, an MLP's
+  offered gain is 3 points above its deliverable gain, and that is 12 above the sketch's.
+- No unimpaired build was seen to need a refund, so the nodes now impair the builds of some tasks.
+- Faults with a mean gap of 8 s in each of three sequences left 39 payments in two minutes. The gap is now 20 s.
+
+### Alarms
+
+None was a loss or a wrong answer. The first shows a weakness, and the next three behavior that may surprise.
+
+| Alarm | Cause |
+| --- | --- |
+| A forging seller passed its outcome audits (open) | The audit starts from the seller's sketch. With seed 3 the seller returned that start, which trailed its MLP pilot by 2.8 points, against a tolerance of 7.7. It then reversed its parameters, and failed with seeds 4 to 6. With seed 7 it passed the MLP audit again, 1.4 points behind against 7.3, probably because the exchange scales oversized updates down. The checker still reports such payments |
+| A paid quote did not verify with the key ring | It was paid during its key's revocation, after the list was read. Its receipt verifies. The same holds for any quote that is paid later |
+| An audit event had another cursor and position in a later read | It was concurrent with a journal entry, as documented. No event was lost or repeated |
+| A quote stated credit that the restored store lacked | It followed a settlement that the killed archiver never got. No receipt had been issued, the payment settled again after the restore, and the quote was refused as `quote_outdated` |
+| A free purchase had no delivery | The harness waited only for idle balances, which a payment of 0 cents does not change. It now waits for those too |
+| `other_schema` made a quote `partial`; a failed delivery had no model | The checker did not know either case |
+| An append listed nothing | `add` refused generated rows that resemble others, as in the second check |
+
+### The changed tests
+
+| Change | As strict? |
+| --- | --- |
+| `test_model_that_loses_to_the_free_alternative_is_replaced_and_refunded` has a free model of 100% | **No.** A second condition then gives the same result, so the check of the margin had no test. `test_sellers_are_paid_only_for_a_margin_over_the_best_free_model` fails without it |
+| `test_all_nodes_agree_on_one_new_owner_after_a_fault` no longer quotes before its fault | **No.** It lost the case of a task with a standby whose owner and directory node both fail. A second test has it again, and passes |
+| `test_stolen_key_signs_nothing_after_its_revocation` refuses by a used idempotency key | Yes. The purchase is stored before that refusal too. Its other changes only add assertions |
+| `test_reader_misses_nothing_of_concurrent_writers` takes its cursor before the writers start | Yes. It expects the same events |
+| `test_purchases.py` matches a whole score, and more of a message | Stricter |
+| The other placement tests | Yes. They add cases, or keep a task on its node during the setup. The loss of a node became that of each site |
+| All others that changed since `655cf92a` | Yes. They add cases, or follow a renamed function |
+
+Not checked: wrong clocks, full disks, separate machines, buyer stores, a bucket, a restore to an earlier time, imported receipts, a change of month, clinics' policies, rankings, targets,
+tasks over the store's budget, and features wider than 64. The search does not cover a seller's other network connections, or a record that is scaled or projected.
