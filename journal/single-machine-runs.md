@@ -1,17 +1,109 @@
 # Load runs of 0.4.0 on one machine
 
 `docs/measurements/performance.md` has the workloads and the commands. Each series had a fresh machine of 32 AMD EPYC vCPUs (family 25; model 1 where recorded) and 128 GiB.
-Release 0.3.0 is `7890896`; it ran under the newer commit's driver, with its own SDK. Every run that offered load reported no violation.
+Release 0.3.0 is `7890896`; it ran under the newer commit's driver, with its own SDK. Every run that finished reported no violation.
 Latencies are count/p50/p99 in ms. Job times are elapsed times, so they grow when all vCPUs are busy.
 
 ## What the runs decided
 
-- **The wide floor holds, on one five-minute run.** Three were planned, alternating with 0.3.0. Enrolling the market takes 11 minutes for each commit, and
-  the time left allowed neither 0.3.0 nor a third run. The second run was shortened to 139 s for the same reason, before it started.
-- **New training rows cost as much as the quotes.** `fit_model` takes 166 ms a quote, or 6.6 s a task. The first answer reaches its limit before the quotes do.
-- **Simulated quotes are 2.5 times too expensive.** 10,000 an hour allow 11.5 core-seconds each.
-- **At 64 features, 1,000,000 an hour allow 115 core-ms.** A quote takes about 130 at saturation, of which the workers have 108.
-- **Not explained:** settlements with healthy sellers of up to 8.8 and 21.7 s at 150,000 an hour, and a slowest logistic mix of about 5.4 s in both runs.
+- **No target was held in three periods of five minutes.** A machine was available for an hour at a time, and enrolling both markets takes 18 minutes. So the last series has two periods a workload, and omits 0.3.0.
+- **At 64 features, 1,000,000 an hour is the limit.** A quote takes 78 core-ms, so the mean load is 68% and that of a burst 127%. The p99 was 0.93 and then 1.28 s at the same cost.
+- **The wide workload held 191,000 an hour once.** In the next period the cost rose by only 10%, but the p99 to 9.2 s, and the stages of selection and storage became 3 to 4 times slower.
+  That suggests a stall of the disk or the store. The disk was nearly full, and the host withheld 28 CPU seconds in that run, against 4 and 8 in the two others. No cause was established.
+- **New training rows cost as much as the quotes.** `fit_model` takes 148 ms a quote, or 5.8 s a task. An MLP task's first answer takes 5.1 s at the median, and a logistic one's 2.9.
+- **Simulated quotes fell from 24 to 8 to 10 core-seconds in the workers.** With the other processes, 10,500 an hour still need all 32 vCPUs.
+- **Slow settlements were expected to be outcome audits,** which train a pilot before the payout. In the first wide period, outcome audits took about 41 s in all, possession audits 57 and retention 24,
+  for 41 settlements of which the slowest took 20 s. That fits, but single settlements were not traced.
+
+## All workloads, `36b97388`
+
+Enrollment took 227 s for the narrow market and 651 s for the wide one. Each seed followed a restart, and its periods ran consecutively.
+The rates followed rules that were fixed before the series. The second simulated rate was 68% of what the first period served. The wide rate was the one at which the cost in a probe of 35 s would use 69% of the vCPUs.
+
+```text
+narrow, seed 1, 4 s of warm-up: offered 461k, quote 510/154/360
+narrow, 300 s: offered 1001k, served 994k, p99 with misses 928 ms, 25.0 GiB, 1 commitment_changing
+  quote 83205/166/928, new_task 1003/1280/3831, ranking 101/174/591, purchase_settled 23/1385/2601, send_lag 84602/1/5
+  core ms: exchange 5.9, worker 61, replica 6.5, seller 0.9, seller_worker 0.8, driver 3.2
+  stage ms: selection 44, valuation 81.7, storage 58.1
+narrow, 300 s: offered 1003k, served 996k, p99 with misses 1280 ms, 25.6 GiB, 3 commitment_changing
+  quote 83344/168/1279, new_task 1011/1264/4283, ranking 105/169/1527, purchase_settled 37/1416/4694, send_lag 84794/1/5
+  core ms: exchange 6, worker 60.3, replica 6.4, seller 0.9, seller_worker 1.3, driver 3.1
+  stage ms: selection 47.7, valuation 79.9, storage 61.7
+simulated, seed 3, 300 s, 51 GiB of disk free: offered 10.5k, served 9k, 41.2 GiB, 27 rate_limited, 2 purchases commitment_replaced
+  quote 850/20071/95786, quote_miss 27/28750/30106, new_task 31/4408/11115, purchase_settled 25/2022/10154
+  logistic_regression_mix 307/13401/86416, mlp_mix 318/34248/97640, logistic_regression_search 110/9147/95056, mlp_search 115/21058/91735
+  core ms: exchange 570.7, worker 9720.1, replica 934.4, seller 121, seller_worker 98.4, driver 127.6
+simulated, 300 s, 30 GiB free: offered 6.2k, p99 with misses 20409 ms, 40.1 GiB, no misses
+  quote 520/7011/20326, new_task 13/3235/5621, purchase_settled 26/1278/8411
+  core ms: exchange 503.6, worker 7649.8, replica 968.3, seller 165.4, seller_worker 204, driver 102.9
+wide, seed 5, probe of 35 s, 45 GiB free: offered 191k, served 189k, p99 with misses 985 ms, 35.3 GiB, no misses
+  quote 1855/220/973, new_task 42/4227/6777, purchase_settled 5/3466/4287
+  core ms: exchange 30.3, worker 308.6, replica 44.9, seller 6.3, seller_worker 8.4, driver 12.1
+wide, 300 s, 40 GiB free: offered 191k, served 190k, p99 with misses 691 ms, 33.9 GiB, no misses
+  quote 15902/201/691, new_task 403/4252/7084, step_upload 403/3164/5720, step_ranking 403/569/1340, step_search 403/369/1020, purchase_settled 37/1834/16713
+  core ms: exchange 28.9, worker 324, replica 32.6, seller 5.2, seller_worker 9.9, driver 9.6
+  job ms: write_standardized_task 3.6, fit_model 147.7, write_task 7.9, value_request 104.6, prepare_sellers 47.5, validate_upload 4.4, compute_features 5, screen_sellers 24.6, rank_sellers 7.1, select_model 10.7
+  stage ms: selection 37.8, valuation 123.8, storage 47.4
+  settlement ms a quote: possession_audit 3.6, retention 1.5, outcome_audit 2.6
+wide, 300 s, 11 GiB free: offered 191k, served 189k, p99 with misses 9197 ms, 34.3 GiB, no misses
+  quote 15893/294/9183, new_task 396/5336/24649, step_upload 396/4075/19774, step_ranking 396/693/4063, step_search 396/505/3988, purchase_settled 25/3458/24281
+  core ms: exchange 34, worker 355, replica 35.1, seller 5.9, seller_worker 8.1, driver 12.3
+  job ms: write_standardized_task 5.8, fit_model 178.8, write_task 12.1, value_request 149.8, prepare_sellers 55.1, validate_upload 5.7, compute_features 6.6, screen_sellers 30.6, rank_sellers 9.1, select_model 6.9
+  stage ms: task 20.6, selection 167.5, valuation 214.3, storage 161.6
+  settlement ms a quote: possession_audit 4.3, retention 3, payout 0.4, outcome_audit 2.2
+```
+
+## The baseline and `ce012d67`, 64 features
+
+One round, in this order, on 400 sellers of 20,000 rows with their files in `/dev/shm`. Enrollment took 151 and 219 s. Each period lasted 30 s, and ended with its burst, which lowers the served rate.
+`562b8f1` ran under the newer driver, with its own SDK. The run of `ce012d67` began with 4 s at 500,000 an hour.
+
+```text
+562b8f1: offered 40k, served 39k, p99 with misses 2792 ms, 15.3 GiB, 2 rankings unfinished after 10 s
+  quote 338/329/2698, new_task 4/1537/5490, purchase_settled 2/1019/1046
+  core ms: exchange 51.2, worker 569.6, replica 110.3, seller 36.3, seller_worker 19.5, driver 13.2
+562b8f1: offered 96k, served 89k, p99 with misses 2644 ms, 17.7 GiB, no misses
+  quote 797/345/2565, new_task 12/3113/6408, purchase_settled 5/1055/2343
+  core ms: exchange 25, worker 630.2, replica 57.8, seller 13.5, seller_worker 22.8, driver 7.7
+ce012d67: offered 93k, served 92k, p99 with misses 346 ms, 23.5 GiB, no misses
+  quote 779/126/343, new_task 11/1076/1793, purchase_settled 3/1265/1340
+  core ms: exchange 27, worker 77.4, replica 47.2, seller 11.3, seller_worker 8.4, driver 10.6
+ce012d67: offered 813k, served 783k, p99 with misses 724 ms, 24.3 GiB, no misses
+  quote 6765/179/724, new_task 78/1442/2608, ranking 10/178/249, purchase_settled 4/1723/2096
+  core ms: exchange 7.9, worker 71.2, replica 9.9, seller 1.4, seller_worker 3.1, driver 4.1
+ce012d67: offered 1007k, served 950k, p99 with misses 1225 ms, 24.7 GiB, 1 commitment_changing
+  quote 8366/186/1223, new_task 99/1529/2725, ranking 8/228/318, purchase_settled 3/1664/2552
+  core ms: exchange 7.1, worker 68.2, replica 8.3, seller 1.2, driver 4.2
+ce012d67: offered 1188k, served 1098k, p99 with misses 2549 ms, 25.0 GiB, 1 commitment_changing
+  quote 9874/387/2548, new_task 132/2826/6010, ranking 13/606/1059, purchase_settled 2/4040/5209
+  core ms: exchange 7, worker 70.4, replica 7.1, seller 1, seller_worker 2.3, driver 4.5
+```
+
+## The full wide market, 0.3.0 and `655cf92a` alternately
+
+Three rounds were planned, and two fitted into the machine's hour. Enrollment took 683 and 752 s. The largest seller peaked at 1,720 and 2,787 MiB.
+Both markets' sellers had their files in `/dev/shm`, 57 GB in all, which left less page cache than in the other series. Each run followed a restart.
+
+```text
+0.3.0, seed 1: no result. The timeout of 330 s covered the restart, the 120 initial tasks and a period of 40 s
+655cf92a, seed 1, 300 s: offered 156k, served 155k, p99 with misses 881 ms, 31.0 GiB, no misses
+  quote 12983/225/880, new_task 327/5015/10523, step_upload 327/3866/9053, step_ranking 327/674/1542, step_search 327/396/1551, purchase_settled 26/2128/31423
+  core ms: exchange 30.9, worker 412.5, replica 39, seller 6.7, seller_worker 11.8, driver 10.9
+  job ms: write_standardized_task 4.9, validate_upload 5.1, fit_model 205, write_task 9.5, value_request 132.2, prepare_sellers 66.1, compute_features 6.5, screen_sellers 29, rank_sellers 8.5, select_model 14.7
+0.3.0, seed 2, 40 s: offered 145k, served 134k, p99 with misses 4366 ms, 40.1 GiB, 33 new tasks unfinished after 30 s
+  quote 1607/916/4363, new_task 3/41098/44234, step_upload 10/38360/48878, step_ranking 3/16666/19514, step_search 3/426/682, purchase_settled 4/6167/7835
+  core ms: exchange 60.9, worker 1182, replica 98.5, seller 18.4, seller_worker 7, driver 25.6
+  job ms: write_task 31.5, select_model 13.1, value_request 432.5, fit_model 948, rank_sellers 125.6
+655cf92a, seed 2, 300 s: offered 155k, served 154k, p99 with misses 842 ms, 27.9 GiB, 73 new tasks rate_limited
+  quote 12891/223/840, new_task 242/4941/10797, step_upload 242/3800/8945, step_ranking 242/670/1432, step_search 242/411/1489, purchase_settled 21/2499/38744
+  core ms: exchange 33.7, worker 348.2, replica 40.8, seller 7, seller_worker 16.3, driver 10.9
+  job ms: write_standardized_task 4.9, validate_upload 4.6, fit_model 136.1, write_task 7.6, value_request 125.2, prepare_sellers 57.5, compute_features 4.8, screen_sellers 21.8, rank_sellers 6.1, select_model 10.9
+```
+
+**Both runs of `655cf92a` missed the first answer's limit**, which `31b70ac3` had met on another machine of the same model. Training and valuation took about a quarter longer in the first.
+The cause of the second's 73 refusals was not recorded. A full disk is likely: 14 GB were free after it, without the nodes' caches, and nodes refuse chunks below 2 GiB.
+Release 0.3.0's replicas held 24 GB of that disk.
 
 ## The full wide market, `31b70ac3`
 
