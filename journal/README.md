@@ -37,10 +37,12 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Sellers that stay reachable through a node's faults](gateway-faults.md)
 - [The SDK's retries, the local cluster and the console](interfaces.md)
 - [Intervals that hold](intervals.md)
+- [The accuracy of release 0.2.0](accuracy-0.2.md)
 - [The accuracy of method 6](earlier-accuracy.md)
 - [One model of the error's quantiles](error-model.md)
 - [Site adaptation, and one score model](score-model.md)
 - [A direct model of the interval, and a reproducible fit](direct-intervals.md)
+- [More evidence for the fast estimate, and its ablation](further-evidence.md)
 - [Scorings of the sealed sources](sealed-scorings.md)
 - [Inputs that broke similar software](known-failures.md)
 - [How the ledger commits](ledger-commit.md)

@@ -10,18 +10,13 @@ from typing import NamedTuple, get_args
 import numpy as np
 
 from calibration.corpus.catalogue import load_market
-from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket
+from calibration.corpus.market import CorpusMarket
 from lattice_exchange.protocol.specs import EstimateKind
 from testing.accuracy.error_statistics import Estimate
 from testing.accuracy.evaluation import RANKING_CONDITION, MarketEvaluation
 from testing.accuracy.projektor import FORMS
 from testing.accuracy.records import BenchmarkTask, read_run
-from testing.accuracy.runs import (
-    PROJEKTOR_SELLER_COUNT,
-    ResultDirectory,
-    run_cluster,
-    run_projektor,
-)
+from testing.accuracy.runs import ResultDirectory, run_cluster, run_projektor
 from testing.accuracy.workload import build_scored_tasks
 
 ESTIMATE_LABELS: tuple[EstimateKind, ...] = get_args(EstimateKind)
@@ -100,9 +95,11 @@ class Scoring:
 
 
 def select_projektor_tasks(market: CorpusMarket, tasks: list[BenchmarkTask]) -> list[BenchmarkTask]:
-    """Return the last accuracy task of each model kind, because each takes 132 trainings."""
-    row_counts = [len(table.labels) for table in market.sellers.values()]
-    if len(row_counts) > PROJEKTOR_SELLER_COUNT or min(row_counts) < LARGE_SELLER_ROW_COUNT:
+    """Return the last accuracy task of each model kind, if `market` is a source's first small one.
+
+    Each task takes 132 trainings, and projektor's regression supports only a few sellers.
+    """
+    if not market.name.endswith("-cameras0"):
         return []
     return list({x.model["kind"]: x for x in tasks if x.metric == "accuracy"}.values())
 

@@ -18,7 +18,7 @@ from testing.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
 
 _REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 # Its quadratic form has four coefficients a seller, which 66 pilots must determine.
-PROJEKTOR_SELLER_COUNT = 6
+_PROJEKTOR_SELLER_COUNT = 6
 
 
 class ProjektorRecord(msgspec.Struct, frozen=True):
@@ -123,7 +123,7 @@ def run_projektor(results: ResultDirectory, market_name: str, task: BenchmarkTas
 
     sellers = {
         seller_id: load_rows(table)
-        for seller_id, table in list(market.sellers.items())[:PROJEKTOR_SELLER_COUNT]
+        for seller_id, table in list(market.sellers.items())[:_PROJEKTOR_SELLER_COUNT]
         if len(table.labels) >= LARGE_SELLER_ROW_COUNT
     }
     mixes = [mix for mix in task.mixes if set(mix) <= set(sellers)]
