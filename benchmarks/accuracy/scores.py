@@ -3,6 +3,7 @@
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
+from dataclasses import replace
 from typing import TypeVar
 
 from benchmarks.accuracy.report import KIND_NAMES, format_table
@@ -39,18 +40,17 @@ def format_scores(markets: Sequence[MarketScores]) -> str:
     labels = (*_CLUSTER_LABELS, CONSTANT_LABEL)
     accuracy = select_estimates(labels, lambda x: x.metric == "accuracy")
     (projektor,) = select_estimates(PROJEKTOR_LABELS[:1]).values()
-    projektor_tasks = {(x.market_name, x.task_key, "accuracy") for x in projektor}
+    requests = {_identify_request(x) for x in projektor if x.metric == "accuracy"}
     compared = select_estimates(
-        (*labels, *PROJEKTOR_LABELS),
-        lambda x: (x.market_name, x.task_key, x.metric) in projektor_tasks,
+        (*labels, *PROJEKTOR_LABELS), lambda x: _identify_request(x) in requests
     )
     by_size = {label: sorted(x, key=lambda x: x.row_count) for label, x in accuracy.items()}
     sections = {
         "By metric": _format_groups(select_estimates((*labels, RANKING_LABEL)), lambda x: x.metric),
         "By source": _format_groups(accuracy, lambda x: f"`{get_source(x.market_name)}`"),
         "By mix size": _format_groups(by_size, _name_size),
-        "The tasks that projektor predicted": _format_groups(compared, lambda _: "All"),
-        "Those tasks by source": _format_groups(
+        "The requests that projektor predicted": _format_groups(compared, lambda _: "All"),
+        "Those requests by source": _format_groups(
             {label: compared[label] for label in ("fast", *PROJEKTOR_LABELS)},
             lambda x: f"`{get_source(x.market_name)}`",
         ),
@@ -59,6 +59,10 @@ def format_scores(markets: Sequence[MarketScores]) -> str:
         "Failed requests": "\n".join(f"- {y}" for x in markets for y in x.failures) or "None.",
     }
     return "\n".join(f"### {title}\n\n{body}\n" for title, body in sections.items())
+
+
+def _identify_request(estimate: Estimate) -> Estimate:
+    return replace(estimate, predicted_gain=0.0, gain_interval=(0.0, 0.0))
 
 
 def _name_size(estimate: Estimate) -> str:

@@ -32,7 +32,7 @@ def build_estimates(task_index, true_gains, error):
 @pytest.fixture(scope="module")
 def sections():
     fast = build_estimates(0, [0, 1, 2, 3, 14], error=1) + build_estimates(1, range(5), error=-3)
-    projektor = [replace(x, predicted_gain=-x.true_gain, gain_interval=(0, 0)) for x in fast[:5]]
+    projektor = [replace(x, predicted_gain=-x.true_gain, gain_interval=(0, 0)) for x in fast[:4]]
     estimates = {"fast": fast, "constant": predict_constant_gains(fast), "projektor CS": projektor}
     text = format_scores([MarketScores(estimates, failures=[])])
     return {part.partition("\n")[0]: part.splitlines() for part in text.split("### ")}
@@ -43,10 +43,10 @@ def sections():
     [
         ("By source", "`family` | fast | 10 | 2.00 | -1.0 | 50% | 4.0 | 1.00"),
         ("By source", "`family` | constant | 10 | 2.20 | -1.0 | - | - | -"),
-        ("The tasks that projektor predicted", "All | fast | 5 | 1.00 | +1.0 | 100% | 4.0 | 1.00"),
+        ("The requests that projektor predicted", "All | fast | 4 | 1.00 | +1.0 | 100% | 4.0 | -"),
         (
-            "The tasks that projektor predicted",
-            "All | projektor CS | 5 | 8.00 | -8.0 | - | - | -1.00",
+            "The requests that projektor predicted",
+            "All | projektor CS | 4 | 3.00 | -3.0 | - | - | -",
         ),
         ("Intervals of all metrics", "fast | 50% | 2.00 | 1 of 1 | 1 of 1"),
     ],
