@@ -80,3 +80,16 @@ With 10 positive training rows, a baseline's partial AUROC was 41.4 against scik
 ## Fixed
 
 For the two new metrics, a withheld subgroup's `row_count` included its negative rows. A quote then said "143 positive validation rows, 100 are required".
+
+## The first run, for each metric
+
+The manual has a later run.
+
+| Metric | Fast: MAE | Bias | Coverage | Width | Simulated: MAE | Bias | Coverage | Width |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `accuracy` | 1.2 / **2.8** | -0.7 / -1.9 | 98% / 92% | 7.6 / 11.8 | **1.3** / **1.8** | -1.0 / -1.5 | 92% / 96% | 7.8 / 8.4 |
+| `balanced_accuracy` | 2.1 / 3.8 | -1.4 / -2.8 | 88% / 94% | 9.9 / 14.1 | 1.9 / 2.5 | -0.6 / -2.1 | 90% / 96% | 10.3 / 10.6 |
+| `auroc` | 0.9 / 1.1 | -0.4 / -0.8 | 90% / 100% | 4.3 / 7.1 | 0.8 / 1.4 | -0.5 / -1.3 | 85% / 100% | 3.9 / 5.9 |
+| `sensitivity` | 2.5 / 3.9 | -1.3 / -3.2 | 94% / 100% | 11.6 / 19.7 | 2.4 / 3.7 | -1.4 / -3.5 | 90% / 96% | 12.0 / 16.6 |
+| `partial_auroc` | 2.4 / 5.1 | -1.7 / -4.8 | 94% / 94% | 11.0 / 22.8 | 2.5 / 5.7 | -1.2 / -5.6 | **77%** / 85% | 8.6 / 18.4 |
+| `average_precision` | 1.9 / 3.2 | -1.1 / -2.5 | 88% / 98% | 8.2 / 17.4 | 1.6 / 3.0 | -0.4 / -2.8 | **83%** / 96% | 6.8 / 13.5 |

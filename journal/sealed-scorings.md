@@ -584,3 +584,207 @@ MLP intervals hold 98 to 100%, so they are the wasteful ones.
 | topics-wide0 | Logistic | auroc | 4 | 1.5 | -1.5 | 75% | 3.7 |
 | imaging-tall0 | Logistic | sensitivity | 4 | 0.9 | -0.8 | 75% | 3.1 |
 | imaging-tall0 | MLP | balanced_accuracy | 4 | 4.3 | -4.3 | 75% | 11.0 |
+
+## Fourth scoring: the same constants, with packed profiles and the faster simulation
+
+It adds `folded`, more requests for accuracy, and comparisons with 0.3.0 (`release`), projektor and a constant. Nothing in the estimator was changed afterwards.
+The report was printed twice from the same runs: the second time, projektor was compared only on the requests that it had predicted.
+
+### Fourth: By metric
+
+| Group | Method | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| accuracy | fast | 344 / 342 | 0.90 / 1.79 | -0.2 / +0.8 | 97% / 99% | 6.1 / 13.3 | 0.89 / 0.75 |
+| accuracy | simulated | 344 / 342 | 0.67 / 1.21 | -0.1 / +0.1 | 97% / 98% | 4.6 / 8.9 | 0.92 / 0.79 |
+| accuracy | release | 344 / 342 | 0.97 / 1.82 | -0.4 / +0.1 | 93% / 95% | 4.4 / 10.3 | 0.90 / 0.76 |
+| accuracy | constant | 344 / 342 | 3.00 / 2.88 | +1.0 / +1.2 | - / - | - / - | - / - |
+| accuracy | ranking | 233 / 233 | 0.95 / 2.35 | -0.2 / +1.4 | 96% / 97% | 6.2 / 14.2 | - / - |
+| balanced_accuracy | fast | 134 / 134 | 0.95 / 1.65 | -0.0 / -0.2 | 97% / 100% | 6.9 / 14.1 | - / - |
+| balanced_accuracy | simulated | 134 / 134 | 0.73 / 1.50 | -0.2 / -0.5 | 98% / 98% | 5.4 / 9.8 | - / - |
+| balanced_accuracy | release | 134 / 134 | 1.11 / 1.98 | -0.2 / -0.0 | 96% / 96% | 5.7 / 11.1 | - / - |
+| balanced_accuracy | constant | 134 / 134 | 2.70 / 2.53 | +0.0 / +0.0 | - / - | - / - | - / - |
+| balanced_accuracy | ranking | 80 / 82 | 0.89 / 2.09 | -0.1 / +0.7 | 99% / 99% | 6.8 / 14.4 | - / - |
+| auroc | fast | 134 / 134 | 0.66 / 1.17 | -0.0 / +0.3 | 96% / 99% | 4.5 / 9.5 | - / - |
+| auroc | simulated | 134 / 134 | 0.53 / 0.92 | -0.1 / -0.0 | 97% / 99% | 3.4 / 7.2 | - / - |
+| auroc | release | 134 / 134 | 0.95 / 1.28 | -0.2 / +0.3 | 93% / 95% | 4.6 / 9.2 | - / - |
+| auroc | constant | 134 / 134 | 2.27 / 1.61 | +0.0 / +0.0 | - / - | - / - | - / - |
+| auroc | ranking | 80 / 82 | 0.59 / 1.30 | +0.0 / +0.3 | 99% / 98% | 4.5 / 10.0 | - / - |
+| sensitivity | fast | 134 / 134 | 2.01 / 2.50 | -0.3 / -0.1 | 93% / 100% | 9.9 / 20.1 | - / - |
+| sensitivity | simulated | 134 / 134 | 1.45 / 2.35 | -0.5 / -1.0 | 95% / 98% | 8.5 / 15.9 | - / - |
+| sensitivity | release | 134 / 134 | 2.09 / 3.06 | -0.7 / -0.6 | 90% / 93% | 10.1 / 15.1 | - / - |
+| sensitivity | constant | 134 / 134 | 3.50 / 3.16 | +0.0 / +0.0 | - / - | - / - | - / - |
+| sensitivity | ranking | 80 / 82 | 1.81 / 3.33 | -0.4 / +0.6 | 94% / 99% | 9.4 / 20.8 | - / - |
+
+### Fourth: By source
+
+| Group | Method | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `ham10000` | fast | 34 / 34 | 1.38 / 3.24 | -0.4 / +3.0 | 97% / 97% | 8.2 / 18.0 | 0.82 / 0.64 |
+| `ham10000` | simulated | 34 / 34 | 0.85 / 2.02 | +0.0 / +1.6 | 100% / 91% | 6.5 / 11.2 | 0.91 / 0.78 |
+| `ham10000` | release | 34 / 34 | 1.22 / 3.71 | -0.9 / +1.4 | 91% / 91% | 5.7 / 17.4 | 0.89 / 0.64 |
+| `ham10000` | constant | 34 / 34 | 2.07 / 1.86 | +0.9 / +1.1 | - / - | - / - | - / - |
+| `faces` | fast | 34 / 28 | 1.77 / 2.01 | +0.0 / +0.8 | 82% / 93% | 5.6 / 11.5 | 0.86 / 0.63 |
+| `faces` | simulated | 34 / 28 | 1.18 / 1.72 | +0.5 / +1.4 | 85% / 89% | 5.4 / 8.2 | 0.86 / 0.61 |
+| `faces` | release | 34 / 28 | 1.80 / 1.86 | -0.4 / +1.3 | 76% / 100% | 5.1 / 9.8 | 0.85 / 0.66 |
+| `faces` | constant | 34 / 28 | 1.94 / 1.61 | +0.3 / -0.4 | - / - | - / - | - / - |
+| `malaria` | fast | 28 / 34 | 0.98 / 1.79 | +0.7 / +1.2 | 96% / 97% | 6.2 / 10.9 | 0.94 / 0.43 |
+| `malaria` | simulated | 28 / 34 | 0.76 / 1.51 | +0.2 / -0.4 | 100% / 97% | 5.2 / 8.4 | 0.90 / 0.53 |
+| `malaria` | release | 28 / 34 | 0.81 / 1.16 | -0.3 / +0.4 | 100% / 100% | 4.2 / 8.3 | 0.91 / 0.55 |
+| `malaria` | constant | 28 / 34 | 3.95 / 3.17 | +2.7 / +2.2 | - / - | - / - | - / - |
+| `scenes` | fast | 34 / 34 | 0.60 / 0.83 | -0.2 / +0.4 | 100% / 100% | 4.5 / 9.4 | 0.98 / 0.83 |
+| `scenes` | simulated | 34 / 34 | 0.45 / 0.90 | -0.2 / +0.5 | 100% / 100% | 3.6 / 6.2 | 0.92 / 0.94 |
+| `scenes` | release | 34 / 34 | 0.71 / 1.37 | -0.5 / -1.0 | 97% / 100% | 3.1 / 12.8 | 0.98 / 0.83 |
+| `scenes` | constant | 34 / 34 | 1.59 / 1.86 | +0.3 / +0.6 | - / - | - / - | - / - |
+| `flows` | fast | 42 / 42 | 1.09 / 1.32 | -0.6 / +0.8 | 98% / 100% | 7.6 / 9.7 | 0.68 / 0.54 |
+| `flows` | simulated | 42 / 42 | 0.97 / 0.64 | -0.8 / +0.1 | 95% / 100% | 5.4 / 7.1 | 0.88 / 0.55 |
+| `flows` | release | 42 / 42 | 0.87 / 1.31 | -0.5 / +1.2 | 95% / 95% | 5.2 / 7.3 | 0.75 / 0.52 |
+| `flows` | constant | 42 / 42 | 2.05 / 1.16 | +0.0 / +0.4 | - / - | - / - | - / - |
+| `imaging` | fast | 33 / 32 | 0.50 / 2.98 | -0.3 / +1.2 | 100% / 100% | 4.1 / 17.5 | 0.96 / 0.84 |
+| `imaging` | simulated | 33 / 32 | 0.41 / 1.68 | -0.1 / -1.1 | 100% / 100% | 3.1 / 11.9 | 0.96 / 0.73 |
+| `imaging` | release | 33 / 32 | 0.45 / 2.30 | -0.2 / +1.0 | 97% / 94% | 2.4 / 11.0 | 0.91 / 0.78 |
+| `imaging` | constant | 33 / 32 | 1.59 / 1.94 | +0.4 / +0.5 | - / - | - / - | - / - |
+| `stages` | fast | 34 / 34 | 0.74 / 1.71 | -0.2 / +1.1 | 100% / 100% | 7.2 / 16.0 | 0.96 / 0.96 |
+| `stages` | simulated | 34 / 34 | 0.47 / 1.02 | +0.2 / +0.7 | 100% / 100% | 5.0 / 9.9 | 0.98 / 0.99 |
+| `stages` | release | 34 / 34 | 0.69 / 1.26 | -0.0 / -0.2 | 100% / 100% | 4.2 / 10.9 | 0.97 / 0.97 |
+| `stages` | constant | 34 / 34 | 6.84 / 6.40 | +2.4 / +2.5 | - / - | - / - | - / - |
+| `styles` | fast | 33 / 32 | 0.90 / 1.54 | +0.2 / +1.2 | 91% / 100% | 7.0 / 13.5 | 0.78 / 0.93 |
+| `styles` | simulated | 33 / 32 | 0.80 / 0.77 | -0.4 / -0.2 | 94% / 100% | 5.1 / 9.2 | 0.80 / 0.93 |
+| `styles` | release | 33 / 32 | 2.11 / 2.28 | -1.4 / -1.2 | 76% / 84% | 6.1 / 10.1 | 0.79 / 0.89 |
+| `styles` | constant | 33 / 32 | 3.71 / 3.58 | -0.2 / +1.0 | - / - | - / - | - / - |
+| `topics` | fast | 27 / 32 | 0.52 / 1.27 | -0.3 / -0.5 | 100% / 100% | 4.1 / 11.4 | 0.96 / 0.92 |
+| `topics` | simulated | 27 / 32 | 0.42 / 0.70 | -0.2 / -0.0 | 96% / 100% | 3.0 / 7.3 | 1.00 / 0.97 |
+| `topics` | release | 27 / 32 | 0.40 / 1.02 | +0.1 / +0.2 | 100% / 100% | 3.7 / 8.2 | 0.98 / 0.91 |
+| `topics` | constant | 27 / 32 | 4.21 / 3.95 | +2.2 / +2.3 | - / - | - / - | - / - |
+| `translations` | fast | 28 / 23 | 0.71 / 1.48 | -0.4 / -1.3 | 100% / 100% | 7.3 / 20.1 | 0.92 / 0.89 |
+| `translations` | simulated | 28 / 23 | 0.53 / 1.59 | -0.1 / -1.5 | 100% / 100% | 4.8 / 12.4 | 0.96 / 0.94 |
+| `translations` | release | 28 / 23 | 0.81 / 2.44 | +0.1 / -2.4 | 100% / 87% | 5.2 / 8.8 | 1.00 / 0.93 |
+| `translations` | constant | 28 / 23 | 2.86 / 3.99 | +1.0 / +2.3 | - / - | - / - | - / - |
+| `folded` | fast | 17 / 17 | 0.21 / 1.38 | -0.1 / -0.5 | 100% / 100% | 2.8 / 9.0 | 0.98 / 0.81 |
+| `folded` | simulated | 17 / 17 | 0.15 / 0.92 | -0.1 / -0.3 | 100% / 94% | 2.0 / 6.0 | 0.98 / 0.81 |
+| `folded` | release | 17 / 17 | 0.41 / 1.52 | -0.3 / -1.5 | 94% / 94% | 2.0 / 6.1 | 0.98 / 0.80 |
+| `folded` | constant | 17 / 17 | 2.45 / 2.64 | +1.7 / +1.0 | - / - | - / - | - / - |
+
+### Fourth: By mix size
+
+| Group | Method | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Up to 50,000 rows | fast | 214 / 215 | 0.99 / 1.86 | -0.2 / +1.1 | 96% / 99% | 6.4 / 13.3 | 0.90 / 0.74 |
+| Up to 50,000 rows | simulated | 214 / 215 | 0.74 / 1.29 | -0.1 / +0.2 | 98% / 97% | 4.9 / 9.2 | 0.95 / 0.75 |
+| Up to 50,000 rows | release | 214 / 215 | 0.95 / 1.83 | -0.4 / +0.2 | 94% / 97% | 4.7 / 11.1 | 0.95 / 0.72 |
+| Up to 50,000 rows | constant | 214 / 215 | 3.62 / 3.35 | +1.2 / +1.6 | - / - | - / - | - / - |
+| Up to 250,000 rows | fast | 120 / 117 | 0.76 / 1.69 | -0.2 / +0.4 | 98% / 99% | 5.6 / 13.3 | - / - |
+| Up to 250,000 rows | simulated | 120 / 117 | 0.58 / 1.02 | -0.1 / +0.1 | 96% / 98% | 4.1 / 8.5 | - / - |
+| Up to 250,000 rows | release | 120 / 117 | 0.96 / 1.69 | -0.4 / +0.0 | 92% / 93% | 3.9 / 8.8 | - / - |
+| Up to 250,000 rows | constant | 120 / 117 | 1.94 / 2.18 | +0.5 / +0.6 | - / - | - / - | - / - |
+| Up to 1,000,000 rows | fast | 7 / 5 | 0.79 / 1.44 | +0.6 / -0.3 | 100% / 100% | 5.9 / 13.2 | - / - |
+| Up to 1,000,000 rows | simulated | 7 / 5 | 0.39 / 1.52 | +0.2 / -1.4 | 100% / 100% | 4.1 / 9.6 | - / - |
+| Up to 1,000,000 rows | release | 7 / 5 | 2.18 / 5.48 | -1.1 / -4.3 | 86% / 80% | 4.3 / 11.5 | - / - |
+| Up to 1,000,000 rows | constant | 7 / 5 | 1.74 / 1.06 | +1.2 / -0.5 | - / - | - / - | - / - |
+| Up to 5,000,000 rows | fast | 3 / 5 | 0.53 / 1.60 | -0.3 / -1.5 | 100% / 100% | 3.6 / 11.2 | - / - |
+| Up to 5,000,000 rows | simulated | 3 / 5 | 0.40 / 1.62 | -0.2 / -1.2 | 100% / 100% | 2.2 / 7.2 | - / - |
+| Up to 5,000,000 rows | release | 3 / 5 | 0.46 / 1.07 | -0.3 / +1.1 | 100% / 100% | 2.7 / 5.7 | - / - |
+| Up to 5,000,000 rows | constant | 3 / 5 | 3.09 / 0.84 | -2.5 / -0.6 | - / - | - / - | - / - |
+
+### Fourth: The requests that projektor predicted
+
+| Group | Method | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| All | fast | 65 / 65 | 0.77 / 1.51 | -0.2 / +0.1 | 95% / 100% | 6.2 / 12.2 | 0.94 / 0.67 |
+| All | simulated | 65 / 65 | 0.59 / 1.21 | +0.0 / -0.2 | 94% / 95% | 4.5 / 8.3 | 0.90 / 0.75 |
+| All | release | 65 / 65 | 0.70 / 1.44 | -0.2 / -0.5 | 94% / 95% | 4.0 / 9.4 | 0.92 / 0.75 |
+| All | constant | 65 / 65 | 3.00 / 1.54 | +1.6 / +0.2 | - / - | - / - | - / - |
+| All | projektor CS | 65 / 65 | 5.02 / 2.63 | +3.7 / -1.3 | - / - | - / - | 0.09 / 0.19 |
+| All | projektor PQ | 65 / 65 | 3.71 / 2.71 | +3.3 / -1.2 | - / - | - / - | 0.60 / 0.46 |
+
+### Fourth: Those requests by source
+
+| Group | Method | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `ham10000` | fast | 5 / 5 | 1.19 / 1.89 | +0.9 / +0.8 | 100% / 100% | 8.0 / 11.0 | - / - |
+| `ham10000` | projektor CS | 5 / 5 | 2.64 / 2.92 | +1.2 / -2.2 | - / - | - / - | - / - |
+| `ham10000` | projektor PQ | 5 / 5 | 2.54 / 2.87 | +1.8 / -1.9 | - / - | - / - | - / - |
+| `faces` | fast | 6 / 6 | 0.89 / 2.00 | +0.9 / +2.0 | 83% / 100% | 3.7 / 11.4 | 0.99 / 0.71 |
+| `faces` | projektor CS | 6 / 6 | 6.50 / 2.04 | +6.5 / -0.6 | - / - | - / - | 0.23 / -0.03 |
+| `faces` | projektor PQ | 6 / 6 | 5.89 / 1.84 | +5.9 / +0.4 | - / - | - / - | 0.20 / 0.14 |
+| `malaria` | fast | 6 / 6 | 0.40 / 1.10 | +0.2 / +0.3 | 100% / 100% | 5.2 / 8.7 | 0.95 / -0.77 |
+| `malaria` | projektor CS | 6 / 6 | 6.78 / 0.88 | +6.8 / +0.8 | - / - | - / - | 0.52 / 0.43 |
+| `malaria` | projektor PQ | 6 / 6 | 7.00 / 2.43 | +7.0 / +0.9 | - / - | - / - | 0.67 / 0.20 |
+| `scenes` | fast | 6 / 6 | 0.66 / 1.70 | -0.5 / +1.4 | 100% / 100% | 5.5 / 11.1 | 1.00 / 0.46 |
+| `scenes` | projektor CS | 6 / 6 | 3.41 / 3.13 | +3.4 / -3.1 | - / - | - / - | 0.03 / 0.71 |
+| `scenes` | projektor PQ | 6 / 6 | 3.45 / 3.38 | +3.4 / -3.1 | - / - | - / - | 0.60 / 0.83 |
+| `flows` | fast | 6 / 6 | 1.58 / 1.51 | -1.4 / +1.5 | 100% / 100% | 16.4 / 10.6 | 0.94 / 0.83 |
+| `flows` | projektor CS | 6 / 6 | 5.87 / 5.57 | +5.9 / -5.6 | - / - | - / - | 0.49 / -0.37 |
+| `flows` | projektor PQ | 6 / 6 | 4.10 / 6.36 | +4.1 / -6.4 | - / - | - / - | 0.89 / 0.66 |
+| `imaging` | fast | 6 / 6 | 0.76 / 2.33 | -0.8 / -0.5 | 100% / 100% | 3.6 / 27.1 | 0.90 / 0.71 |
+| `imaging` | projektor CS | 6 / 6 | 2.92 / 5.32 | +2.9 / -4.4 | - / - | - / - | 0.37 / 0.37 |
+| `imaging` | projektor PQ | 6 / 6 | 2.94 / 3.79 | +2.9 / -2.1 | - / - | - / - | 0.31 / 0.37 |
+| `stages` | fast | 6 / 6 | 1.01 / 0.62 | -0.8 / -0.6 | 100% / 100% | 10.3 / 14.8 | 1.00 / 0.99 |
+| `stages` | projektor CS | 6 / 6 | 6.31 / 1.67 | +5.9 / -1.3 | - / - | - / - | 0.03 / -0.14 |
+| `stages` | projektor PQ | 6 / 6 | 6.35 / 1.08 | +6.4 / -0.9 | - / - | - / - | 0.83 / 0.37 |
+| `styles` | fast | 6 / 6 | 0.58 / 0.64 | +0.2 / +0.6 | 67% / 100% | 1.8 / 5.3 | 0.84 / 0.89 |
+| `styles` | projektor CS | 6 / 6 | 2.06 / 2.24 | +2.1 / +2.2 | - / - | - / - | -0.49 / 0.26 |
+| `styles` | projektor PQ | 6 / 6 | 1.99 / 2.15 | +2.0 / +2.1 | - / - | - / - | 0.31 / 0.77 |
+| `topics` | fast | 6 / 6 | 0.75 / 2.46 | -0.6 / -2.5 | 100% / 100% | 5.8 / 14.3 | 1.00 / 0.94 |
+| `topics` | projektor CS | 6 / 6 | 13.48 / 1.50 | +1.8 / -0.7 | - / - | - / - | 0.09 / -0.03 |
+| `topics` | projektor PQ | 6 / 6 | 3.38 / 1.97 | +0.8 / -2.0 | - / - | - / - | 1.00 / 0.43 |
+| `translations` | fast | 6 / 6 | 0.59 / 0.99 | +0.1 / -0.9 | 100% / 100% | 6.1 / 13.5 | 0.77 / 0.90 |
+| `translations` | projektor CS | 6 / 6 | 2.67 / 1.98 | +2.1 / -0.0 | - / - | - / - | 0.09 / 0.14 |
+| `translations` | projektor PQ | 6 / 6 | 1.17 / 1.11 | +0.7 / +0.0 | - / - | - / - | 0.77 / 0.75 |
+| `folded` | fast | 6 / 6 | 0.15 / 1.40 | -0.1 / -0.9 | 100% / 100% | 2.1 / 6.3 | 1.00 / 1.00 |
+| `folded` | projektor CS | 6 / 6 | 2.18 / 1.73 | +2.1 / +0.0 | - / - | - / - | -0.49 / 0.54 |
+| `folded` | projektor PQ | 6 / 6 | 1.78 / 2.87 | +1.1 / -0.4 | - / - | - / - | 0.43 / 0.09 |
+
+### Fourth: Intervals of all metrics
+
+| Method | Coverage | Width over MAE | Sources under 85% | Markets under 85% |
+| --- | --- | --- | --- | --- |
+| fast | 98% | 7.24 | 5 of 88 | 19 of 208 |
+| simulated | 97% | 6.90 | 3 of 88 | 19 of 208 |
+| release | 94% | 5.29 | 17 of 88 | 39 of 208 |
+
+### Fourth: Markets under 85%
+
+| Method | Market | Model | Metric | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fast | ham10000-resnet18-cameras0 | MLP | auroc | 6 | 4.54 | +4.5 | 83% | 15.2 | - |
+| fast | ham10000-dinov2-cameras0 | Logistic | sensitivity | 6 | 3.46 | -3.5 | 83% | 15.7 | - |
+| fast | faces-resnet18-cameras0 | Logistic | accuracy | 17 | 1.49 | +1.5 | 76% | 4.7 | 0.88 |
+| fast | faces-resnet18-cameras0 | Logistic | auroc | 6 | 1.13 | +1.0 | 83% | 5.2 | - |
+| fast | faces-resnet18-cameras0 | Logistic | sensitivity | 6 | 2.75 | +1.8 | 83% | 6.9 | - |
+| fast | malaria-resnet18-cameras0 | Logistic | sensitivity | 4 | 4.06 | -4.1 | 75% | 10.7 | - |
+| fast | faces-resnet18-cameras1 | Logistic | auroc | 6 | 0.93 | +0.6 | 83% | 5.6 | - |
+| fast | faces-resnet18-cameras1 | Logistic | sensitivity | 6 | 0.98 | -0.6 | 83% | 5.7 | - |
+| fast | malaria-resnet18-cameras1 | Logistic | sensitivity | 6 | 2.26 | -1.3 | 83% | 12.8 | - |
+| fast | scenes-dinov2-cameras1 | Logistic | sensitivity | 6 | 7.08 | -5.2 | 83% | 22.5 | - |
+| fast | flows-cameras1 | Logistic | sensitivity | 6 | 1.68 | +1.7 | 83% | 7.7 | - |
+| fast | imaging-cameras0 | Logistic | auroc | 6 | 1.05 | +0.2 | 83% | 3.2 | - |
+| fast | styles-cameras0 | Logistic | accuracy | 17 | 0.58 | +0.3 | 82% | 2.3 | 0.66 |
+| fast | styles-cameras0 | Logistic | balanced_accuracy | 6 | 0.55 | +0.4 | 83% | 2.9 | - |
+| fast | translations-cameras1 | Logistic | sensitivity | 4 | 2.92 | -2.6 | 75% | 14.3 | - |
+| fast | flows-wide0 | Logistic | sensitivity | 4 | 2.42 | +2.4 | 75% | 6.4 | - |
+| fast | topics-wide0 | Logistic | auroc | 4 | 1.92 | -1.9 | 50% | 4.6 | - |
+| fast | imaging-tall0 | Logistic | balanced_accuracy | 4 | 1.45 | +1.5 | 50% | 4.4 | - |
+| fast | flows-tall6 | Logistic | balanced_accuracy | 4 | 2.06 | +0.9 | 75% | 8.6 | - |
+| simulated | ham10000-dinov2-cameras0 | Logistic | auroc | 6 | 1.55 | -0.2 | 83% | 6.7 | - |
+| simulated | ham10000-dinov2-cameras0 | MLP | balanced_accuracy | 6 | 3.75 | -3.4 | 67% | 11.3 | - |
+| simulated | ham10000-dinov2-cameras0 | MLP | auroc | 6 | 2.23 | -1.7 | 83% | 9.4 | - |
+| simulated | ham10000-dinov2-cameras0 | MLP | sensitivity | 6 | 4.32 | -0.4 | 67% | 13.7 | - |
+| simulated | faces-resnet18-cameras0 | Logistic | accuracy | 17 | 1.57 | +1.6 | 71% | 4.3 | 0.81 |
+| simulated | faces-resnet18-cameras0 | Logistic | auroc | 6 | 1.39 | +1.3 | 83% | 5.1 | - |
+| simulated | faces-resnet18-cameras0 | Logistic | sensitivity | 6 | 2.48 | +1.7 | 83% | 8.7 | - |
+| simulated | scenes-dinov2-cameras1 | Logistic | sensitivity | 6 | 5.71 | -4.1 | 83% | 16.8 | - |
+| simulated | imaging-cameras0 | Logistic | sensitivity | 6 | 1.51 | -0.9 | 67% | 4.6 | - |
+| simulated | imaging-cameras1 | MLP | sensitivity | 6 | 3.49 | -3.5 | 83% | 15.7 | - |
+| simulated | imaging-cameras1 | Logistic | auroc | 4 | 0.80 | -0.8 | 75% | 1.9 | - |
+| simulated | imaging-cameras1 | Logistic | sensitivity | 4 | 0.99 | -1.0 | 75% | 5.0 | - |
+| simulated | styles-cameras0 | Logistic | sensitivity | 6 | 0.25 | +0.2 | 83% | 1.1 | - |
+| simulated | topics-cameras0 | Logistic | accuracy | 6 | 0.67 | -0.5 | 83% | 3.9 | 1.00 |
+| simulated | topics-wide0 | Logistic | auroc | 4 | 1.34 | -1.3 | 75% | 3.7 | - |
+| simulated | styles-wide0 | Logistic | balanced_accuracy | 4 | 1.82 | -1.7 | 75% | 10.8 | - |
+| simulated | imaging-tall0 | Logistic | sensitivity | 4 | 0.80 | -0.8 | 75% | 3.4 | - |
+| simulated | imaging-tall0 | MLP | balanced_accuracy | 4 | 4.21 | -4.2 | 75% | 10.8 | - |
+| simulated | flows-tall6 | Logistic | balanced_accuracy | 4 | 1.78 | +1.7 | 50% | 5.5 | - |
+
+### Fourth: Failed requests
+
+None.
