@@ -97,6 +97,9 @@ Nearly all failures are HTTP 429 or unfinished calls. The last run also had 61 `
 - Enrollment took 13 minutes at `6ce3edbe`, and MongoDB's logs show only the initial election. After a change of code, all profiles were rebuilt and quotable in 134 s.
 - Settlement still took 5 s at the median at half load. The nodes' disks kept 7 GB or more free.
 - A further run, with twice the peak, restarted sellers and half of the nodes paused, was lost because its cluster ended before the results were copied.
+- Part of it was repeated at `c6c9a3b8` on a new cluster of Zen 3 machines, once. Restarted sellers were quotable in 21 s. For 60 s, 1,614 of 1,692 thousand an hour were served, with a p99 of 4.7 s.
+  For 300 s, 1,801 of 2,892 were served, which is about 1.6 times the peak and not twice it. **The cluster did not recover within a minute**: of the quotes sent 30 to 60 s later, 2,027 of 7,237 failed.
+  The SDK's falling wait, which sufficed on three nodes, does not suffice here. 625 new tasks were still unfinished, so their backlog is the first suspect. No answer failed a check.
 
 ## Many nodes with scripted sellers, in an earlier release
 
