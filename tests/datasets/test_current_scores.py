@@ -168,3 +168,13 @@ def test_invalid_files_are_refused(tmp_path, content, expected_text):
 
     with pytest.raises(LatticeError, match=f"invalid_file.*{expected_text}"):
         decode_scores(tmp_path / "scores")
+
+
+@pytest.mark.parametrize("label", ["malignant", "benign"])
+def test_one_column_of_tiny_probabilities_ranks_the_rows_for_both_labels(label):
+    risks = np.repeat(np.logspace(-40, -0.1, ROW_COUNT // 2), 2)
+
+    model = decode_scores({label: risks}, metric="auroc", **GROUPS)
+
+    ranks = {tuple(rankdata(column)) for column in model.scores.T}
+    assert ranks == {tuple(rankdata(risks)), tuple(rankdata(-risks))}

@@ -14,10 +14,8 @@ from lattice_exchange.models.compilation import (
     compile_kernel,
     pack_floats,
 )
-from lattice_exchange.models.kernels import (
-    compute_probabilities,
-    mark_correct_rows,
-)
+from lattice_exchange.models.kernels import mark_correct_rows
+from lattice_exchange.models.network import compute_precise_softmax
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.specs import (
     DETECTION_METRICS,
@@ -29,6 +27,8 @@ from lattice_exchange.protocol.specs import (
 
 # The share of the positive rows, those with the lowest scores, that `partial_auroc` reads.
 PARTIAL_AUROC_TAIL_SHARE = 1 - PARTIAL_AUROC_SENSITIVITY
+# It keeps odds and their logarithms finite, and is below every `compute_precise_softmax`.
+_MIN_LIKELIHOOD = 1e-300
 
 
 @dataclass(frozen=True)
@@ -37,7 +37,8 @@ class Scorer:
 
     Models are given as `likelihoods` of shape (class_count, row_count): class probabilities, each
     column up to a positive factor. With `is_normalized`, each class's values rank the rows as they
-    are given, so they may be any increasing function of its probabilities.
+    are given, so they may be any increasing function of its probabilities. Logits must go through
+    `compute_likelihoods`, since a float32 softmax ties confident rows.
 
     Attributes:
         labels: Class indices in increasing order.
@@ -85,9 +86,12 @@ class Scorer:
         return 100 * float(values @ self.row_weights)
 
     def score_logits(self, logits: FloatArray) -> float:
-        """Return `compute_score` for the softmax of `logits`, which only a ranking metric needs."""
-        is_ranking = self.metric in RANKING_METRICS
-        return self.compute_score(compute_probabilities(logits)[0] if is_ranking else logits)
+        """Return `compute_score` for the softmax of `logits`."""
+        return self.compute_score(self.compute_likelihoods(logits))
+
+    def compute_likelihoods(self, logits: FloatArray) -> FloatArray:
+        """Return the softmax of `logits` for a ranking metric. Any other reads only the maxima."""
+        return compute_precise_softmax(logits) if self.metric in RANKING_METRICS else logits
 
     def score_rows(self, likelihoods: FloatArray, *, is_normalized: bool = False) -> FloatArray:
         """Return a value for each row; their mean under `row_weights` is the metric.
@@ -102,10 +106,11 @@ class Scorer:
             return self._score_positive_rows(scores, self.class_slices[label])
         if self.metric != "auroc":
             return self._mark_correct_rows(likelihoods)
-        probabilities = pack_floats(likelihoods / (1 if is_normalized else likelihoods.sum(axis=0)))
+        class_scores = likelihoods.copy() if is_normalized else _compute_log_odds(likelihoods)
+        class_scores = pack_floats(class_scores)
         placements = np.empty(len(self.labels), dtype=np.float32)
         for label, rows in self.class_slices.items():
-            values = probabilities[label]
+            values = class_scores[label]
             placements[rows], values[rows] = values[rows], np.inf
             values.sort()
             _rank_values(placements[rows], values[: rows.start - rows.stop])
@@ -163,7 +168,21 @@ class Scorer:
 def _compute_odds(likelihoods: FloatArray, label: int) -> FloatArray:
     """Odds keep the order of confident rows, whose float32 probabilities all round to 1."""
     others = np.delete(likelihoods, label, axis=0).sum(axis=0, dtype=np.float64)
-    return np.asarray(likelihoods[label] / np.maximum(others, 1e-100))
+    return np.asarray(likelihoods[label] / np.maximum(others, _MIN_LIKELIHOOD))
+
+
+def _compute_log_odds(likelihoods: FloatArray) -> FloatArray:
+    """Return the logarithm of `_compute_odds` for every class. It is in the range of float32."""
+    # Subtracting a dominant class from the total would cancel the other classes' sum.
+    others = np.full(likelihoods.shape, _MIN_LIKELIHOOD)
+    for label in range(1, len(likelihoods)):
+        np.add(others[label - 1], likelihoods[label - 1], out=others[label])
+    later_sums = np.zeros(likelihoods.shape[1])
+    for label in range(len(likelihoods) - 1, 0, -1):
+        later_sums += likelihoods[label]
+        others[label - 1] += later_sums
+    odds = np.divide(likelihoods, others, out=others)
+    return np.asarray(np.log(odds.clip(_MIN_LIKELIHOOD, np.inf, out=odds), out=odds))
 
 
 def _compute_area_values(positives: FloatArray, negatives: FloatArray) -> FloatArray:

@@ -18,6 +18,8 @@ MatrixProduct = Callable[[FloatArray, FloatArray], FloatArray]
 
 # Keeps probabilities out of the subnormal float32 range, where arithmetic is many times slower.
 MIN_SHIFTED_LOGIT = -35.0
+# The same bound for float64.
+_MIN_PRECISE_SHIFTED_LOGIT = -680.0
 
 
 class InputRows(NamedTuple):
@@ -123,12 +125,19 @@ def apply_layers(layers: Sequence[Layer], features: FloatArray) -> FloatArray:
     return _apply_output_layer(layers[-1], compute_activations(layers, features)[-1])
 
 
-def compute_softmax(logits: FloatArray, axis: int = 0) -> FloatArray:
+def compute_softmax(
+    logits: FloatArray, axis: int = 0, min_shifted_logit: float = MIN_SHIFTED_LOGIT
+) -> FloatArray:
     """Return the softmax of `logits` over the class axis."""
-    shifted = _raise_to_floor(logits - logits.max(axis=axis, keepdims=True), MIN_SHIFTED_LOGIT)
+    shifted = _raise_to_floor(logits - logits.max(axis=axis, keepdims=True), min_shifted_logit)
     probabilities: FloatArray = np.exp(shifted, out=shifted)
     probabilities /= probabilities.sum(axis=axis, keepdims=True)
     return probabilities
+
+
+def compute_precise_softmax(logits: FloatArray) -> FloatArray:
+    """Return the softmax of each column in float64, which keeps the order of confident rows."""
+    return compute_softmax(logits.astype(np.float64), 0, _MIN_PRECISE_SHIFTED_LOGIT)
 
 
 def compute_log_softmax(logits: FloatArray, axis: int = 0) -> FloatArray:

@@ -11,6 +11,9 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import RANKING_METRICS
 from lattice_exchange.valuation.types import CurrentModel
 
+# It covers the rounding of float32 probabilities.
+_SUM_TOLERANCE = 1e-6
+
 
 def decode_current_scores(
     request: TaskRequest, names: Sequence[str], task_classes: IntArray
@@ -42,9 +45,20 @@ def decode_current_scores(
             f"current_scores.predictions must have an index below {len(classes)} for each of the "
             f"{row_count} validation rows",
         )
-    # Ranks keep each tie and each difference, which a division or a cast to float32 would not.
-    ranks = [np.unique(values, return_inverse=True)[1] for values in merged]
-    return CurrentModel(classes[indices], np.stack(ranks, axis=1).astype(np.float32))
+    return CurrentModel(classes[indices], np.stack(_rank_rows(merged), axis=1).astype(np.float32))
+
+
+def _rank_rows(probabilities: FloatArray) -> list[IntArray]:
+    """Return each class's ranks. They keep each tie and each difference, unlike float32 values.
+
+    Of two complementary probabilities only the smaller is precise, so it ranks both classes.
+    """
+    if len(probabilities) != 2 or np.abs(probabilities.sum(axis=0) - 1).max() > _SUM_TOLERANCE:
+        return [np.unique(values, return_inverse=True)[1] for values in probabilities]
+    ranks = np.unique(probabilities.min(axis=0), return_inverse=True)[1]
+    ranks = np.where(probabilities[1] > probabilities[0], 2 * len(ranks) - ranks, ranks)
+    ranks = np.unique(ranks, return_inverse=True)[1]
+    return [ranks.max() - ranks, ranks]
 
 
 def _decode_probabilities(scores: CurrentScores, row_count: int) -> FloatArray:

@@ -12,7 +12,6 @@ from typing import Self
 import numpy as np
 from scipy.special import expit, logit
 
-from lattice_exchange.models.kernels import compute_probabilities
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.api_quotes import DeliveredGain
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
@@ -88,9 +87,8 @@ class Breakdown:
 
     def measure_gains(self, logits: FloatArray, expected_loss: float = 0.0) -> FloatArray:
         """Return the gains over the current model, after `expected_loss` points from each score."""
-        is_ranked = self.scorer.scorer.metric in RANKING_METRICS and self.scorer.has_groups
         scores = self.scorer.compute_scores(
-            compute_probabilities(logits)[0] if is_ranked else logits
+            self.scorer.scorer.compute_likelihoods(logits) if self.scorer.has_groups else logits
         )
         return np.asarray(np.maximum(scores - expected_loss, 0) - self.current_scores)
 

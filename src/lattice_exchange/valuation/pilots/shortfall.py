@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.models.network import Architecture, InputRows, compute_softmax
+from lattice_exchange.models.network import Architecture, InputRows, compute_precise_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.coordinator import (
     PilotPlan,
@@ -95,7 +95,7 @@ def compute_row_losses(
     def score_rows(result: PilotResult) -> FloatArray:
         logits = PilotModel.from_result(result).compute_logits(inputs)
         logits[list(depleted_class_ids)] = logits.min(axis=0) - _DEPLETED_LOGIT_OFFSET
-        return 100 * scorer.score_rows(merge_classes(compute_softmax(logits)))
+        return 100 * scorer.score_rows(merge_classes(compute_precise_softmax(logits)))
 
     return score_rows(solo) - score_rows(audit)
 

@@ -11,7 +11,6 @@ from itertools import chain, combinations, zip_longest
 
 import numpy as np
 
-from lattice_exchange.models.kernels import compute_probabilities
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.breakdown import Breakdown
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -185,7 +184,7 @@ class CandidateMixes:
         figures = compute_released_figures(
             task, self._breakdown, fusion.gain, fusion.logits, fusion.distillation_loss
         )
-        row_values = task.scorer.score_rows(compute_probabilities(fusion.logits)[0])
+        row_values = task.scorer.score_rows(task.scorer.compute_likelihoods(fusion.logits))
         return CandidateMix(
             shares, offer.lines, offer.price_cents, figures, row_values.astype(np.float32)
         )

@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lattice_exchange.models.kernels import compute_probabilities
 from lattice_exchange.models.metrics import PARTIAL_AUROC_TAIL_SHARE, Scorer
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.breakdown import (
@@ -49,11 +48,11 @@ def predict_delivered_intervals(
         ("baseline_negative_influences",),
         lambda: np.mean([*map(scorer.compute_negative_influences, task.baseline_probabilities)], 0),
     )
-    probabilities = compute_probabilities(fusion.logits)[0]
-    values = scorer.score_rows(probabilities)
-    influences = scorer.compute_negative_influences(probabilities)
+    likelihoods = scorer.compute_likelihoods(fusion.logits)
+    values = scorer.score_rows(likelihoods)
+    influences = scorer.compute_negative_influences(likelihoods)
     standard_error = _estimate_standard_error(
-        scorer, values - baseline, influences - baseline_influences, len(probabilities)
+        scorer, values - baseline, influences - baseline_influences, len(likelihoods)
     )
     variance_factor = compute_variance_factor(task)
     half_width = _STANDARD_ERROR_COUNT * standard_error * math.sqrt(variance_factor)
@@ -65,7 +64,7 @@ def predict_delivered_intervals(
     )
     gain_down, gain_up = np.hypot(half_width, np.hypot(margins, baseline_margins[::-1])).tolist()
     score_margins = compute_score_margins(
-        scorer, len(probabilities), values, influences, score, variance_factor
+        scorer, len(likelihoods), values, influences, score, variance_factor
     )
     down, up = np.hypot(score_margins, margins)
     # A student can lose nothing, or about twice `distillation_loss`.

@@ -133,7 +133,10 @@ class OfferBuilder:
         return gain > min_gain or self.session.fusion.has_mostly_unsketched_gain(profile)
 
     def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
-        """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
+        """Return the positive Shapley values of those `profiles` that are worth selling, by ID.
+
+        The result is a fixed point: the sellers in it, named alone, have the same shares.
+        """
         named = sorted(profiles, key=lambda profile: profile.seller_id)
         if len(named) == 1:
             return {named[0].seller_id: 1.0} if self._is_worth_selling(named) else {}
@@ -142,8 +145,11 @@ class OfferBuilder:
         rounded = self.compute_contributions(players)
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
         # Each seller adds fitted weights, whose optimism can exceed a small margin.
-        if self._is_worth_selling([x for x in players if x.seller_id in positive]):
-            return positive
+        if self._is_worth_selling(sold := [x for x in players if x.seller_id in positive]):
+            if len(sold) == len(named):
+                return positive
+            if shares := self.compute_shares(sold):
+                return shares
         if len(named) < 2:
             return {}
         # An empty quote states `no_gain` for each seller, so each is tried alone.

@@ -11,7 +11,7 @@ import numpy as np
 
 from lattice_exchange.models.logistic import LogisticTrainer
 from lattice_exchange.models.mlp import BATCH_SIZE, count_epochs, train_mlp
-from lattice_exchange.models.network import Architecture, compute_softmax
+from lattice_exchange.models.network import Architecture, compute_precise_softmax
 from lattice_exchange.models.scikit_learn_training import fit_estimator
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec
@@ -82,7 +82,7 @@ def _train_logistic_models(
             tolerance = float(np.clip(_LOSS_TOLERANCE_FACTOR * ratio, *_LOSS_TOLERANCE_LIMITS))
             weights = trainer.approach_minimum(l2_penalty, row_weights, loss_tolerance=tolerance)
         logits = evaluate_network(architecture, weights.T.ravel(), rows.validation_features)
-        yield rows.expand_classes(classes, compute_softmax(logits))
+        yield rows.expand_classes(classes, compute_precise_softmax(logits))
 
 
 def _train_mlps(
@@ -119,4 +119,4 @@ def _train_mlp(
         epoch_count=round(epoch_share * count_epochs(len(targets))),
     )
     logits = evaluate_network(architecture, parameters, rows.validation_features)
-    return rows.expand_classes(classes, compute_softmax(logits))
+    return rows.expand_classes(classes, compute_precise_softmax(logits))

@@ -46,6 +46,6 @@ class TrainingSet:
 
     def expand_classes(self, classes: IntArray, probabilities: FloatArray) -> FloatArray:
         """Return the `probabilities` of `classes`, with a row of zeros for each other class."""
-        expanded = np.zeros((self.class_count, len(self.validation_features)), np.float32)
+        expanded = np.zeros((self.class_count, len(self.validation_features)))
         expanded[classes] = probabilities
         return expanded

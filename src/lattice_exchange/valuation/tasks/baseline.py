@@ -14,7 +14,7 @@ from lattice_exchange.models.mlp import train_mlp
 from lattice_exchange.models.mlp_kernels import PackedMlp
 from lattice_exchange.models.network import (
     Architecture,
-    compute_softmax,
+    compute_precise_softmax,
     split_layers,
 )
 from lattice_exchange.protocol.api_quotes import FreeModelSpec
@@ -49,7 +49,7 @@ class FreeModel:
 
     def compute_probabilities(self) -> FloatArray:
         """Return exactly 0 for a class without rows, since AUROC would rank tiny probabilities."""
-        return compute_softmax(self.logits) * (self.class_counts > 0)[:, None]
+        return compute_precise_softmax(self.logits) * (self.class_counts > 0)[:, None]
 
 
 @dataclass(frozen=True)
@@ -103,7 +103,7 @@ class FreeRows:
         layers[-1] = add_absent_classes(weights, 0), add_absent_classes(biases, _ABSENT_CLASS_LOGIT)
         logits = evaluate_network(architecture, parameters, self.validation_features)
         logits = np.ascontiguousarray(add_absent_classes(logits.T, _ABSENT_CLASS_LOGIT).T)
-        score = self.scorer.compute_score(compute_softmax(logits))
+        score = self.scorer.score_logits(logits)
         return FreeModel(spec, tuple(layers), logits, score, self.class_counts)
 
 

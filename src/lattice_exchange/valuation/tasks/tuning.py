@@ -15,7 +15,6 @@ import numpy as np
 from lattice_exchange.models.mlp import train_on_batches
 from lattice_exchange.models.network import (
     Architecture,
-    compute_softmax,
     initialize_parameters,
     split_layers,
 )
@@ -186,7 +185,7 @@ class _MlpSearch:
                 spec=msgspec.structs.replace(spec, class_weight_exponent=exponent),
                 layers=(hidden_layer, (weights, biases + offsets)),
                 logits=logits,
-                score=self.rows.scorer.compute_score(compute_softmax(logits)),
+                score=self.rows.scorer.score_logits(logits),
             )
 
         return max(map(weight_classes, _CLASS_WEIGHT_EXPONENTS), key=lambda x: x.score)

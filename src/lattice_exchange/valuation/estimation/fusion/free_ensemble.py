@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lattice_exchange.models.kernels import compute_probabilities
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.fusion import FreeFit, fit_free_models
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -47,7 +46,7 @@ def fit_free_ensemble(task: PreparedTask) -> FreeEnsemble:
     elif scorer.metric == "accuracy":
         offsets = _shrink_log_priors(offsets, counts.max(axis=0), task.design_effect)
     decisions, weights = logits + offsets, scorer.row_weights
-    values = scorer.score_rows(compute_probabilities(decisions)[0])
+    values = scorer.score_rows(scorer.compute_likelihoods(decisions))
     standard_error = 100 * np.linalg.norm((values - values @ weights) * weights)
     row_deviation = float(standard_error * np.sqrt(len(values)))
     return FreeEnsemble(

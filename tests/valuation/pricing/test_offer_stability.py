@@ -1,0 +1,93 @@
+"""An offer depends on its sold sellers, and not on the request that selected them."""
+
+from itertools import combinations
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.specs import DETECTION_METRICS, ModelSpec, OperatingPoint
+from lattice_exchange.valuation.pricing.requirements import Requirements
+from lattice_exchange.valuation.target_search import TargetSearch
+from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from testing.in_process_market import GaussianClasses, InProcessMarket
+
+draw_records = GaussianClasses(class_count=4, separation=0.2).draw_records
+METRICS = ["accuracy", "balanced_accuracy", "auroc", *sorted(DETECTION_METRICS)]
+SELLER_CLASSES = [None, None, None, [0, 1], [2, 3], [0, 1, 2], None]
+SELLER_IDS = tuple(f"s{index}" for index in range(len(SELLER_CLASSES)))
+
+
+@pytest.fixture(scope="module")
+def market():
+    sellers = {
+        seller_id: draw_records(5_000 - 650 * index, 10 + index, SELLER_CLASSES[index])
+        for index, seller_id in enumerate(SELLER_IDS)
+    }
+    sellers["s6"].labels[:] = (sellers["s6"].labels + 1) % 4  # It is omitted from every mix.
+    return InProcessMarket(draw_records(120, 1)).add_sellers(**sellers)
+
+
+@pytest.fixture(scope="module", params=METRICS)
+def valuator(market, request):
+    point = OperatingPoint(1, 0.9) if request.param in DETECTION_METRICS else None
+    rows = *draw_records(80, 2), *draw_records(600, 3)
+    return market.create_valuator(
+        TaskData(*rows, ModelSpec(), request.param, operating_point=point)
+    )
+
+
+def request_quote(market, valuator, seller_ids, credits=None, **limits):
+    request = ValuationRequest(tuple(seller_ids), **limits)
+    return valuator.value_request(market.snapshot, request, Tariff(), credits)
+
+
+def get_amounts(quote):
+    return {line.seller_id: line.amount_cents for line in quote.lines}
+
+
+def assert_offer_is_stable(market, valuator, quote, credits=None):
+    """Name the sold sellers, as a simulation does, before and after their purchase."""
+    amounts, credits = get_amounts(quote), credits or {}
+    named = request_quote(market, valuator, amounts, credits)
+    assert (named.lines, named.deliverable_gain) == (quote.lines, quote.deliverable_gain)
+    later_credits = {key: cents + credits.get(key, 0) for key, cents in amounts.items()}
+    assert request_quote(market, valuator, amounts, later_credits).price_cents == 0
+
+
+def test_sold_part_of_a_named_mix_has_the_same_offer_alone(market, valuator):
+    mixes = [*combinations(SELLER_IDS, 3), *combinations(SELLER_IDS, 5)]
+    quotes = [request_quote(market, valuator, mix) for mix in mixes]
+
+    partial_quotes = [quote for quote in quotes if len(quote.lines) > 1 and quote.omitted]
+
+    assert partial_quotes
+    for quote in partial_quotes:
+        assert_offer_is_stable(market, valuator, quote)
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_search_sells_the_named_offer_of_its_sellers_within_its_budget(market, valuator, seed):
+    rng, best = np.random.default_rng(seed), request_quote(market, valuator, SELLER_IDS)
+    credits = {"s0": int(rng.integers(best.price_cents))} if seed else None
+    budgets = [*rng.integers(best.price_cents, size=3).tolist(), 2 * best.price_cents]
+
+    quotes = [request_quote(market, valuator, SELLER_IDS, credits, budget_cents=x) for x in budgets]
+
+    assert quotes[-1].lines
+    for budget_cents, quote in zip(budgets, quotes, strict=True):
+        assert quote.price_cents <= budget_cents
+        if quote.lines:
+            assert_offer_is_stable(market, valuator, quote, credits)
+
+
+def test_curve_and_target_sell_the_named_offer_of_their_sellers(market, valuator):
+    request = ValuationRequest(SELLER_IDS)
+    search = TargetSearch(valuator, market.snapshot, request, Tariff(), {}, {})
+
+    points = search.list_price_points()
+
+    assert points
+    for point in points:
+        quote = search.value_requirements(Requirements(point.delivered_score))
+        assert ([*get_amounts(quote)], quote.price_cents) == (point.seller_ids, point.price_cents)
+        assert_offer_is_stable(market, valuator, quote)
