@@ -95,7 +95,9 @@ def compute_row_losses(
     def score_rows(result: PilotResult) -> FloatArray:
         logits = PilotModel.from_result(result).compute_logits(inputs)
         logits[list(depleted_class_ids)] = logits.min(axis=0) - _DEPLETED_LOGIT_OFFSET
-        return 100 * scorer.score_rows(merge_classes(compute_precise_softmax(logits)))
+        probabilities = compute_precise_softmax(logits)
+        probabilities[list(depleted_class_ids)] = 0  # A ranking metric would rank tiny values.
+        return 100 * scorer.score_rows(merge_classes(probabilities))
 
     return score_rows(solo) - score_rows(audit)
 
