@@ -7,14 +7,17 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lattice_exchange.exchange.settlement.issued_documents import build_receipt
 from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
+from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_payments import Receipt
+from lattice_exchange.protocol.key_ring import KeyRing
 from lattice_exchange.protocol.signatures import DocumentSigner
 
 
 def test_copy_of_a_settlement_replaces_that_of_a_void(tmp_path):
     signer = DocumentSigner(Ed25519PrivateKey.generate())
-    copies, statuses = ReceiptCopies(str(tmp_path), signer.public_key), []
+    verifier = DocumentVerifier(signer.public_key, KeyRing({}, {}))
+    copies, statuses = ReceiptCopies(str(tmp_path), verifier), []
     fields = dict.fromkeys(["payment_id", "quote_id", "buyer_id", "journal_hash"], "p")
     fields |= {"amount_cents": 0, "lines": [], "journal_sequence": 2, "replica_count": 1}
 

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange import LatticeError
-from lattice_exchange.client import verify_provenance, verify_receipt
+from lattice_exchange.client import verify_provenance, verify_quote, verify_receipt
 from lattice_exchange.client.network import transport
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.market_keys import MarketKeys
@@ -227,3 +227,39 @@ def test_sellers_and_receipts_outlast_the_replacement_of_both_roots(cluster, his
     forged_receipt = replace(verify_receipt(receipt, public_key, key_ring), amount_cents=-1)
     with pytest.raises(LatticeError, match="revoked key"):
         verify_receipt(keys.root_signer.sign_document(forged_receipt), public_key, key_ring)
+
+
+def test_payments_and_quotes_outlast_the_replacement_of_the_root_key(cluster, history, buyer):
+    client, task, _ = buyer
+    sold_quote, open_quote = (request_priced_quote(client, task) for _ in range(2))
+    payment = client.settle_quote(sold_quote, "order")
+    stolen_signer = load_node_signer(cluster, "exchange-0")
+    keys = MarketKeys.load_or_create(cluster.state_directory / "keys")
+
+    def require_earlier_documents():
+        assert client.settle_quote(sold_quote, "order").payment_id == payment.payment_id
+        payloads = {quote.signed.payload for quote in client.iterate_quotes()}
+        assert payloads >= {sold_quote.signed.payload, open_quote.signed.payload}
+        forged_quote = replace(decode_document(open_quote.signed, Quote), issued_at=0.0)
+        with pytest.raises(LatticeError, match="invalid_signature"):
+            client.submit_payment(stolen_signer.sign_document(forged_quote), "forged")
+
+    keys.replace_root_key()
+    restart_with_new_keys(cluster, *NODE_IDS)
+    require_earlier_documents()
+    run_key_command(cluster, "revoke-key", keys.root_signer.key_id, "--force")
+    require_earlier_documents()
+
+    assert client.get_quote(sold_quote.quote_id) == sold_quote
+
+
+def test_quote_that_is_paid_after_the_revocation_of_its_key_verifies(cluster, history, buyer):
+    client, task, _ = buyer
+    quote = request_priced_quote(client, task)
+    run_key_command(cluster, "rotate-key", quote.signed.certificate.node_id)
+    run_key_command(cluster, "revoke-key", quote.signed.key_id)
+
+    assert client.settle_quote(quote).status == "settled"
+
+    assert client.get_quote(quote.quote_id) == quote
+    assert verify_quote(quote.signed, client.get_public_key(), client.get_key_ring()) == quote

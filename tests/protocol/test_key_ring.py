@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.key_ring import (
     AcceptedDocuments,
+    Endorsement,
     KeyRevocation,
     KeyRing,
     read_key_ring,
@@ -35,6 +36,12 @@ def build_ring(*documents, list_signer=None):
     )
 
 
+def build_endorsing_ring(endorser, endorsed, indexed):
+    digest, index_digest = (hash_payload(Offer, x.payload) for x in (endorsed, indexed))
+    endorsements = {index_digest.hex(): endorser.sign_document(Endorsement(digest))}
+    return replace(build_ring(), endorsements=endorsements)
+
+
 ROOT = DocumentSigner(Ed25519PrivateKey.generate())
 STOLEN, VALID = create_node_signer(ROOT), create_node_signer(ROOT)
 EARLIER, BACKDATED = STOLEN.sign_document(Offer(100.0)), STOLEN.sign_document(Offer(1.0))
@@ -44,6 +51,7 @@ EARLIER, BACKDATED = STOLEN.sign_document(Offer(100.0)), STOLEN.sign_document(Of
     ("signed", "key_ring"),
     [
         (EARLIER, None),
+        (EARLIER, build_endorsing_ring(VALID, EARLIER, EARLIER)),
         (EARLIER, build_ring(EARLIER)),
         (VALID.sign_document(Offer(100.0)), build_ring()),
         (replace(VALID.sign_document(Offer(100.0)), certificate=None), build_ring()),
@@ -58,6 +66,8 @@ def test_valid_document_is_accepted(signed, key_ring):
     ("signed", "key_ring"),
     [
         (BACKDATED, build_ring(EARLIER)),
+        (BACKDATED, build_endorsing_ring(STOLEN, BACKDATED, BACKDATED)),
+        (BACKDATED, build_endorsing_ring(VALID, EARLIER, BACKDATED)),
         (replace(BACKDATED, key_id=VALID.key_id), build_ring(EARLIER)),
         (replace(BACKDATED, certificate=None), build_ring(EARLIER)),
         (replace(BACKDATED, key_id=VALID.key_id, certificate=VALID.certificate), build_ring()),

@@ -24,13 +24,13 @@ from lattice_exchange.exchange.recovery.receipt_import import (
     ReceiptImporter,
     find_lost_receipts,
     iterate_receipts,
-    read_known_ring,
     read_node_receipts,
 )
 from lattice_exchange.exchange.settlement.sold_documents import (
     repair_buyer_store,
 )
 from lattice_exchange.exchange.signing.key_files import KeyFiles
+from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.journal_replay import VerificationReport
 from lattice_exchange.ledger.recovery.archiver import write_backup
 from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
@@ -209,8 +209,8 @@ def import_receipts(
     saved_ring = read_key_ring(key_ring_file) if key_ring_file else None
 
     async def import_files(stores: Stores) -> list[ImportResult]:
-        key_ring = await read_known_ring(stores[""], files, saved_ring)
-        receipts = list(iterate_receipts(paths, files.root_public_key, key_ring))
+        verifier = await DocumentVerifier.load_keys(stores[""], files, saved_ring)
+        receipts = list(iterate_receipts(paths, verifier))
         return await ReceiptImporter(stores).import_receipts(receipts)
 
     results = _run_on_stores(config_file, import_files)

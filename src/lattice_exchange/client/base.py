@@ -3,6 +3,7 @@
 import hashlib
 import secrets
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
@@ -66,6 +67,7 @@ class BaseClient:
         self._transport = self._create_transport(api_urls)
         self._public_key = public_key
         self._is_key_pinned = public_key is not None
+        self._key_ring: KeyRing | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -186,17 +188,20 @@ class BaseClient:
         """Return the current revocations, which offline verification otherwise cannot know."""
         return self._transport.call_route(api_routes.GET_KEY_RING)
 
-    def _verify_signed(
-        self, signed: SignedDocument, verify: Callable[[SignedDocument, bytes], DocumentT]
-    ) -> DocumentT:
-        """Call `verify` with the root key, which the operator may have replaced."""
+    def _verify_signed(self, signed: SignedDocument, verify: Callable[..., DocumentT]) -> DocumentT:
+        """Call `verify` with the root key. A replaced root's documents need the key ring."""
+        public_key = self.get_public_key()
+        with suppress(LatticeError):
+            return verify(signed, public_key, key_ring=self._key_ring)
+        if not self._is_key_pinned:
+            self._public_key = self._transport.call_route(api_routes.GET_SIGNING_KEY).public_key
         try:
             return verify(signed, self.get_public_key())
         except LatticeError as error:
-            if self._is_key_pinned or error.code is not ErrorCode.INVALID_SIGNATURE:
+            if error.code is not ErrorCode.INVALID_SIGNATURE:
                 raise
-        self._public_key = self._transport.call_route(api_routes.GET_SIGNING_KEY).public_key
-        return verify(signed, self._public_key)
+        self._key_ring = self.get_key_ring()
+        return verify(signed, self.get_public_key(), key_ring=self._key_ring)
 
     def _fetch_encoder_file(
         self, report_progress: Callable[[int, int], None] | None, schema_version: int

@@ -9,7 +9,7 @@ from typing import Self
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lattice_exchange.exchange.parties.api_keys import generate_secret, hash_secret
-from lattice_exchange.exchange.signing.key_files import KeyFiles
+from lattice_exchange.exchange.signing.key_files import REPLACED_KEYS_NAME, KeyFiles
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
@@ -26,8 +26,6 @@ DERIVATION_KEY_NAME = "derivation.key"
 SELLER_AUTHORITY_NAME = "seller-authority"
 
 _MIN_OPERATOR_KEY_LENGTH = 32
-# Identifies each replaced key, which a node has until it is provisioned again.
-_REPLACED_KEYS_NAME = "replaced-keys.txt"
 _COPIED_KEY_NAMES = ("ca.pem", DERIVATION_KEY_NAME, f"{SELLER_AUTHORITY_NAME}/ca.key")
 
 
@@ -65,11 +63,13 @@ class MarketKeys:
         private_key = Ed25519PrivateKey.generate()
         public_key = private_key.public_key().public_bytes_raw()
         certificate = self.root_signer.certify_key(node_id, public_key)
+        if replaced_keys := _read_text(self.directory / REPLACED_KEYS_NAME):
+            write_private_file(key_file.with_name(REPLACED_KEYS_NAME), replaced_keys.encode())
         KeyFiles(key_file, self.root_signer.public_key).replace_key(private_key, certificate)
 
     def replace_root_key(self) -> DocumentSigner:
         """Destroy the root signing key and the derivation key, and return the new root."""
-        replaced_keys_file = self.directory / _REPLACED_KEYS_NAME
+        replaced_keys_file = self.directory / REPLACED_KEYS_NAME
         _prepend_text(replaced_keys_file, self.root_signer.public_key.hex())
         _prepend_text(replaced_keys_file, _hash_file(self.directory / DERIVATION_KEY_NAME))
         for name in (DERIVATION_KEY_NAME, ROOT_KEY_NAME):
@@ -86,7 +86,7 @@ class MarketKeys:
         new_key = load_or_create_key(new_key_file := directory / "next-ca.key")
         # An interrupted call has certified the same key, and may have replaced `ca.pem`.
         if self.authority.certificate.public_key() != new_key.public_key():
-            _prepend_text(directory / _REPLACED_KEYS_NAME, _hash_file(directory / "ca.pem"))
+            _prepend_text(directory / REPLACED_KEYS_NAME, _hash_file(directory / "ca.pem"))
             write_private_file(directory / "previous-ca.pem", (directory / "ca.pem").read_bytes())
             successor = certify_authority(subject, new_key, old_key)
             _prepend_text(directory / SUCCESSION_FILE_NAME, successor.decode())
@@ -133,7 +133,7 @@ def _find_key_problem(directory: Path, config_file: Path, root_public_key: objec
     for name in ("ca.key", ROOT_KEY_NAME, "operator-api-key", *copied_names):
         if not (directory / name).exists():
             return f"{directory / name} does not exist, but {config_file} was created from it"
-    replaced_keys = _read_text(directory / _REPLACED_KEYS_NAME).split()
+    replaced_keys = _read_text(directory / REPLACED_KEYS_NAME).split()
     for name in copied_names:
         if _hash_file(node_directory / name) not in (_hash_file(directory / name), *replaced_keys):
             return f"{directory / name} differs from {node_directory / name}"

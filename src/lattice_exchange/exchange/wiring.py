@@ -467,7 +467,7 @@ class ExchangeNode:
             ledger=self.ledger,
             cluster_version=self.cluster_version,
             archive=self.archive,
-            receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.public_key),
+            receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.verifier),
             issued_documents=self.issued_documents,
             signer=self.signer,
             derivation_secret=self.derivation_secret,

@@ -43,6 +43,17 @@ class AcceptedDocuments(msgspec.Struct, frozen=True):
     format_version: int = 1
 
 
+class Endorsement(msgspec.Struct, frozen=True):
+    """The payload of a node's statement that a revoked key's quote is the one that it has sold.
+
+    Attributes:
+        digest: The quote's `hash_payload`.
+    """
+
+    digest: bytes
+    format_version: int = 1
+
+
 class KeyRing(msgspec.Struct, frozen=True):
     """Every certified key and every revocation. Entries are only ever added.
 
@@ -50,12 +61,15 @@ class KeyRing(msgspec.Struct, frozen=True):
         certificates: By key ID.
         revocations: A signed `KeyRevocation` by key ID.
         accepted_documents: A signed `AcceptedDocuments`, once a key is revoked.
+        endorsements: A signed `Endorsement` by its digest in hexadecimal, for each quote that may
+            have been paid after the root signed that list.
     """
 
     certificates: dict[str, KeyCertificate]
     revocations: dict[str, SignedDocument]
     accepted_documents: SignedDocument | None = None
     format_version: int = 1
+    endorsements: dict[str, SignedDocument] = {}
 
     def merge_with(self, other: "KeyRing") -> "KeyRing":
         """Return the certificates and revocations of both rings."""
@@ -90,10 +104,7 @@ def verify_unrevoked(
         require_unrevoked(signed, document_type, key_ring)
         return verify_document(key_ring.attach_certificate(signed), document_type, public_key)
     except LatticeError:
-        if key_ring.accepted_documents is None:
-            raise
-        digests = _verify_digests(key_ring.accepted_documents, bytes(public_key))
-        if hash_payload(document_type, signed.payload) not in digests:
+        if not _is_accepted(hash_payload(document_type, signed.payload), public_key, key_ring):
             raise
     return decode_document(signed, document_type)
 
@@ -108,6 +119,16 @@ def require_unrevoked(
             f"the {document_type.__name__} is signed by the revoked key {signed.key_id}, and is "
             "not among the documents that the market issued before the revocation",
         )
+
+
+def _is_accepted(digest: bytes, public_key: bytes, key_ring: KeyRing) -> bool:
+    accepted_documents = key_ring.accepted_documents
+    if accepted_documents and digest in _verify_digests(accepted_documents, bytes(public_key)):
+        return True
+    endorsement = key_ring.endorsements.get(digest.hex())
+    if endorsement is None or endorsement.key_id in key_ring.revocations:
+        return False
+    return verify_document(endorsement, Endorsement, public_key).digest == digest
 
 
 @functools.lru_cache(maxsize=1)

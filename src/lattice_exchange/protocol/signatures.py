@@ -69,8 +69,11 @@ class DocumentSigner:
 
     def sign_document(self, document: msgspec.Struct) -> SignedDocument:
         """Encode `document` as JSON and sign it under its type name."""
-        payload = encode_payload(document)
-        signature = self._private_key.sign(_build_message(type(document), payload))
+        return self.sign_payload(type(document), encode_payload(document))
+
+    def sign_payload(self, document_type: type[msgspec.Struct], payload: str) -> SignedDocument:
+        """Sign the JSON text `payload` under the name of `document_type`."""
+        signature = self._private_key.sign(_build_message(document_type, payload))
         return SignedDocument(payload, signature, self.key_id, self.certificate)
 
     def certify_key(self, node_id: str, public_key: bytes) -> KeyCertificate:

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
+from msgspec.structs import replace
+
 from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
     Cursor,
@@ -18,6 +20,7 @@ from lattice_exchange.protocol.api_quotes import (
     PlacementRequest,
     PriceCurve,
     PriceCurveRequest,
+    Quote,
     QuoteRequest,
     Ranking,
     RankingRequest,
@@ -119,13 +122,15 @@ async def list_quotes(
     call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[SignedDocument]:
     """List the caller's sold quotes and those not yet purged, newest first."""
-    return await call.services.quotes.list_quotes(call.identity.party_id, cursor, limit)
+    page = await call.services.quotes.list_quotes(call.identity.party_id, cursor, limit)
+    return Page(await call.services.signer.renew_signatures(page.items, Quote), page.next_cursor)
 
 
 @implement_route(api_routes.GET_QUOTE)
 async def get_quote(call: ApiCall, quote_id: str) -> SignedDocument:
     """Return one of the caller's quotes."""
-    return await call.services.quotes.get_quote(call.identity.party_id, quote_id)
+    signed = await call.services.quotes.get_quote(call.identity.party_id, quote_id)
+    return (await call.services.signer.renew_signatures([signed], Quote))[0]
 
 
 @implement_route(api_routes.RANK_SELLERS)
@@ -145,19 +150,29 @@ async def create_price_curve(call: ApiCall, data: PriceCurveRequest) -> PriceCur
 @implement_route(api_routes.SUBMIT_VALUATION)
 async def submit_valuation(call: ApiCall, data: ValuationJobRequest) -> ValuationJob:
     """Accept a quote or ranking request durably, and return a job to poll."""
-    return await call.services.valuation_jobs.submit_job(call.identity.party_id, data)
+    job = await call.services.valuation_jobs.submit_job(call.identity.party_id, data)
+    return await _renew_job_quote(call, job)
 
 
 @implement_route(api_routes.GET_VALUATION)
 async def get_valuation(call: ApiCall, job_id: str) -> ValuationJob:
     """Return one of the caller's jobs, with its result once it has finished."""
-    return await call.services.valuation_jobs.get_job(call.identity.party_id, job_id)
+    job = await call.services.valuation_jobs.get_job(call.identity.party_id, job_id)
+    return await _renew_job_quote(call, job)
 
 
 @implement_route(api_routes.CANCEL_VALUATION)
 async def cancel_valuation(call: ApiCall, job_id: str) -> ValuationJob:
     """Cancel one of the caller's jobs. A job that has finished keeps its result."""
-    return await call.services.valuation_jobs.cancel_job(call.identity.party_id, job_id)
+    job = await call.services.valuation_jobs.cancel_job(call.identity.party_id, job_id)
+    return await _renew_job_quote(call, job)
+
+
+async def _renew_job_quote(call: ApiCall, job: ValuationJob) -> ValuationJob:
+    if job.quote is None:
+        return job
+    (quote,) = await call.services.signer.renew_signatures([job.quote], Quote)
+    return replace(job, quote=quote)
 
 
 @asynccontextmanager

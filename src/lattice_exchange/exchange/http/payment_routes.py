@@ -23,7 +23,6 @@ from lattice_exchange.protocol.api_payments import (
     PaymentLine,
     PaymentRequest,
 )
-from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.text.explanations import describe_void
@@ -38,7 +37,7 @@ async def create_payment(
     A quote has at most one payment. After `outcome_unknown` or a timeout, repeat the request with
     the same `idempotency_key`.
     """
-    quote = await call.services.signer.verify_signature(data.quote, Quote)
+    quote = await call.services.payments.identify_quote(data.quote)
     await _require_receipted_payment(call, ledger_types.derive_payment_id(quote.quote_id))
     payment = await call.services.payments.create_payment(
         call.identity.party_id, data, call.identity.key_name
@@ -119,7 +118,7 @@ async def record_forbidden_payment(
         return
     try:
         data = decode_json_body(await request.body(), PaymentRequest)
-        quote = await services.signer.verify_signature(data.quote, Quote)
+        quote = await services.payments.identify_quote(data.quote)
     except LatticeError:
         return  # No copy of this request can succeed.
     if quote.buyer_id == party.party_id and services.clock() < quote.expires_at:

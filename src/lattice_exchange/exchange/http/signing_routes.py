@@ -36,7 +36,8 @@ async def get_key_ring(call: ApiCall) -> KeyRing:
             "a revocation is incomplete; if this lasts, the operator must repeat "
             "`lattice operator revoke-key`",
         )
-    return replace(key_ring, accepted_documents=accepted_documents)
+    endorsements = await signer.ring_store.read_endorsements() if key_ring.revocations else {}
+    return replace(key_ring, accepted_documents=accepted_documents, endorsements=endorsements)
 
 
 @implement_route(api_routes.LIST_NODE_KEYS)

@@ -15,7 +15,7 @@ from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseSto
 from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies, is_receipt_lost
 from lattice_exchange.exchange.settlement.sold_documents import build_quote_key
 from lattice_exchange.exchange.signing.key_files import KeyFiles
-from lattice_exchange.exchange.signing.ring_store import RingStore
+from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.ledger.committer import Committer
 from lattice_exchange.ledger.keys import PAYMENT_PREFIX
@@ -26,7 +26,6 @@ from lattice_exchange.ledger.types import JournalPosition, Payment, PaymentLine,
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.key_ring import KeyRing, verify_unrevoked
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store.base import Store
 
@@ -42,27 +41,14 @@ class ImportResult(msgspec.Struct, frozen=True):
     message: str | None = None
 
 
-async def read_known_ring(store: Store, files: KeyFiles, saved_ring: KeyRing | None) -> KeyRing:
-    """Return all that the store, the node's disk and `saved_ring` know of the key ring."""
-    ring_store, key_ring = RingStore(store, files.root_public_key), files.read_ring()
-    for other in filter(None, (await ring_store.find_ring(), saved_ring)):
-        key_ring = key_ring.merge_with(other)
-    accepted_documents = await ring_store.find_accepted_documents(key_ring) or (
-        saved_ring.accepted_documents if saved_ring else None
-    )
-    return msgspec.structs.replace(key_ring, accepted_documents=accepted_documents)
-
-
-def iterate_receipts(
-    paths: Iterable[Path], public_key: bytes, key_ring: KeyRing
-) -> Iterator[Receipt]:
+def iterate_receipts(paths: Iterable[Path], verifier: DocumentVerifier) -> Iterator[Receipt]:
     """Yield the verified receipts in JSON files, and in the JSON files of directories."""
     for path in paths:
         for file in sorted(path.glob("*.json")) if path.is_dir() else [path]:
             try:
                 # Unlike msgspec, `json` reads the UTF-16 that a redirection in PowerShell writes.
                 for signed in _select_signed_documents(json.loads(file.read_bytes())):
-                    yield verify_unrevoked(signed, Receipt, public_key, key_ring)
+                    yield verifier.verify_untrusted(signed, Receipt)
             except LatticeError as error:
                 raise LatticeError(error.code, f"{file}: {error.message}") from error
             except (ValueError, RecursionError) as error:
@@ -76,8 +62,8 @@ def read_node_receipts(config_file: Path) -> list[Receipt]:
         return []
     if not Path((config := load_config(config_file)).data_directory).exists():
         return []
-    public_key = KeyFiles.locate_files(config).root_public_key
-    return ReceiptCopies(config.data_directory, public_key).list_receipts()
+    verifier = DocumentVerifier.read_files(KeyFiles.locate_files(config))
+    return ReceiptCopies(config.data_directory, verifier).list_receipts()
 
 
 async def find_lost_receipts(store: Store, receipts: Sequence[Receipt]) -> list[Receipt]:

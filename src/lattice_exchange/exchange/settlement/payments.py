@@ -7,6 +7,7 @@ can therefore drive any held payment from the top, also while another node is st
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -40,8 +41,7 @@ from lattice_exchange.protocol.api import PRIMARY_KEY_NAME, Identity
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION, Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.key_ring import require_unrevoked
-from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.protocol.text.explanations import describe_no_sale
 from lattice_exchange.store.base import Fence, Store
 
@@ -103,22 +103,8 @@ class PaymentService:
             LatticeError: A refusal, or `outcome_unknown`: repeat the request with the same key.
         """
         quote = await self._verify_quote(buyer_id, request.quote)
-        if not quote.lines:
-            message = f"quote {quote.quote_id} sells nothing. {describe_no_sale(quote)}"
-            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
-        payment_id = derive_payment_id(quote.quote_id)
-        await self._require_delivery_capacity(buyer_id, payment_id)
-        if quote.format_version != QUOTE_FORMAT_VERSION and not await self.ledger.get_payment(
-            payment_id
-        ):
-            message = f"quote {quote.quote_id} predates an upgrade; request a new quote"
-            raise LatticeError(ErrorCode.QUOTE_OUTDATED, message)
-        # Stored first, so that a node that finds the hold after a crash also finds its quote.
-        signed = self.signer.key_ring.attach_certificate(request.quote)
-        purchase = Purchase(signed, self.outcome_auditor.draw_selection(quote))
-        purchase = await self._purchases.create_purchase(payment_id, purchase, quote)
-        if purchase.signed_quote.payload != signed.payload:  # The stored one would be delivered.
-            await self._verify_quote(buyer_id, purchase.signed_quote)
+        if await self.ledger.get_payment(derive_payment_id(quote.quote_id)) is None:
+            await self._prepare_purchase(quote, request.quote)
         lineage = self.directory.keys.list_lineage(Identity("buyer", buyer_id, key_name))
         try:
             payment = await self.ledger.hold_payment(
@@ -143,6 +129,22 @@ class PaymentService:
         if payment.status is PaymentStatus.HELD:
             self.start_settlement(payment)
         return payment
+
+    async def identify_quote(self, signed: SignedDocument) -> Quote:
+        """Decode a quote that any key of the market has signed, or that a payment has stored."""
+        try:
+            return await self.signer.verify_signature(signed, Quote)
+        except LatticeError as error:
+            if error.code is not ErrorCode.INVALID_SIGNATURE:
+                raise
+            # A node that release 0.4.0 has provisioned may not know a replaced root.
+            claimed = None
+            with suppress(ValueError, RecursionError, LatticeError):
+                claimed = decode_document(signed, Quote)
+            stored = claimed and await self._find_paid_quote(claimed.quote_id)
+            if stored and (stored.payload, stored.signature) == (signed.payload, signed.signature):
+                return decode_document(stored, Quote)
+            raise
 
     def start_settlement(self, payment: Payment) -> None:
         """Drive the held `payment` in the background, unless this node already does."""
@@ -196,23 +198,53 @@ class PaymentService:
         await self._settlements.close()
 
     async def _verify_quote(self, buyer_id: str, signed: SignedDocument) -> Quote:
-        """Accept only a quote for `buyer_id`, and one of a revoked key only if it is stored."""
+        """Accept only a quote for `buyer_id`, and one of a former key only if it is stored.
+
+        The ledger returns the payment of an imported receipt, whose quote may be lost.
+        """
         await self.signer.refresh_ring()
-        quote = await self.signer.verify_signature(signed, Quote)
+        quote = await self.identify_quote(signed)
         if quote.buyer_id != buyer_id:
             raise LatticeError(ErrorCode.FORBIDDEN, f"quote {quote.quote_id} is another buyer's")
-        if signed.key_id in self.signer.key_ring.revocations:
-            stored = await self._find_stored_quote(buyer_id, quote.quote_id)
-            if stored is None or stored.payload != signed.payload:
-                require_unrevoked(signed, Quote, self.signer.key_ring)
-        return quote
+        try:
+            return self.signer.verifier.verify_untrusted(signed, Quote)
+        except LatticeError:
+            if stored := await self._find_stored_quote(buyer_id, quote.quote_id):
+                is_accepted = stored.payload == signed.payload
+            else:
+                payment = await self.ledger.get_payment(derive_payment_id(quote.quote_id))
+                is_accepted = payment is not None and payment.buyer_id == buyer_id
+            if not is_accepted:
+                raise
+            return quote
 
-    async def _find_stored_quote(self, buyer_id: str, quote_id: str) -> SignedDocument | None:
+    async def _prepare_purchase(self, quote: Quote, signed: SignedDocument) -> None:
+        """Store the quote first, so that a node that finds the hold after a crash finds it too."""
+        if not quote.lines:
+            message = f"quote {quote.quote_id} sells nothing. {describe_no_sale(quote)}"
+            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
+        payment_id = derive_payment_id(quote.quote_id)
+        await self._require_delivery_capacity(quote.buyer_id, payment_id)
+        if quote.format_version != QUOTE_FORMAT_VERSION:
+            message = f"quote {quote.quote_id} predates an upgrade; request a new quote"
+            raise LatticeError(ErrorCode.QUOTE_OUTDATED, message)
+        signed = self.signer.key_ring.attach_certificate(signed)
+        purchase = Purchase(signed, self.outcome_auditor.draw_selection(quote))
+        purchase = await self._purchases.create_purchase(payment_id, purchase, quote)
+        if purchase.signed_quote.payload != signed.payload:  # The stored one would be delivered.
+            await self._verify_quote(quote.buyer_id, purchase.signed_quote)
+
+    async def _find_paid_quote(self, quote_id: str) -> SignedDocument | None:
         """A refused payment leaves a purchase too, whose quote may be forged."""
         payment_id = derive_payment_id(quote_id)
+        if await self.ledger.get_payment(payment_id) is None:
+            return None
         purchase = await self._purchases.find_purchase(payment_id)
-        if purchase is not None and await self.ledger.get_payment(payment_id) is not None:
-            return purchase.signed_quote
+        return purchase.signed_quote if purchase else None
+
+    async def _find_stored_quote(self, buyer_id: str, quote_id: str) -> SignedDocument | None:
+        if paid := await self._find_paid_quote(quote_id):
+            return paid
         try:
             return await self.get_stored_quote(buyer_id, quote_id)
         except LatticeError as error:
@@ -270,6 +302,7 @@ class PaymentService:
         with self._stage_seconds.labels("retention").time():
             await asyncio.gather(
                 self.retain_quote(purchase.signed_quote),
+                self.signer.endorse_document(purchase.signed_quote, Quote),
                 self.tasks.retain_task(quote.buyer_id, quote.task_id),
                 self._purchases.confirm_purchase(payment_id, audit_ids),
                 self.presence_feed.consents.flush_changes(payment.seller_ids),

@@ -13,12 +13,13 @@ from pathlib import Path
 import msgspec
 import structlog
 
+from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.protocol.signatures import SignedDocument, verify_document
+from lattice_exchange.protocol.signatures import SignedDocument
 
 _MAX_COPY_COUNT = 100_000
 _TRIM_INTERVAL = 1000
@@ -29,9 +30,9 @@ _logger = structlog.get_logger()
 class ReceiptCopies:
     """The newest `_MAX_COPY_COUNT` copies, as one JSON file each in `directory`."""
 
-    def __init__(self, data_directory: str, public_key: bytes) -> None:
+    def __init__(self, data_directory: str, verifier: DocumentVerifier) -> None:
         self.directory = Path(data_directory) / "receipts"
-        self._public_key = public_key
+        self._verifier = verifier
         self._saved_count = 0
 
     async def save_receipt(
@@ -54,11 +55,15 @@ class ReceiptCopies:
         copies = (self._read_copy(path.stem) for path in self.directory.glob("*.json"))
         return [receipt for receipt in copies if receipt is not None]
 
+    def list_unverified_files(self) -> list[Path]:
+        """Return the copies that are damaged or that no known key has signed. It blocks."""
+        return sorted(x for x in self.directory.glob("*.json") if self._read_copy(x.stem) is None)
+
     def _read_copy(self, payment_id: str) -> Receipt | None:
         with suppress(OSError, ValueError, LatticeError):  # A node's own disk may be damaged.
             content = (self.directory / f"{payment_id}.json").read_bytes()
             signed = decode_record(content, SignedDocument, msgspec.json.decode)
-            return verify_document(signed, Receipt, self._public_key)
+            return self._verifier.verify_stored(signed, Receipt)
         return None
 
     def _write_copy(self, payment_id: str, content: bytes, updated_at: float) -> None:

@@ -1,5 +1,6 @@
 """The files that hold a node's keys and its copy of the key ring."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -20,6 +21,9 @@ from lattice_exchange.protocol.signatures import (
     read_key_file,
     write_key_file,
 )
+
+# One line for each replaced key: a root's public key, or the digest of another key's file.
+REPLACED_KEYS_NAME = "replaced-keys.txt"
 
 
 @dataclass(frozen=True)
@@ -67,6 +71,23 @@ class KeyFiles:
         write_private_file(
             self._ring_file, msgspec.json.encode(self.read_ring().merge_with(key_ring))
         )
+
+    def read_former_root_keys(self) -> tuple[bytes, ...]:
+        """Return the replaced roots' public keys, among digests that verify no signature."""
+        path = self.signing_key_file.with_name(REPLACED_KEYS_NAME)
+        try:
+            return tuple(map(bytes.fromhex, path.read_text().split())) if path.exists() else ()
+        except ValueError:
+            message = f"{path} is damaged; copy it from the market's keys"
+            raise LatticeError(ErrorCode.INVALID_FILE, message) from None
+
+    def read_former_certificates(self) -> tuple[KeyCertificate, ...]:
+        """Return the certificates in the node's readable copies of the replaced roots' rings."""
+        certificates: list[KeyCertificate] = []
+        for path in set(self._ring_file.parent.glob("key-ring-*.json")) - {self._ring_file}:
+            with suppress(LatticeError):
+                certificates += read_key_ring(path).certificates.values()
+        return tuple(certificates)
 
     @property
     def _ring_file(self) -> Path:

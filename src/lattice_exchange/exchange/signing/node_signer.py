@@ -2,6 +2,8 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace
 
 import msgspec
 import structlog
@@ -9,15 +11,17 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.exchange.signing.ring_store import RingStore
+from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.key_ring import KeyRing
+from lattice_exchange.protocol.key_ring import Endorsement, KeyRing
 from lattice_exchange.protocol.signatures import (
     DocumentSigner,
     DocumentT,
     KeyCertificate,
     SignedDocument,
+    compute_key_id,
+    hash_payload,
     verify_certificate,
-    verify_document,
 )
 from lattice_exchange.store.base import Put, Store
 
@@ -36,7 +40,8 @@ class NodeSigner:
     def __init__(self, store: Store, files: KeyFiles) -> None:
         self.public_key = files.root_public_key
         self.ring_store = RingStore(store, self.public_key)
-        self.key_ring = files.read_ring()
+        self._file_verifier = DocumentVerifier.read_files(files)
+        self.key_ring = self._file_verifier.key_ring
         self.is_revoked = asyncio.Event()
         self._files = files
         self._signer = files.load_signer()
@@ -48,6 +53,11 @@ class NodeSigner:
     def key_id(self) -> str:
         """Identifies the key that the node signs with."""
         return self._signer.key_id
+
+    @property
+    def verifier(self) -> DocumentVerifier:
+        """Knows the former keys and `key_ring`, but no accepted documents."""
+        return replace(self._file_verifier, key_ring=self.key_ring)
 
     def sign_document(self, document: msgspec.Struct) -> SignedDocument:
         """Sign `document`, or raise as `require_valid_key` does."""
@@ -66,11 +76,44 @@ class NodeSigner:
     async def verify_signature(
         self, signed: SignedDocument, document_type: type[DocumentT]
     ) -> DocumentT:
-        """Verify the untrusted `signed`, even if its key is revoked."""
+        """Verify the untrusted `signed`, even if its key is revoked or its root is replaced."""
         if signed.certificate is None and signed.key_id not in self.key_ring.certificates:
             await self.refresh_ring()
-        signed = self.key_ring.attach_certificate(signed)
-        return verify_document(signed, document_type, self.public_key)
+        return self.verifier.verify_stored(signed, document_type)
+
+    async def renew_signatures(
+        self, stored: Sequence[SignedDocument], document_type: type[msgspec.Struct]
+    ) -> list[SignedDocument]:
+        """Return the store's documents. Sign those again that a replaced root leaves unlisted."""
+        if not any(map(self._is_under_former_root, stored)):
+            return list(stored)
+        await self.refresh_ring()
+        verifier = self.verifier
+        if accepted_documents := await self.ring_store.find_accepted_documents(verifier.key_ring):
+            verifier = replace(verifier, accepted_lists=(accepted_documents,))
+        self.require_valid_key()
+        signer = self._signer
+
+        def renew_signature(signed: SignedDocument) -> SignedDocument:
+            if self._is_under_former_root(signed) and not verifier.is_valid(signed, document_type):
+                with suppress(LatticeError):  # An unknown key's document stays unverifiable.
+                    verifier.verify_stored(signed, document_type)
+                    return signer.sign_payload(document_type, signed.payload)
+            return signed
+
+        return await asyncio.to_thread(lambda: list(map(renew_signature, stored)))
+
+    async def endorse_document(
+        self, signed: SignedDocument, document_type: type[msgspec.Struct]
+    ) -> None:
+        """Add a document of a payment in the ledger to the key ring, if its key is no longer valid.
+
+        A later revocation, of that key or of this node's, lists the document itself.
+        """
+        await self.refresh_ring()
+        if signed.key_id in self.key_ring.revocations or self._is_under_former_root(signed):
+            digest = hash_payload(document_type, signed.payload)
+            await self.ring_store.put_endorsement(digest, self.sign_document(Endorsement(digest)))
 
     async def refresh_ring(self) -> None:
         """Make `key_ring` reflect every change that was acknowledged before this call."""
@@ -122,6 +165,15 @@ class NodeSigner:
                 raise LatticeError(ErrorCode.INVALID_REQUEST, message) from None
             self._signer = DocumentSigner(private_key, certificate)
             self._candidate_key = Ed25519PrivateKey.generate()
+
+    def _is_under_former_root(self, signed: SignedDocument) -> bool:
+        if (certificate := self.key_ring.attach_certificate(signed).certificate) is None:
+            return signed.key_id != compute_key_id(self.public_key)
+        try:
+            verify_certificate(certificate, self.public_key)
+        except LatticeError:
+            return True
+        return False
 
     async def _adopt_ring(self, key_ring: KeyRing) -> None:
         previous, self.key_ring = self.key_ring, self.key_ring.merge_with(key_ring)

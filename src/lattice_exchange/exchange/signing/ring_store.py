@@ -1,6 +1,8 @@
 """The key ring of one root key, in the store."""
 
+import asyncio
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -8,9 +10,15 @@ from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRing
 from lattice_exchange.protocol.signatures import SignedDocument, compute_key_id, decode_document
 from lattice_exchange.store.base import Put, Store
-from lattice_exchange.store.blobs import get_blob, put_blob
+from lattice_exchange.store.blobs import MANIFEST_PREFIX, get_blob, put_blob
 
 RING_PREFIX = "key-ring/"
+
+
+class _CachedList(NamedTuple):
+    manifest: bytes
+    signed: SignedDocument
+    revoked_key_ids: frozenset[str]
 
 
 class RingStore:
@@ -19,6 +27,9 @@ class RingStore:
     def __init__(self, store: Store, root_public_key: bytes) -> None:
         self._store = store
         self._key = RING_PREFIX + compute_key_id(root_public_key)
+        self._endorsement_prefix = f"issued/{compute_key_id(root_public_key)}/Endorsement/"
+        self._cached_list: _CachedList | None = None
+        self._list_lock = asyncio.Lock()
 
     async def find_ring(self) -> KeyRing | None:
         """Return the certificates and revocations, with every acknowledged change."""
@@ -43,8 +54,34 @@ class RingStore:
 
     async def find_accepted_documents(self, key_ring: KeyRing) -> SignedDocument | None:
         """Return the list of accepted documents, if it follows all revocations of `key_ring`."""
-        if not key_ring.revocations or (blob := await get_blob(self._store, self._key)) is None:
+        if not key_ring.revocations or (accepted := await self._read_list()) is None:
             return None
-        signed = decode_record(blob, SignedDocument)
-        revoked_key_ids = decode_document(signed, AcceptedDocuments).revoked_key_ids
-        return signed if key_ring.revocations.keys() <= set(revoked_key_ids) else None
+        return accepted.signed if key_ring.revocations.keys() <= accepted.revoked_key_ids else None
+
+    async def put_endorsement(self, digest: bytes, signed: SignedDocument) -> None:
+        """Store the signed `Endorsement` of `digest`."""
+        await self._store.put_object(self._endorsement_prefix + digest.hex(), signed)
+
+    async def read_endorsements(self) -> dict[str, SignedDocument]:
+        """Return `KeyRing.endorsements`."""
+        return {
+            document.key.removeprefix(self._endorsement_prefix): document.decode(SignedDocument)
+            async for document in self._store.iterate_documents(self._endorsement_prefix)
+        }
+
+    async def _read_list(self) -> _CachedList | None:
+        """Read and decode the blob only if its manifest has changed."""
+        if (manifest := await self._store.get_document(MANIFEST_PREFIX + self._key)) is None:
+            return None
+        async with self._list_lock:
+            if self._cached_list is None or self._cached_list.manifest != manifest.value:
+                if (blob := await get_blob(self._store, self._key)) is None:
+                    return None
+                self._cached_list = await asyncio.to_thread(_decode_list, manifest.value, blob)
+            return self._cached_list
+
+
+def _decode_list(manifest: bytes, blob: bytes) -> _CachedList:
+    signed = decode_record(blob, SignedDocument)
+    revoked_key_ids = decode_document(signed, AcceptedDocuments).revoked_key_ids
+    return _CachedList(manifest, signed, frozenset(revoked_key_ids))
