@@ -20,6 +20,8 @@ import pytest
 from lattice_exchange import LatticeError
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.store.key_families import KeyFamily, find_key_family
+from testing.archives import open_backup
 from testing.cli import run_lattice
 from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
 from testing.waiting import wait_until
@@ -155,6 +157,7 @@ def drill(request, tmp_path_factory):
         yield SimpleNamespace(
             cluster=cluster,
             task=task,
+            archive_directory=directory / "archive",
             buyer_store_directory=buyer_store_file.parent,
             old_quotes=old_quotes,
             revoked_api_key=revoked_api_key,
@@ -324,3 +327,16 @@ def test_archive_has_every_confirmed_write_after_all_disks_are_destroyed_under_l
         assert status.completed_pilot_count == expected.completed_pilot_count
         assert read_node_state(cluster, seller_id).spending == expected_spending[seller_id]
     run_lattice("ledger", "verify", *get_config_option(cluster))
+
+
+def test_every_archived_key_is_declared_for_its_store(drill):
+    snapshot = open_backup(drill.archive_directory)
+
+    families = {
+        name: {x.key: find_key_family(x.key) for x in snapshot.iterate_rows(name)}
+        for name in ("", "east")
+    }
+
+    assert [key for key, family in families[""].items() if family is None] == []
+    assert [key for key, x in families["east"].items() if x in (None, KeyFamily.MARKET)] == []
+    assert KeyFamily.SOLD in families["east"].values()

@@ -37,10 +37,11 @@ from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
 from lattice_exchange.ledger.recovery.daemon import run_archiver
 from lattice_exchange.ledger.recovery.history import (
     compare_with_archive,
-    find_continuation,
     read_saved_head,
 )
 from lattice_exchange.ledger.recovery.restore import restore_stores
+from lattice_exchange.ledger.recovery.restore_marker import UNFINISHED_RESTORE_KEY
+from lattice_exchange.ledger.recovery.sources import select_newest_copies
 from lattice_exchange.ledger.verification import (
     add_problems,
 )
@@ -93,6 +94,8 @@ def verify_ledger(
     async def verify_stores(stores: Stores) -> VerificationReport:
         losses = []
         with suppress(DamagedStoreError):  # The report names the damaged row.
+            if await stores[""].get_document(UNFINISHED_RESTORE_KEY):
+                losses.append("the restore has not ended; run the same command again")
             if not ignores_archive:
                 archive_location = location or load_archive_location(config_file)
                 losses += await compare_with_archive(stores, archive_location)
@@ -142,8 +145,7 @@ def back_up_stores(
 
     async def save_stores(stores: Stores) -> VerificationReport:
         snapshot = await _update_archive(config_file, output_location, False, stores)
-        assignments = await read_store_assignments(stores[""])
-        return await asyncio.to_thread(verify_saved_market, snapshot, assignments)
+        return await asyncio.to_thread(verify_saved_market, snapshot)
 
     _print_report(_run_on_stores(config_file, save_stores), as_json)
 
@@ -265,9 +267,9 @@ def _open_saved_stores(location: str, until: str | None) -> SavedStores:
 
 
 def _prefer_archive(saved: SavedStores, location: str) -> SavedStores:
-    """Return the archive at `location` if it continues `saved`, so that no payment is left out."""
+    """Take each store from the archive at `location` if that copy is newer than the `saved` one."""
     try:
-        return find_continuation(open_objects(location), saved) or saved
+        return select_newest_copies(saved, read_snapshot(open_objects(location)))
     except LatticeError as error:
         message = f"{error.message}. To restore {saved.location} without it, add --ignore-archive"
         raise LatticeError(error.code, message) from error

@@ -11,6 +11,7 @@ import typer
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.ledger.recovery.history import find_archive_progress
 from lattice_exchange.ledger.recovery.restore import complete_store
+from lattice_exchange.ledger.recovery.store_names import identify_store
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.administration import open_stores
 from lattice_exchange.store.archive.locations import open_objects
@@ -107,7 +108,7 @@ def force_recovery(
     ] = None,
     buyer_store_name: Annotated[
         str | None,
-        typer.Option("--buyer-store", help="This store's name, if no archiver has recorded it."),
+        typer.Option("--buyer-store", help="This store's name, if no archive has recorded it."),
     ] = None,
     timeout_seconds: TimeoutOption = 120.0,
     as_json: JsonOption = False,
@@ -126,17 +127,17 @@ def force_recovery(
 
 
 async def _complete_from_archive(
-    config: ReplicaConfig, snapshot: Snapshot | None, store_name: str | None
+    config: ReplicaConfig, snapshot: Snapshot | None, buyer_store_name: str | None
 ) -> str:
     """Return a description of the outcome."""
     addresses = tuple(endpoint.database_address for endpoint in config.endpoints)
     async with open_stores({"": MongoConfig(addresses, config.tls)}) as stores:
         if (progress := await find_archive_progress(stores[""])) is not None:
             snapshot = snapshot or _read_recorded_archive(progress.location)
-            store_name = store_name or progress.store_name
         if snapshot is None:
             return "warning: no archive has followed this store, so it may lack confirmed payments"
-        if await complete_store(stores[""], snapshot, store_name or ""):
+        names = await identify_store(stores[""], buyer_store_name)
+        if any([await complete_store(stores[""], snapshot, name) for name in names]):
             return f"the remaining disk was behind, and was completed from {snapshot.location}"
         return f"the remaining disk has all that {snapshot.location} has"
 

@@ -1,17 +1,9 @@
 """The documents that running processes write again. An archive holds all others."""
 
 from lattice_exchange.store.base import FEED_PREFIX, Document, Put, encode_emptied_feed
-from lattice_exchange.store.leases import LEASE_PREFIXES
+from lattice_exchange.store.key_families import KeyFamily, list_prefixes
 
-RUNTIME_PREFIXES = (
-    *LEASE_PREFIXES,
-    FEED_PREFIX,
-    "archiver/",
-    "consent/",
-    "index/",
-    "node/",
-    "presence/",
-)
+RUNTIME_PREFIXES = list_prefixes(KeyFamily.RUNTIME)
 
 
 def omit_runtime_document(document: Document) -> Document | None:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Mapping
 from contextlib import closing, suppress
 
-from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.directory import LOG_PREFIX, Directory, LogEntry
 from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
 from lattice_exchange.ledger.journal_replay import VerificationReport
 from lattice_exchange.ledger.verification import (
@@ -13,7 +13,7 @@ from lattice_exchange.ledger.verification import (
     verify_saved_stores,
     verify_store,
 )
-from lattice_exchange.store.archive.snapshot import SavedStores
+from lattice_exchange.store.archive.snapshot import SavedStores, describe_store
 from lattice_exchange.store.base import DamagedStoreError, Store
 
 
@@ -31,16 +31,22 @@ async def verify_market(stores: Mapping[str, Store]) -> VerificationReport:
 
 
 def verify_saved_market(
-    saved: SavedStores,
-    store_names_by_buyer: Mapping[str, str] | None = None,
-    ledger_report: VerificationReport | None = None,
+    saved: SavedStores, ledger_report: VerificationReport | None = None
 ) -> VerificationReport:
     """Verify `saved`. With its `ledger_report`, the journal is not replayed again."""
-    with closing(ReferenceChecker(store_names_by_buyer)) as references:
+    assignments, names = _read_saved_assignments(saved), saved.list_store_names()
+    missing_stores = {name: key for key, name in assignments.items() if name not in names}
+    with closing(ReferenceChecker(assignments)) as references:
         if ledger_report is None:
             report = verify_saved_stores(saved, references.add_document)
         else:
             report = add_damaged_documents(ledger_report, saved, references.add_document)
+        template = "{} has no copy of {}, to which buyer {} is assigned"
+        losses = (
+            template.format(saved.location, describe_store(name), buyer_id)
+            for name, buyer_id in missing_stores.items()
+        )
+        report = add_problems(report, losses)
         return report if report.problems else add_problems(report, references.iterate_problems())
 
 
@@ -51,3 +57,12 @@ async def read_store_assignments(store: Store) -> dict[str, str]:
         await directory.refresh_state()
     party_ids = (party.party_id for party in directory.list_parties())
     return {party_id: directory.get_store_name(party_id) or "" for party_id in party_ids}
+
+
+def _read_saved_assignments(saved: SavedStores) -> dict[str, str]:
+    assignments = {}
+    for document in saved.iterate_documents("", LOG_PREFIX):
+        with suppress(ValueError):  # The verification reports a row that is damaged.
+            if not document.is_damaged and (record := document.decode(LogEntry).record):
+                assignments[record.party.party_id] = record.store_name or ""
+    return assignments

@@ -32,17 +32,12 @@ from lattice_exchange.store.blobs import (
     list_chunk_keys,
 )
 from lattice_exchange.store.external_sort import ExternalSorter
+from lattice_exchange.store.key_families import KeyFamily, list_prefixes
 
 # Nothing here refers to these, and they are most of a store.
 _UNREFERENCED_PREFIXES = ("ledger/", "quote/")
 _REFERRING_LEDGER_PREFIXES = (keys.PAYMENT_PREFIX, keys.LISTING_PREFIX)
-_SOLD_PREFIXES = (
-    "quote/",
-    "task/",
-    chunk_store.TASK_CHUNK_PREFIX,
-    chunk_store.LOCATION_PREFIX,
-    LOST_PREFIX,
-)
+_SOLD_PREFIXES = list_prefixes(KeyFamily.SOLD)
 
 
 class ReferenceChecker:

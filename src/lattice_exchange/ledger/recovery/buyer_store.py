@@ -22,17 +22,10 @@ from lattice_exchange.store.archive.snapshot import (
 )
 from lattice_exchange.store.base import Document, Store
 from lattice_exchange.store.blobs import MANIFEST_PREFIX, delete_damaged_blobs, list_chunk_keys
+from lattice_exchange.store.key_families import KeyFamily, list_prefixes
 
-# What a buyer store holds. It tells those documents from the others in a shared store.
-_BUYER_KEY_PREFIXES = (
-    MARKER_PREFIX,
-    "blob-chunk/",
-    "blob/prepared/",
-    "blob/task/",
-    "lost/",
-    "quote/",
-    "task",
-)
+# It tells a buyer store's documents from the others in a shared store.
+_BUYER_KEY_PREFIXES = (MARKER_PREFIX, *list_prefixes(KeyFamily.BUYER, KeyFamily.SOLD))
 _TASK_BLOB_PREFIX = "task/"
 
 

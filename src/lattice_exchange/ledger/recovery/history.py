@@ -15,14 +15,12 @@ from lattice_exchange.store.archive.markers import (
     ArchiveProgress,
     build_marker_key,
 )
-from lattice_exchange.store.archive.objects import ObjectStore
 from lattice_exchange.store.archive.snapshot import (
     SavedStores,
     Snapshot,
     describe_store,
     find_saved_document,
     load_snapshot,
-    read_snapshot,
 )
 from lattice_exchange.store.base import DamagedStoreError, Document, Store
 
@@ -47,18 +45,6 @@ def is_head_saved(saved: SavedStores, head: LedgerHead) -> bool:
 async def is_head_stored(store: Store, head: LedgerHead) -> bool:
     """Return whether the journal in `store` includes the one that ends at `head`."""
     return _is_last_entry(await store.get_document(_build_entry_key(head)), head)
-
-
-def find_continuation(objects: ObjectStore, saved: SavedStores) -> Snapshot | None:
-    """Return the last state in `objects`, if it is a newer copy of the ledger in `saved`.
-
-    Raises:
-        LatticeError: `objects` has no readable state, as on an unmounted disk.
-    """
-    snapshot, head = read_snapshot(objects), read_saved_head(saved)
-    end = (read_saved_head(snapshot).journal_sequence, snapshot.archived_at)
-    is_newer = end > (head.journal_sequence, saved.archived_at)
-    return snapshot if is_newer and is_head_saved(snapshot, head) else None
 
 
 async def find_archive_progress(store: Store) -> ArchiveProgress | None:

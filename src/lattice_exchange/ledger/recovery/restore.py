@@ -14,7 +14,12 @@ from lattice_exchange.ledger.recovery.history import (
     is_head_saved,
 )
 from lattice_exchange.ledger.recovery.loading import load_documents, prefer_saved
-from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY, is_restoring
+from lattice_exchange.ledger.recovery.restore_marker import (
+    RESTORE_MARKER_KEY,
+    UNFINISHED_RESTORE_KEY,
+    is_restoring,
+)
+from lattice_exchange.ledger.recovery.sources import CombinedStores
 from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.ledger.verification import require_consistent_ledger
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -27,9 +32,6 @@ from lattice_exchange.store.archive.snapshot import (
 )
 from lattice_exchange.store.base import Document, RowChanges, Store
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES
-
-# Present from the load of the head row until `finish_restore` has ended. No archive holds it.
-_UNFINISHED_KEY = "archiver/unfinished-restore"
 
 
 class _LoadedState(msgspec.Struct, frozen=True):
@@ -47,6 +49,7 @@ async def restore_stores(
 
     During the load, the head row has `is_restoring`, so the ledger refuses every call.
     `finish_restore` then runs on the working ledger, and again if it was interrupted.
+    No node starts until it has returned.
     """
     if names := set(saved.list_store_names()) - stores.keys():
         raise LatticeError(
@@ -59,19 +62,20 @@ async def restore_stores(
         report = await _load_stores(stores, saved)
     if finish_restore is not None:
         report = await finish_restore(report)
-    await stores[""].delete_document(_UNFINISHED_KEY)
+    await stores[""].delete_document(UNFINISHED_RESTORE_KEY)
     return report
 
 
 async def _is_loaded(store: Store, saved: SavedStores) -> bool:
     """`saved` can be later than the loaded state, because an archiver may have resumed."""
-    loaded = await store.get_object(_UNFINISHED_KEY, _LoadedState)
+    loaded = await store.get_object(UNFINISHED_RESTORE_KEY, _LoadedState)
     if loaded is None or await is_restoring("", store):
         return False
+    source = saved.sources[""] if isinstance(saved, CombinedStores) else saved
     return saved.digest == loaded.digest or (
-        isinstance(saved, Snapshot)
-        and saved.archived_at > loaded.archived_at
-        and await describe_lost_history(saved, "", store) is None
+        isinstance(source, Snapshot)
+        and source.archived_at > loaded.archived_at
+        and await describe_lost_history(source, "", store) is None
     )
 
 
@@ -84,7 +88,9 @@ async def _load_stores(stores: Mapping[str, Store], saved: SavedStores) -> Verif
     await _load_ledger_store(stores[""], saved)
     for name in filter(None, saved.list_store_names()):
         await _load_buyer_store(stores[name], saved, name)
-    await stores[""].put_object(_UNFINISHED_KEY, _LoadedState(saved.digest, saved.archived_at))
+    await stores[""].put_object(
+        UNFINISHED_RESTORE_KEY, _LoadedState(saved.digest, saved.archived_at)
+    )
     await _load_head(stores[""], saved)
     return report
 
@@ -93,8 +99,13 @@ async def complete_store(store: Store, snapshot: Snapshot, name: str) -> bool:
     """Bring the store `name` up to `snapshot` if it is behind, and return whether it was.
 
     Raises:
-        LatticeError: Its journal has entries that `snapshot` lacks, and lacks others.
+        LatticeError: `snapshot` lacks that store, or each journal has entries that the other lacks.
     """
+    if name not in snapshot.list_store_names():
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{snapshot.location} has no copy of {describe_store(name)}; name an archive that has",
+        )
     if not (await is_restoring(name, store) or await describe_lost_history(snapshot, name, store)):
         return False
     if name:

@@ -1,13 +1,18 @@
 """Keeps nodes and archivers off a store while it is being restored."""
 
+from contextlib import suppress
+
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive.snapshot import describe_store
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import DamagedStoreError, Store
 
 # Present in a buyer store during its restore. The ledger's store has `LedgerHead.is_restoring`.
 RESTORE_MARKER_KEY = "restore/incomplete"
+# Present in the ledger's store from the load of its head row until the last step of the restore.
+# Migrations and imports need a usable ledger, so only the nodes wait for it. No archive holds it.
+UNFINISHED_RESTORE_KEY = "archiver/unfinished-restore"
 
 
 async def is_restoring(name: str, store: Store) -> bool:
@@ -21,8 +26,26 @@ async def is_restoring(name: str, store: Store) -> bool:
 async def require_complete_restore(name: str, store: Store) -> None:
     """Raise `unavailable` if `is_restoring`."""
     if await is_restoring(name, store):
-        raise LatticeError(
-            ErrorCode.UNAVAILABLE,
-            f"{describe_store(name)} holds an incomplete restore; "
-            "run the same `lattice ledger restore` again",
-        )
+        raise _build_incomplete_error(name)
+
+
+async def require_finished_restore(store: Store) -> None:
+    """Raise `unavailable` until the last step of a restore of the ledger's `store` has ended.
+
+    It needs no primary. A restore writes `UNFINISHED_RESTORE_KEY` before the head row, so the reads
+    have the opposite order.
+    """
+    with suppress(DamagedStoreError):  # Only the requests that need a damaged head row fail.
+        head = await store.get_monotonic(keys.HEAD_KEY)
+        if head is not None and head.decode(LedgerHead).is_restoring:
+            raise _build_incomplete_error("")
+    if await store.get_monotonic(UNFINISHED_RESTORE_KEY) is not None:
+        raise _build_incomplete_error("")
+
+
+def _build_incomplete_error(name: str) -> LatticeError:
+    return LatticeError(
+        ErrorCode.UNAVAILABLE,
+        f"{describe_store(name)} holds an incomplete restore; "
+        "run the same `lattice ledger restore` again",
+    )

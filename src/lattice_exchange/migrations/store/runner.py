@@ -15,6 +15,7 @@ from lattice_exchange.exchange.cluster_version import (
 )
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.ledger.recovery.restore_marker import require_finished_restore
 from lattice_exchange.migrations.store.migration import Migration
 from lattice_exchange.migrations.store.registry import MIGRATIONS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -70,9 +71,10 @@ async def complete_upgrade(
 
 
 async def wait_until_migrated(store: Store, buyer_stores: Collection[Store]) -> MigrationProgress:
-    """Repeat `migrate_stores` through outages. A node calls it before it opens its ports."""
+    """Repeat `migrate_stores` through outages and restores. A node opens its ports afterwards."""
     while True:
         try:
+            await require_finished_restore(store)
             return await migrate_stores(store, buyer_stores, MIGRATIONS)
         except LatticeError as error:
             if error.code not in (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN):

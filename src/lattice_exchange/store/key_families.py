@@ -1,0 +1,84 @@
+"""The one declaration of the stored keys. Archives, restores and verifications derive from it."""
+
+import enum
+
+from lattice_exchange.store.base import FEED_PREFIX, TRANSACTION_PREFIX
+from lattice_exchange.store.leases import LEASE_PREFIXES
+
+
+class KeyFamily(enum.Enum):
+    """Which store has a key, and what a restore does with it."""
+
+    RUNTIME = enum.auto()
+    """In any store. Running processes write it again, so no archive has it."""
+    RECOVERY = enum.auto()
+    """In any store. An archiver or a restore records the store's history in it."""
+    MARKET = enum.auto()
+    """Only in the ledger's store."""
+    BUYER = enum.auto()
+    """In its buyer's store."""
+    SOLD = enum.auto()
+    """In its buyer's store. A sale makes it permanent, and a verification then requires it."""
+
+
+# The longest matching prefix applies.
+_PREFIXES = {
+    KeyFamily.RUNTIME: (
+        *LEASE_PREFIXES,
+        FEED_PREFIX,
+        "archiver/",
+        "consent/",
+        "index/",
+        "node/",
+        "presence/",
+    ),
+    KeyFamily.RECOVERY: ("archive/", "restore/"),
+    KeyFamily.MARKET: (
+        TRANSACTION_PREFIX,
+        "audit/",
+        "blob/",
+        "console-session/",
+        "directory/",
+        "enrollment/",
+        "evidence/",
+        "issued/",
+        "key-ring/",
+        "market/",
+        "migration/",
+        "pilot/",
+        "purchase/",
+        "relay/",
+        "schema/",
+        "seller-checkpoint/",
+        "update-usage/",
+        "valuation/",
+        # Migrations delete these.
+        "joined-lineages/",
+        "lineage-alias/",
+        "purchased-model/",
+        "task-lineage/",
+        "training-sets/",
+    ),
+    KeyFamily.BUYER: (
+        # The key of a blob's chunk has a hash of the blob's key, so it can be a market's too.
+        "blob-chunk/",
+        "blob/prepared/",
+        "blob/task/",
+        "task-history/",
+        "task-quota/",
+        "task-storage/",
+        "upload-budget",
+    ),
+    KeyFamily.SOLD: ("blob-chunk/task/", "chunk-location/", "lost/", "quote/", "task/"),
+}
+
+
+def list_prefixes(*families: KeyFamily) -> tuple[str, ...]:
+    """Return the key prefixes of `families`."""
+    return tuple(prefix for family in families for prefix in _PREFIXES[family])
+
+
+def find_key_family(key: str) -> KeyFamily | None:
+    """Return the family of `key`, or None if it is not declared."""
+    matches = {x: family for family in KeyFamily for x in _PREFIXES[family] if key.startswith(x)}
+    return matches[max(matches, key=len)] if matches else None

@@ -1,0 +1,202 @@
+"""A recovery has everything in the sources that it was given, or it fails and names the loss."""
+
+import asyncio
+import sqlite3
+from contextlib import asynccontextmanager, closing
+from datetime import UTC, datetime
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from lattice_exchange.cli import ledger as ledger_cli
+from lattice_exchange.cli import replica as replica_cli
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.ledger.recovery import archiver
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.migrations.store import runner
+from lattice_exchange.protocol.api_operator import AdmissionRequest
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.archive.locations import open_objects
+from lattice_exchange.store.sqlite import SqliteStore
+from testing.archives import open_backup, restore_backup, write_backup
+from tests.ledger.test_archive import read_data, record_deposits, write_config
+from tests.ledger.test_archive_losses import invoke_command
+from tests.ledger.test_backup_contents import record_purchase
+from tests.ledger.test_service import BUYER
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def open_store(tmp_path):
+    """Yield a function that opens the store that `write_config` gives a name."""
+    stores = []
+
+    async def open_named_store(name):
+        stores.append(await SqliteStore.open(tmp_path / f"{name}.sqlite3"))
+        return stores[-1]
+
+    yield open_named_store
+    await asyncio.gather(*(store.close() for store in stores))
+
+
+def write_market_config(directory, name):
+    buyer_stores = {"east": {"kind": "sqlite", "path": f"{name}-east.sqlite3"}}
+    return write_config(directory, name, archive="archive", buyer_stores=buyer_stores)
+
+
+def format_commit_time(location):
+    return datetime.fromtimestamp(open_backup(location).archived_at + 1e-5, UTC).isoformat()
+
+
+async def complete_disk(monkeypatch, store, location, buyer_store_name=None):
+    """Run the second half of `force-recovery` on `store` instead of a replica set."""
+
+    @asynccontextmanager
+    async def open_stores(_):
+        yield {"": store}
+
+    monkeypatch.setattr(replica_cli, "open_stores", open_stores)
+    monkeypatch.setattr(replica_cli, "MongoConfig", Mock())
+    config = Mock(endpoints=[])
+    return await replica_cli._complete_from_archive(config, open_backup(location), buyer_store_name)
+
+
+async def test_forced_recovery_identifies_a_buyer_store(open_store, tmp_path, monkeypatch):
+    store, east, stale = [await open_store(name) for name in ("old", "east", "stale")]
+    await record_deposits(store, "first")
+    await write_backup(store, path := tmp_path / "backup", {"east": east})
+    await restore_backup(await open_store("new"), path, {"east": stale})
+    await east.put_document("quote/b/saved", b"")
+    await write_backup(store, path, {"east": east})
+    saved_documents = await read_data(east)
+    await east.put_document("quote/b/later", b"")
+    current_documents = await read_data(east)
+
+    assert "has all" in await complete_disk(monkeypatch, east, path)
+    assert "was completed" in await complete_disk(monkeypatch, stale, path)
+
+    assert (await read_data(east), await read_data(stale)) == (current_documents, saved_documents)
+
+
+@pytest.mark.parametrize(
+    ("disk_name", "option", "location", "message"),
+    [
+        ("unarchived", None, "backup", "--buyer-store NAME"),
+        ("ledger", "east", "backup", "hold the ledger's store"),
+        ("east", "west", "backup", "hold buyer_stores.east"),
+        ("east", None, "ledger-backup", "no copy of buyer_stores.east"),
+    ],
+)
+async def test_forced_recovery_changes_no_store_that_it_cannot_match(
+    open_store, tmp_path, monkeypatch, disk_name, option, location, message
+):
+    stores = {name: await open_store(name) for name in ("ledger", "east", "west", "unarchived")}
+    for name, store in stores.items():
+        await store.put_document(f"quote/{name}/q", b"")
+    await record_deposits(stores["ledger"], "first")
+    await write_backup(stores["ledger"], tmp_path / "ledger-backup")
+    buyer_stores = {name: stores[name] for name in ("east", "west")}
+    await write_backup(stores["ledger"], tmp_path / "backup", buyer_stores)
+    expected_documents = await read_data(disk := stores[disk_name])
+
+    with pytest.raises(LatticeError, match=message):
+        await complete_disk(monkeypatch, disk, tmp_path / location, option)
+
+    assert await read_data(disk) == expected_documents
+
+
+@pytest.mark.parametrize("archived_copy", ["absent", "stale", "newer"])
+async def test_restore_takes_each_store_from_its_newest_copy(open_store, tmp_path, archived_copy):
+    store, east = await open_store("old"), await open_store("old-east")
+    stores, objects = {"": store, "east": east}, open_objects(tmp_path / "archive")
+    await Directory(store, "", ["east"]).admit_party(AdmissionRequest("b", "buyer"))
+    if archived_copy == "absent":
+        del stores["east"]
+    await archiver.write_backup(stores, objects)
+    await east.put_document("quote/b/first", b"")
+    await write_backup(store, path := tmp_path / "nightly", {"east": east})
+    await record_deposits(store, "later")
+    if archived_copy == "stale":
+        with pytest.raises(LatticeError, match="is behind"):
+            await archiver.write_backup(stores | {"east": await open_store("empty")}, objects)
+    else:
+        if archived_copy == "newer":
+            await east.put_document("quote/b/second", b"")
+        await archiver.write_backup(stores, objects)
+
+    restore = await invoke_command("restore", path, *write_market_config(tmp_path, "new"))
+
+    assert restore.exit_code == 0
+    assert await read_data(await open_store("new-east")) == await read_data(east)
+    assert (await Ledger(await open_store("new")).get_account(BUYER)).available_cents == 1
+
+
+@pytest.mark.parametrize(
+    ("has_buyer_store", "problem"),
+    [(False, "no copy of buyer_stores.east"), (True, "lacks a permanent copy of quote/b/quote-1")],
+)
+async def test_archive_without_a_buyers_documents_is_reported(
+    open_store, tmp_path, has_buyer_store, problem
+):
+    store, east = await open_store("old"), await open_store("old-east")
+    await Directory(store, "", ["east"]).admit_party(AdmissionRequest("b", "buyer"))
+    await record_purchase(store)
+    await write_backup(
+        store, path := tmp_path / "archive", {"east": east} if has_buyer_store else {}
+    )
+
+    for arguments in (("verify-backup", path), ("restore", *write_market_config(tmp_path, "new"))):
+        result = await invoke_command(*arguments, "--json")
+        assert (result.exit_code, problem in result.stdout) == (1, True)
+
+
+@pytest.mark.parametrize("later_keys", [[], ["later"], ["later", "latest"]])
+async def test_abandoned_backup_is_restored_only_by_choice(open_store, tmp_path, later_keys):
+    await record_deposits(store := await open_store("old"), "first")
+    await write_backup(store, archive := tmp_path / "archive")
+    until = format_commit_time(archive)
+    await record_deposits(store, "mistake")
+    for location in (path := tmp_path / "nightly", archive):
+        await write_backup(store, location)
+    config = write_config(tmp_path, "corrected", archive="archive")
+    assert (await invoke_command("restore", "--until", until, *config)).exit_code == 0
+    await record_deposits(await open_store("corrected"), *later_keys)
+    assert (await invoke_command("archive", "--once", "--accept-data-loss", *config)).exit_code == 0
+    arguments = ("restore", path, *write_config(tmp_path, "new", archive="archive"))
+
+    assert "have diverged" in str((await invoke_command(*arguments)).exception)
+    assert (await invoke_command(*arguments, "--ignore-archive")).exit_code == 0
+
+
+async def test_node_starts_only_after_the_last_step_of_a_restore(open_store, tmp_path, monkeypatch):
+    await record_deposits(store := await open_store("old"), "first")
+    await write_backup(store, tmp_path / "archive")
+    config = write_config(tmp_path, "new", archive="archive")
+    with monkeypatch.context() as patch:
+        patch.setattr(ledger_cli, "find_lost_receipts", Mock(side_effect=OSError("disk full")))
+        assert "disk full" in str((await invoke_command("restore", *config)).exception)
+    restored_store = await open_store("new")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(runner, "asyncio", Mock(sleep=AsyncMock(side_effect=TimeoutError)))
+        with pytest.raises(TimeoutError):
+            await runner.wait_until_migrated(restored_store, [])
+    assert "has not ended" in (await invoke_command("verify", *config)).stdout
+
+    assert (await invoke_command("restore", *config)).exit_code == 0
+    assert (await runner.wait_until_migrated(restored_store, [])).completed_count > 0
+
+
+@pytest.mark.parametrize("key", ["chunk-location/b/hash", "upload-budget", "task-quota/b"])
+async def test_buyer_store_restore_replaces_any_damaged_row(open_store, tmp_path, key):
+    store, east = await open_store("old"), await open_store("old-east")
+    await east.put_document(key, b"intact")
+    await write_backup(store, tmp_path / "archive", {"east": east})
+    with closing(sqlite3.connect(tmp_path / "old-east.sqlite3")) as connection, connection:
+        connection.execute("UPDATE documents SET value = ? WHERE key = ?", [b"broken", key])
+    config = write_market_config(tmp_path, "old")
+
+    assert (await invoke_command("restore", "--buyer-store", "east", *config)).exit_code == 0
+
+    assert (await east.get_document(key)).value == b"intact"
