@@ -44,7 +44,9 @@ from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 # None marks a document whose value is empty or raw bytes.
 DOCUMENT_TYPES = {
-    "archive/*": markers.ArchiveMarker,
+    "archive/*/*": markers.ArchiveMarker,
+    "archive/nodes-archive": markers.NodesArchive,
+    "archiver/node-location": markers.NodeLocation,
     "archiver/progress": markers.ArchiveProgress,
     "audit/log-end/*": audit_log.AuditLogEnd,
     "audit/log/*": audit_log.AuditLogItem,

@@ -109,9 +109,10 @@ async def run_command(*arguments):
 
 
 @asynccontextmanager
-async def follow_stores(stores, objects):
+async def follow_stores(stores, objects, configured_location=None):
     """Run an archiver, and yield a function that waits until it has a journal entry."""
-    task = asyncio.create_task((await archiver.Archiver.open(stores, objects)).follow_stores())
+    follower = await archiver.Archiver.open(stores, objects)
+    task = asyncio.create_task(follower.follow_stores(configured_location))
 
     async def wait_for_entry(sequence):
         while not task.done():
@@ -401,14 +402,14 @@ async def test_lost_blob_is_reported_and_prevents_no_restore(store, spare_store,
 
 
 async def test_archiver_stops_when_its_archive_or_its_store_is_replaced(spare_store, tmp_path):
-    for remove_files, message in [
-        (lambda: shutil.rmtree(tmp_path / "archive"), "is missing"),
-        ((tmp_path / "spare.sqlite3").unlink, "was replaced"),
+    for name, remove_files, message in [
+        ("archive", lambda: shutil.rmtree(tmp_path / "archive"), "is missing"),
+        ("other", (tmp_path / "spare.sqlite3").unlink, "was replaced"),
     ]:
         await record_deposits(spare_store, message)
         sequence = (await Ledger(spare_store).get_head()).journal_sequence
-        objects = open_objects(tmp_path / "archive")
-        async with follow_stores({"": spare_store}, objects) as wait_for_entry:
+        objects = open_objects(tmp_path / name)
+        async with follow_stores({"": spare_store}, objects, objects.location) as wait_for_entry:
             await wait_for_entry(sequence)
             remove_files()
             with pytest.raises(LatticeError, match=message):

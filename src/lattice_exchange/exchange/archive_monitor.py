@@ -8,9 +8,16 @@ from collections.abc import Collection
 import structlog
 from prometheus_client import CollectorRegistry, Gauge
 
-from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.store.archive.markers import PROGRESS_KEY, ArchiveProgress
-from lattice_exchange.store.base import Store, StoreError
+from lattice_exchange.store.archive.locations import is_same_location
+from lattice_exchange.store.archive.markers import (
+    NODE_LOCATION_KEY,
+    PROGRESS_KEY,
+    ArchiveProgress,
+    NodeLocation,
+    StoreProgress,
+)
+from lattice_exchange.store.archive.snapshot import describe_store
+from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
 
 REFRESH_INTERVAL_SECONDS = 1.0
@@ -27,7 +34,7 @@ _logger = structlog.get_logger()
 
 
 class ArchiveMonitor:
-    """Reads the `ArchiveProgress` of an archiver that follows all of `buyer_store_names`."""
+    """Reads the `ArchiveProgress` of the archive at `location`, or without one, of any archive."""
 
     def __init__(
         self,
@@ -35,12 +42,18 @@ class ArchiveMonitor:
         buyer_store_names: Collection[str],
         wait_seconds: float,
         registry: CollectorRegistry,
+        location: str | None = None,
     ) -> None:
         self._store = store
-        self._buyer_store_names = frozenset(buyer_store_names)
+        self._store_names = frozenset(["", *buyer_store_names])
         self._wait_seconds = wait_seconds
-        self._progress: ArchiveProgress | None = None
-        self._is_stalled = False
+        self._location = location
+        self._is_location_published = False
+        self._is_own_location: dict[str, bool] = {}
+        # The location in the latest heartbeat, if that is of another archive.
+        self._other_location: str | None = None
+        self._progress: dict[str, StoreProgress] = {}
+        self._stalled_names: set[str] = set()
         self._shared_refresh = CoalescedCall(self.refresh_progress)
         self._shared_confirmation = CoalescedCall(self._confirm_progress)
         Gauge(
@@ -49,77 +62,112 @@ class ArchiveMonitor:
             registry=registry,
         ).set_function(lambda: math.inf if (lag := self.measure_lag()) is None else lag)
 
+    @property
+    def is_required(self) -> bool:
+        """Whether this node waits for the archive at all."""
+        return self._wait_seconds > 0
+
+    async def follow_progress(self) -> None:
+        """Call this every `REFRESH_INTERVAL_SECONDS`. It also publishes `location`, once."""
+        await self.refresh_progress()
+        if not self._is_location_published:
+            await self._store.put_object(NODE_LOCATION_KEY, NodeLocation(self._location))
+            self._is_location_published = True
+
     async def refresh_progress(self, *, allow_stale: bool = True) -> None:
         """Read the archiver's latest heartbeat."""
-        progress = await self._store.get_object(
+        heartbeat = await self._store.get_object(
             PROGRESS_KEY, ArchiveProgress, allow_stale=allow_stale
         )
-        if progress is None or not self._buyer_store_names.issubset(progress.store_names):
+        if heartbeat is None or not await self._check_location(heartbeat):
             return
-        # A lagging replica can return an earlier heartbeat, and the store's clock can step back.
-        known = self._progress
-        if (
-            known is None
-            or progress.journal_sequence > known.journal_sequence
-            or not progress.complete_at <= known.complete_at <= self._store.read_time()
-        ) and progress != known:
-            self._progress, self._is_stalled = progress, False
+        for name, progress in heartbeat.get_store_progress().items():
+            # A lagging replica can return an earlier heartbeat, and the clock can step back.
+            known = self._progress.get(name)
+            if (
+                known is None
+                or progress.journal_sequence > known.journal_sequence
+                or not progress.complete_at <= known.complete_at <= self._store.read_time()
+            ) and progress != known:
+                self._progress[name] = progress
+                self._stalled_names.discard(name)
 
     def measure_lag(self) -> float | None:
         """Return the seconds since the archive was last complete, or None if it never was."""
-        if self._progress is None:
+        if not self._store_names <= self._progress.keys():
             return None
-        return max(0.0, self._store.read_time() - self._progress.complete_at)
+        complete_at = min(self._progress[name].complete_at for name in self._store_names)
+        return max(0.0, self._store.read_time() - complete_at)
 
     def find_warning(self) -> str | None:
         """Return a sentence for the operator if the archive is absent or lags."""
-        if (lag_seconds := self.measure_lag()) is None:
+        lag_seconds = self.measure_lag()
+        if lag_seconds is not None and lag_seconds <= _MAX_LAG_SECONDS:
+            return None
+        if self._other_location is not None:
+            return (
+                f"the archiver writes to {self._other_location}, "
+                f"but this node's `archive` is {self._location}"
+            )
+        if lag_seconds is None:
             return "no archiver has copied all stores; run `lattice ledger archive`"
-        if lag_seconds > _MAX_LAG_SECONDS:
-            return f"the archive is {lag_seconds:.0f} s behind; see the archiver's log"
-        return None
+        name = min(sorted(self._store_names), key=lambda x: self._progress[x].complete_at)
+        subject = f"the archive of {describe_store(name)}" if name else "the archive"
+        return f"{subject} is {lag_seconds:.0f} s behind; see the archiver's log"
 
-    async def wait_for_entry(self, sequence: int) -> bool:
+    def is_stalled(self) -> bool:
+        """Return whether a wait for the ledger's store has timed out since its last progress."""
+        return "" in self._stalled_names
+
+    def has_entry(self, sequence: int, store_name: str | None = None) -> bool:
+        """Like `wait_for_entry`, but without waiting."""
+        return not self._list_lagging_names(sequence, store_name)
+
+    async def wait_for_entry(self, sequence: int, store_name: str | None = None) -> bool:
         """Return True once the archive has journal entry `sequence`, or False if it has stalled.
 
-        It has stalled after `wait_seconds`, and until the archiver's next heartbeat. Time without a
+        A store has stalled after `wait_seconds`, and until its next progress. Time without a
         primary does not count, because a running archiver cannot proceed then either.
+
+        Args:
+            store_name: The store whose earlier writes the archive must have too. Default: all.
 
         Raises:
             StoreError: The store does not answer either, so it may have lost the entry.
         """
+
+        def is_pending() -> bool:
+            names = self._list_lagging_names(sequence, store_name)
+            return self.is_required and bool(names) and names.isdisjoint(self._stalled_names)
+
         waited_seconds = 0.0
-        while self._wait_seconds > 0 and not (self._is_stalled or self._has_entry(sequence)):
+        while is_pending():
             start_time, is_overdue = time.monotonic(), waited_seconds >= self._wait_seconds
             is_late = is_overdue or waited_seconds >= _MAX_COUNTED_POLL_SECONDS
             await (self._shared_confirmation() if is_late else self._shared_refresh())
-            if self._is_stalled or self._has_entry(sequence):
+            if not is_pending():
                 break
             if is_overdue:
                 _logger.error("archive_stalled", lag_seconds=self.measure_lag())
-                self._is_stalled = True
+                self._stalled_names |= self._list_lagging_names(sequence, store_name)
             else:
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
                 waited_seconds += min(time.monotonic() - start_time, _MAX_COUNTED_POLL_SECONDS)
-        return self._has_entry(sequence)
-
-    async def wait_after_commit(self, sequence: int) -> bool:
-        """Like `wait_for_entry`, but raise `outcome_unknown`, because funds may have moved."""
-        try:
-            return await self.wait_for_entry(sequence)
-        except StoreError as error:
-            raise StoreError(ErrorCode.OUTCOME_UNKNOWN, error.message) from error
+        return self.has_entry(sequence, store_name)
 
     async def wait_for_capacity(self) -> None:
         """Delay a large write while the archiver has a backlog, because payments wait behind it.
 
-        The lag of a stopped archiver soon exceeds `_MAX_LAG_SECONDS`, which ends the wait.
+        It waits only for the backlog that precedes this call, because the lag of a slow bucket
+        never falls. The lag of a stopped archiver exceeds `_MAX_LAG_SECONDS`, which ends the wait.
         """
+        start_time = time.monotonic()
 
         def has_backlog() -> bool:
-            return _MIN_BACKLOG_LAG_SECONDS < (self.measure_lag() or 0.0) <= _MAX_LAG_SECONDS
+            min_lag_seconds = _MIN_BACKLOG_LAG_SECONDS + time.monotonic() - start_time
+            return min_lag_seconds < (self.measure_lag() or 0.0) <= _MAX_LAG_SECONDS
 
-        while self._wait_seconds > 0 and has_backlog():
+        while self.is_required and has_backlog():
             await self._shared_refresh()
             if has_backlog():
                 await asyncio.sleep(_BACKLOG_POLL_SECONDS)
@@ -134,5 +182,19 @@ class ArchiveMonitor:
         await self._store.scan_documents(PROGRESS_KEY, limit=1)
         await self.refresh_progress(allow_stale=False)
 
-    def _has_entry(self, sequence: int) -> bool:
-        return self._progress is not None and self._progress.journal_sequence >= sequence
+    async def _check_location(self, heartbeat: ArchiveProgress) -> bool:
+        """Return whether `heartbeat` is of this node's archive."""
+        if self._location is None:
+            return True
+        if (location := heartbeat.node_location or heartbeat.location) not in self._is_own_location:
+            is_own = await asyncio.to_thread(is_same_location, location, self._location)
+            self._is_own_location[location] = is_own
+        self._other_location = None if self._is_own_location[location] else location
+        return self._other_location is None
+
+    def _list_lagging_names(self, sequence: int, store_name: str | None) -> set[str]:
+        return {
+            name
+            for name in (self._store_names if store_name is None else ("", store_name))
+            if name not in self._progress or self._progress[name].journal_sequence < sequence
+        }

@@ -8,6 +8,7 @@ import msgspec
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol.api import MAX_TASK_BYTES, Identifier
 from lattice_exchange.protocol.config_files import read_config_file
+from lattice_exchange.store.archive.locations import resolve_location
 from lattice_exchange.store.config import StoreConfig, resolve_store_path
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
@@ -100,7 +101,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 
 
 def load_config(config_file: Path) -> ExchangeConfig:
-    """Read `config_file`. Its `*_file`, `data_directory` and SQLite paths are relative to it."""
+    """Read `config_file`. Its relative paths, also those of stores, are relative to it."""
     config = read_config_file(config_file, ExchangeConfig)
     paths = {
         name: str(config_file.absolute().parent / value)
@@ -111,4 +112,7 @@ def load_config(config_file: Path) -> ExchangeConfig:
         name: resolve_store_path(config_file, store) for name, store in config.buyer_stores.items()
     }
     store = resolve_store_path(config_file, config.store)
-    return msgspec.structs.replace(config, **paths, store=store, buyer_stores=buyer_stores)
+    archive = config.archive and resolve_location(config.archive, config_file.parent)
+    return msgspec.structs.replace(
+        config, **paths, store=store, buyer_stores=buyer_stores, archive=archive or None
+    )

@@ -61,6 +61,7 @@ from lattice_exchange.exchange.quotes.simulated_quotes import SimulatedQuoteServ
 from lattice_exchange.exchange.quotes.valuation_jobs import PENDING_PREFIX, ValuationJobService
 from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
 from lattice_exchange.exchange.settlement import suspensions
+from lattice_exchange.exchange.settlement.confirmations import Confirmations
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.event_feed import EventFeed
@@ -134,7 +135,7 @@ class ExchangeNode:
         self.metrics = NodeMetrics()
         archive_wait_seconds = config.archive_wait_seconds if config.archive else 0.0
         self.archive = archive_monitor.ArchiveMonitor(
-            store, buyer_stores, archive_wait_seconds, self.metrics.registry
+            store, buyer_stores, archive_wait_seconds, self.metrics.registry, config.archive
         )
         self.directory = Directory(store, config.operator_key_hash, sorted(buyer_stores))
         self.revocation_copy = RevocationCopy(config.data_directory, self.directory)
@@ -459,6 +460,7 @@ class ExchangeNode:
 
     def build_api_services(self) -> ApiServices:
         """Return the services that request handlers may call."""
+        receipt_copies = ReceiptCopies(self.config.data_directory, self.signer.verifier)
         return ApiServices(
             clock=self.clock,
             config=self.config,
@@ -467,7 +469,13 @@ class ExchangeNode:
             ledger=self.ledger,
             cluster_version=self.cluster_version,
             archive=self.archive,
-            receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.verifier),
+            confirmations=Confirmations(
+                store=self.store,
+                archive=self.archive,
+                directory=self.directory,
+                receipt_copies=receipt_copies,
+            ),
+            receipt_copies=receipt_copies,
             issued_documents=self.issued_documents,
             signer=self.signer,
             derivation_secret=self.derivation_secret,
@@ -586,7 +594,7 @@ async def open_node(
                 alignment_clock=node.clock,
             ),
             run_periodically(
-                node.archive.refresh_progress, archive_monitor.REFRESH_INTERVAL_SECONDS
+                node.archive.follow_progress, archive_monitor.REFRESH_INTERVAL_SECONDS
             ),
             run_periodically(
                 node.nodes.log_certificate_warning, node_registry.CERTIFICATE_CHECK_INTERVAL_SECONDS

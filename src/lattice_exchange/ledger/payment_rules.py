@@ -255,10 +255,11 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
             earned_cents = line.amount_cents - refunds.get(line.seller_id, 0)
             account_id = build_seller_account_id(line.seller_id)
             postings.append(Posting(account_id, earned_cents, pending_cents=-earned_cents))
-        state.append_entry(
+        position = state.append_entry(
             EntryKind.RELEASE, self.payment_id, postings, {"buyer_id": payment.buyer_id}
         )
         state.delete_row(keys.UNDELIVERED_PREFIX + self.payment_id)
+        payment = replace(payment, release_sequence=position.journal_sequence)
         return _store_payment(state, replace(payment, is_released=True, refunds=refunds))
 
     def _validate_refunds(self, payment: Payment) -> dict[str, int]:

@@ -154,6 +154,7 @@ class Payment(msgspec.Struct, frozen=True):
         key_name: The API key that paid.
         charged_key_names: The keys whose spending in `month_index` includes the payment.
         signed_key_charge: What the signed receipt says about its keys, if anything.
+        release_sequence: Journal sequence of the release. Releases up to 0.4.0 stored none.
     """
 
     payment_id: str
@@ -179,6 +180,7 @@ class Payment(msgspec.Struct, frozen=True):
     charged_key_names: tuple[str, ...] = ()
     month_index: int = 0
     signed_key_charge: KeyCharge | None = None
+    release_sequence: int = 0
 
     @property
     def is_purchase_lost(self) -> bool:

@@ -10,11 +10,13 @@ from prometheus_client import CollectorRegistry
 
 from lattice_exchange.exchange import archive_monitor
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
+from lattice_exchange.exchange.settlement.confirmations import report_unknown_outcome
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.archive.markers import PROGRESS_KEY, ArchiveProgress
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.stores import anyio_backend
+from testing.waiting import await_with_timeout
 
 __all__ = ["anyio_backend"]
 
@@ -112,7 +114,19 @@ async def test_unarchived_entry_is_not_confirmed_while_the_store_is_silent():
     silent_store.get_object.side_effect = StoreError(ErrorCode.UNAVAILABLE, "injected")
     monitor = ArchiveMonitor(silent_store, [], 0.05, CollectorRegistry())
 
-    with pytest.raises(StoreError) as failure:
-        await monitor.wait_after_commit(1)
+    with pytest.raises(StoreError) as failure, report_unknown_outcome():
+        await monitor.wait_for_entry(1)
 
     assert failure.value.code is ErrorCode.OUTCOME_UNKNOWN
+
+
+async def test_large_write_proceeds_beside_a_constant_lag(store, monkeypatch):
+    """A slow bucket has no backlog, but its archiver's heartbeat is always late."""
+    monkeypatch.setattr(store, "read_time", Mock(return_value=100.0))
+    monitor = ArchiveMonitor(store, [], 5.0, CollectorRegistry())
+    await publish_progress(store, 6, age_seconds=1.5)
+    await monitor.refresh_progress()
+
+    await await_with_timeout(monitor.wait_for_capacity())
+
+    assert monitor.measure_lag() == 1.5

@@ -26,6 +26,7 @@ from lattice_exchange.exchange.parties.accounts import (
 )
 from lattice_exchange.exchange.parties.directory import build_action_put, hash_request
 from lattice_exchange.exchange.parties.transfer_log import log_transfer
+from lattice_exchange.exchange.settlement.confirmations import report_unknown_outcome
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Chunk, Page, SchemaInfo, StoredChunk
@@ -181,6 +182,9 @@ async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
     party = directory.require_party(data.party_id)
     plan_approval = partial(directory.approvals.plan_approval, "record_withdrawal", data, key_name)
     approval = plan_approval()
+    await call.services.confirmations.require_archiver(
+        build_account_id(party), data.idempotency_key
+    )
     try:
         transfer = await call.services.ledger.record_withdrawal(
             build_account_id(party),
@@ -267,8 +271,9 @@ async def get_metrics(call: ApiCall) -> bytes:
 
 
 async def _confirm_transfer(call: ApiCall, party: Party, transfer: Transfer) -> Account:
-    await call.services.archive.wait_after_commit(transfer.receipt.journal_sequence)
-    ((entry, _),) = await call.services.ledger.get_entries([transfer.receipt.journal_sequence])
+    with report_unknown_outcome():
+        ((entry, _),) = await call.services.ledger.get_entries([transfer.receipt.journal_sequence])
+        await call.services.confirmations.confirm_transfer(entry)
     await log_transfer(call.services.directory, entry)
     return describe_account(party, transfer.account)
 

@@ -1,7 +1,5 @@
 """HTTP handlers for payments and deliveries."""
 
-from collections.abc import Awaitable, Callable
-
 from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
     Cursor,
@@ -12,6 +10,7 @@ from lattice_exchange.exchange.http.endpoints import (
 from lattice_exchange.exchange.http.requests import TypedRequest, decode_json_body, get_api_key
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.parties.api_keys import hash_secret
+from lattice_exchange.exchange.settlement.confirmations import report_unknown_outcome
 from lattice_exchange.exchange.settlement.receipt_copies import require_receipted_state
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.protocol import api_routes
@@ -43,7 +42,8 @@ async def create_payment(
         call.identity.party_id, data, call.identity.key_name
     )
     payment = await call.services.payments.wait_until_final(payment, wait_seconds)
-    return await _confirm_payment(call.services, payment, call.services.archive.wait_after_commit)
+    with report_unknown_outcome():
+        return await _confirm_payment(call.services, payment)
 
 
 @implement_route(api_routes.GET_PAYMENT)
@@ -51,7 +51,7 @@ async def get_payment(call: ApiCall, payment_id: str, wait_seconds: WaitSeconds 
     """Return a payment in its current state, with a signed receipt once that state is final."""
     payment = await _get_visible_payment(call, payment_id)
     payment = await call.services.payments.wait_until_final(payment, wait_seconds)
-    return await _confirm_payment(call.services, payment, call.services.archive.wait_for_entry)
+    return await _confirm_payment(call.services, payment)
 
 
 @implement_route(api_routes.LIST_PAYMENTS)
@@ -63,10 +63,7 @@ async def list_payments(
         call.identity.party_id, cursor=cursor, limit=limit
     )
     await call.services.ledger.require_confirmed_history()
-    wait_for_entry = call.services.archive.wait_for_entry
-    return Page(
-        await _confirm_payments(call.services, page.items, wait_for_entry), page.next_cursor
-    )
+    return Page(await _confirm_payments(call.services, page.items), page.next_cursor)
 
 
 @implement_route(api_routes.LIST_CREDITS)
@@ -94,6 +91,7 @@ async def get_model(call: ApiCall, payment_id: str) -> bytes:
 async def get_provenance(call: ApiCall, payment_id: str) -> SignedDocument:
     """Return a signed `Provenance` of the delivered model, which anyone can verify offline."""
     payment = await _get_confirmed_payment(call, payment_id)
+    await call.services.confirmations.confirm_provenance(payment)
     return await call.services.issued_documents.issue_provenance(payment)
 
 
@@ -148,33 +146,25 @@ def _describe_payment(payment: ledger_types.Payment, receipt: SignedDocument | N
 
 
 async def _confirm_payments(
-    services: ApiServices,
-    payments: list[ledger_types.Payment],
-    wait_for_archive: Callable[[int], Awaitable[bool]],
+    services: ApiServices, payments: list[ledger_types.Payment]
 ) -> list[Payment]:
     """Describe `payments`. A receipt leaves only once the archive or this node has a copy."""
     receipts = await services.issued_documents.issue_receipts(payments)
     for payment, receipt in zip(payments, receipts, strict=True):
         services.ledger.confirm_position(payment.receipt)
-        if receipt and not await wait_for_archive(payment.receipt.journal_sequence):
-            await services.receipt_copies.save_receipt(
-                payment.payment_id, receipt, payment.updated_at
-            )
+        if receipt:
+            await services.confirmations.confirm_payment(payment, receipt)
     return list(map(_describe_payment, payments, receipts))
 
 
-async def _confirm_payment(
-    services: ApiServices,
-    payment: ledger_types.Payment,
-    wait_for_archive: Callable[[int], Awaitable[bool]],
-) -> Payment:
-    return (await _confirm_payments(services, [payment], wait_for_archive))[0]
+async def _confirm_payment(services: ApiServices, payment: ledger_types.Payment) -> Payment:
+    return (await _confirm_payments(services, [payment]))[0]
 
 
 async def _get_confirmed_payment(call: ApiCall, payment_id: str) -> ledger_types.Payment:
     """A delivery, a model and a provenance confirm a settlement, as its receipt does."""
     payment = await _get_visible_payment(call, payment_id)
-    await _confirm_payment(call.services, payment, call.services.archive.wait_for_entry)
+    await _confirm_payment(call.services, payment)
     return payment
 
 

@@ -19,6 +19,7 @@ from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
 from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
+from lattice_exchange.exchange.settlement.confirmations import Confirmations
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.event_feed import EventFeed
 from lattice_exchange.exchange.settlement.issued_documents import IssuedDocuments
@@ -44,6 +45,7 @@ class ApiServices:
     cluster_version: ClusterVersion
     ledger: Ledger
     archive: ArchiveMonitor
+    confirmations: Confirmations
     receipt_copies: ReceiptCopies
     issued_documents: IssuedDocuments
     signer: NodeSigner

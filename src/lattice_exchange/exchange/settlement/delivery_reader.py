@@ -56,7 +56,10 @@ class DeliveryReader:
 
     async def export_model(self, payment: Payment) -> bytes:
         """Return the delivered model in the format of `models.export`."""
-        return await self._purchases.get_model_file(_require_delivery(payment).payment_id)
+        payment_id = _require_delivery(payment).payment_id
+        if not payment.is_released:  # Until then, a restore could replace a stored model.
+            raise _build_undelivered_error(payment_id)
+        return await self._purchases.get_model_file(payment_id)
 
     async def get_provenance(self, payment: Payment) -> Provenance:
         """Describe the delivered model, or raise `not_found`."""
@@ -74,8 +77,7 @@ class DeliveryReader:
             message = f"the model of {payment.payment_id} could not be built and is refunded"
             raise LatticeError(ErrorCode.NOT_FOUND, message)
         if purchase.result is None or not payment.is_released:
-            message = f"the model of {payment.payment_id} is not delivered yet"
-            raise LatticeError(ErrorCode.NOT_FOUND, message)
+            raise _build_undelivered_error(payment.payment_id)
         if not purchase.audit_ids or purchase.model_sha256 is None:
             message = (
                 f"the audits of {payment.payment_id} are not recorded: it settled before release "
@@ -108,6 +110,10 @@ def _get_delivery_status(payment: Payment, purchase: Purchase) -> DeliveryStatus
         return "failed" if purchase.is_failed else "delivered"
     is_training = purchase.job is not None and payment.status is PaymentStatus.SETTLED
     return "training" if is_training else "pending"
+
+
+def _build_undelivered_error(payment_id: str) -> LatticeError:
+    return LatticeError(ErrorCode.NOT_FOUND, f"the model of {payment_id} is not delivered yet")
 
 
 def _require_delivery(payment: Payment) -> Payment:

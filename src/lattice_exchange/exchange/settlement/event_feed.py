@@ -86,13 +86,25 @@ class EventFeed:
         # An audit follows the entry that it names. One beyond the head waits for the next page.
         audits = [item for item in audits if item.journal_sequence <= head.journal_sequence]
         items: list[HashedEntry | AuditLogItem] = sorted([*entries, *audits], key=_get_sequence)
-        if entries:  # As with a receipt, the archive first gets a payment that is reported.
-            await self._archive.wait_for_entry(entries[-1].entry.sequence)
-        events, cursor = _describe_items(items[:limit], caller, cursor)
-        has_more = len(items) > limit
-        if not has_more:
+        archived_count = await self._count_archived_items(items)
+        events, cursor = _describe_items(items[: min(limit, archived_count)], caller, cursor)
+        has_more = archived_count > limit
+        if not has_more and archived_count == len(items):
             cursor = cursor.advance_journal(head.journal_sequence, head.journal_hash)
         return EventPage(events, str(cursor), has_more)
+
+    async def _count_archived_items(self, items: list[HashedEntry | AuditLogItem]) -> int:
+        """Return the index of the first entry that moves funds and that a restore could undo."""
+        sequences = {
+            index: item.entry.sequence
+            for index, item in enumerate(items)
+            if isinstance(item, HashedEntry) and item.entry.postings
+        }
+        archive = self._archive
+        if not (sequences and archive.is_required):
+            return len(items)
+        await archive.wait_for_entry(max(sequences.values()), "")
+        return next((x for x in sequences if not archive.has_entry(sequences[x], "")), len(items))
 
     async def _list_audits(
         self, log_name: str, cursor: _Cursor, log_end: AuditLogEnd, limit: int

@@ -174,13 +174,29 @@ class PurchaseStore:
 
         return await self._store.update_object(_build_key(payment_id), Purchase, count_failure)
 
+    async def restore_purchase(
+        self, payment_id: str, purchase: Purchase, model_file: bytes | None
+    ) -> Purchase:
+        """Store the copy of a settled payment's purchase, unless the stored one is final."""
+        if model_file is not None:
+            blob_key = f"{_build_model_key(payment_id)}/{purchase.model_sha256}"
+            await put_blob(self._store, blob_key, model_file)
+        return await self._store.update_object(
+            _build_key(payment_id), Purchase, lambda x: x if x and x.is_final else purchase
+        )
+
+    async def find_model_file(self, payment_id: str, purchase: Purchase) -> bytes | None:
+        """Return the model that `purchase` names, or None."""
+        if purchase.model_sha256 is None:
+            return None
+        blob_key = f"{_build_model_key(payment_id)}/{purchase.model_sha256}"
+        return await get_blob(self._store, blob_key, allow_stale=True)
+
     async def get_model_file(self, payment_id: str) -> bytes:
         """Return the delivered model in the format of `models.export`, or raise `not_found`."""
-        purchase, key = await self.get_purchase(payment_id), _build_model_key(payment_id)
-        if purchase.model_sha256 is not None:
-            blob_key = f"{key}/{purchase.model_sha256}"
-            if model_file := await get_blob(self._store, blob_key, allow_stale=True):
-                return model_file
+        purchase = await self.get_purchase(payment_id)
+        if model_file := await self.find_model_file(payment_id, purchase):
+            return model_file
         cause = (
             "could not be built and is refunded" if purchase.is_failed else "is not delivered yet"
         )

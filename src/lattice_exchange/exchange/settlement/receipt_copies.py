@@ -11,7 +11,6 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
-import structlog
 
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.types import Payment
@@ -23,8 +22,6 @@ from lattice_exchange.protocol.signatures import SignedDocument
 
 _MAX_COPY_COUNT = 100_000
 _TRIM_INTERVAL = 1000
-
-_logger = structlog.get_logger()
 
 
 class ReceiptCopies:
@@ -38,12 +35,9 @@ class ReceiptCopies:
     async def save_receipt(
         self, payment_id: str, receipt: SignedDocument, updated_at: float
     ) -> None:
-        """Keep `receipt`. A failing disk does not stop a payment that the replicas have."""
+        """Keep `receipt`, or raise `OSError`."""
         content = msgspec.json.encode(receipt)
-        try:
-            await asyncio.to_thread(self._write_copy, payment_id, content, updated_at)
-        except OSError as error:
-            _logger.error("receipt_not_copied", payment_id=payment_id, error=str(error))
+        await asyncio.to_thread(self._write_copy, payment_id, content, updated_at)
 
     async def find_receipt(self, payment_id: str) -> Receipt | None:
         """Return the copied receipt of `payment_id`, or None."""

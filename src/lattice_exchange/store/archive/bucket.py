@@ -1,6 +1,7 @@
 """Objects in an S3-compatible bucket, which must support conditional writes."""
 
 import os
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -13,6 +14,7 @@ from lattice_exchange.store.archive.objects import ObjectStore
 
 _CREDENTIAL_VARIABLES = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 _MAX_RETRY_COUNT = 4
+_CONFLICT_BACKOFF_SECONDS = 0.1
 _RETRY_TIMEOUT = timedelta(seconds=60)
 
 
@@ -45,10 +47,16 @@ class BucketObjects(ObjectStore):
         return False
 
     def create_object(self, name: str, content: bytes) -> bool:
-        with self._convert_errors(), suppress(AlreadyExistsError):
-            self._bucket.put(name, content, mode="create", use_multipart=False)
-            return True
-        return False
+        for attempt_index in range(_MAX_RETRY_COUNT + 1):
+            time.sleep(attempt_index * _CONFLICT_BACKOFF_SECONDS)
+            with self._convert_errors(), suppress(AlreadyExistsError):
+                self._bucket.put(name, content, mode="create", use_multipart=False)
+                return True
+            # The library also raises it for HTTP 409, after which S3 may have stored nothing.
+            if self.has_object(name):
+                return False
+        message = f"the archive {self.location} answers each upload of {name} with a conflict"
+        raise LatticeError(ErrorCode.UNAVAILABLE, message)
 
     def list_children(self, directory_name: str) -> list[str]:
         with self._convert_errors():

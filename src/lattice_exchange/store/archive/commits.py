@@ -108,6 +108,12 @@ def find_commit_number(objects: ObjectStore, until: float | None = None) -> int:
     return found_number
 
 
+def is_archive_removed(objects: ObjectStore, last_number: int) -> bool:
+    """Return whether the archive is absent, but for a commit that was written after its removal."""
+    names = map(build_commit_name, (max(last_number - 1, 1), 1))
+    return not any(map(objects.has_object, names))
+
+
 def describe_gaps(objects: ObjectStore) -> Iterator[str]:
     """Describe each range of missing commits, newest first."""
     numbers = iterate_commit_numbers(objects)

@@ -14,7 +14,7 @@ def resolve_location(location: str, base_directory: Path) -> str:
 
 def is_same_location(first: str, second: str) -> bool:
     """Return whether `first` and `second` name one archive on this machine."""
-    if "://" in first or "://" in second:
+    if first == second or "://" in first or "://" in second:
         return first.rstrip("/") == second.rstrip("/")
     return Path(first).resolve() == Path(second).resolve()
 

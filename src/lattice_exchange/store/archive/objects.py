@@ -48,9 +48,12 @@ class ObjectStore(ABC):
         for copy_index in itertools.count():
             stored = self.find_object(name := _build_content_name(digest, copy_index))
             if stored is None:
-                self.create_object(name, content)
-            if stored in (None, content):
+                stored = content if self.create_object(name, content) else self.find_object(name)
+            if stored == content:
                 break
+            if stored is None:
+                message = f"{self.location} refuses to create {name}, and does not have it"
+                raise LatticeError(ErrorCode.UNAVAILABLE, message)
         return digest
 
     def get_content(self, digest: str) -> bytes:
@@ -85,6 +88,19 @@ class DirectoryObjects(ObjectStore):
 
     def create_object(self, name: str, content: bytes) -> bool:
         path = self._directory / name
+        try:
+            return self._create_file(path, content)
+        except OSError as error:
+            error.filename = error.filename or str(path)  # A full disk's error names no file.
+            raise
+
+    def list_children(self, directory_name: str) -> list[str]:
+        try:
+            return os.listdir(self._directory / directory_name)
+        except FileNotFoundError:
+            return []
+
+    def _create_file(self, path: Path, content: bytes) -> bool:
         self._create_directory(path.parent)
         with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".") as file:
             file.write(content)
@@ -96,12 +112,6 @@ class DirectoryObjects(ObjectStore):
                 return False
         self._sync_path(path.parent)
         return True
-
-    def list_children(self, directory_name: str) -> list[str]:
-        try:
-            return os.listdir(self._directory / directory_name)
-        except FileNotFoundError:
-            return []
 
     def _create_directory(self, directory: Path) -> None:
         if not directory.is_dir():

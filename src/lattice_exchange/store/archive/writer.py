@@ -77,7 +77,11 @@ class ArchiveWriter:
             archived_at=archived_at,
             stores=stores,
         )
-        self.snapshot = Snapshot(self._objects, commit, write_commit(self._objects, commit), tails)
+        digest = write_commit(self._objects, commit)
+        # A write also succeeds under the mount point of an absent disk, and in an emptied bucket.
+        if previous.number > 0:
+            self._require_commit(previous.number)
+        self.snapshot = Snapshot(self._objects, commit, digest, tails)
 
     def merge_runs(self, timeout_seconds: float) -> None:
         """Compact each store's runs for at most `timeout_seconds`. The next commit names them."""
@@ -98,7 +102,10 @@ class ArchiveWriter:
         """Raise if the archive was emptied or unmounted, or another process has continued it."""
         if self._objects.has_object(build_commit_name(self.snapshot.commit.number + 1)):
             raise CommitConflictError(self._objects.location)
-        if not self._objects.has_object(name := build_commit_name(self.snapshot.commit.number)):
+        self._require_commit(self.snapshot.commit.number)
+
+    def _require_commit(self, number: int) -> None:
+        if not self._objects.has_object(name := build_commit_name(number)):
             raise DamagedArchiveError(self._objects.location, f"{name} is missing")
 
     def _get_runs(self, name: str) -> list[Run]:

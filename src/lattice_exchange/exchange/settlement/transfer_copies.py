@@ -1,0 +1,107 @@
+"""A node's copies of the deposits and withdrawals that it confirmed without the archive."""
+
+import asyncio
+import hashlib
+from collections.abc import Iterable
+from pathlib import Path
+
+from lattice_exchange.exchange.settlement.copy_files import CopyFiles, read_copy
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.idempotency import Outcome
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.ledger.types import EntryKind, JournalEntry
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.base import Store, StoreError
+
+_SUFFIX = ".transfer"
+
+
+class TransferCopies:
+    """Writes each transfer's journal entry to `directory`, which also has the receipts."""
+
+    def __init__(self, directory: Path) -> None:
+        self._files = CopyFiles(directory, _SUFFIX)
+
+    async def save_transfer(self, entry: JournalEntry) -> None:
+        """Keep `entry`, or raise `OSError`."""
+        name = hashlib.sha256(_build_outcome_key(entry).encode()).hexdigest()[:32]
+        await asyncio.to_thread(self._files.write_copy, name, entry, entry.timestamp)
+
+
+def read_transfer_copies(directory: Path) -> tuple[list[JournalEntry], list[str]]:
+    """Return the transfers in `directory`, and a problem for each unreadable file. It blocks."""
+    entries, problems = [], []
+    for path in sorted(directory.glob(f"*{_SUFFIX}")):
+        try:
+            entries.append(read_copy(path, JournalEntry))
+        except LatticeError as error:
+            problems.append(error.message)
+    return entries, problems
+
+
+async def has_transfer(store: Store, account_id: str, idempotency_key: str) -> bool:
+    """Return whether the ledger in `store` has moved an account's funds under that key."""
+    key = keys.build_transfer_outcome_key(account_id, idempotency_key)
+    outcome = await store.get_object(key, Outcome)
+    return outcome is not None and outcome.transfer is not None
+
+
+async def find_lost_transfers(store: Store, entries: Iterable[JournalEntry]) -> list[JournalEntry]:
+    """Return those of `entries` that the ledger in `store` lacks, in their original order."""
+    return [
+        entry
+        for entry in sorted(entries, key=lambda entry: entry.sequence)
+        if not await has_transfer(store, entry.postings[0].account_id, entry.reference)
+    ]
+
+
+def describe_transfer(entry: JournalEntry) -> str:
+    """Return how a message names the deposit or withdrawal of `entry`."""
+    account_id, key = entry.postings[0].account_id, entry.reference
+    return f"{entry.kind} {key!r} of {entry.amount_cents} cents for {account_id}"
+
+
+async def import_transfers(store: Store, entries: Iterable[JournalEntry]) -> list[str]:
+    """Apply each lost one of `entries` once, and return a problem for each refusal.
+
+    Import deposits before the receipts that spend them, and withdrawals after all receipts.
+    """
+    ledger, problems = Ledger(store), []
+    for entry in await find_lost_transfers(store, entries):
+        if cause := await _apply_transfer(ledger, entry):
+            problems.append(f"{describe_transfer(entry)} is not imported: {cause}")
+    return problems
+
+
+async def _apply_transfer(ledger: Ledger, entry: JournalEntry) -> str | None:
+    """Return the cause of a refusal."""
+    account_id, amount_cents = entry.postings[0].account_id, entry.amount_cents
+    key, key_name = entry.reference, entry.details.get("key_name")
+    try:
+        if entry.kind is EntryKind.DEPOSIT:
+            await ledger.record_deposit(
+                account_id, amount_cents, idempotency_key=key, key_name=key_name
+            )
+            return None
+        # The ledger would store its refusal under the key, and so refuse a later import too.
+        if (
+            available_cents := (await ledger.get_account(account_id)).available_cents
+        ) < amount_cents:
+            return f"the account has only {available_cents=}"
+        await ledger.record_withdrawal(
+            account_id,
+            amount_cents,
+            idempotency_key=key,
+            allow_suspended=True,
+            key_name=key_name,
+            approved_by=entry.details.get("approved_by"),
+        )
+    except StoreError:
+        raise
+    except LatticeError as error:
+        return error.message
+    return None
+
+
+def _build_outcome_key(entry: JournalEntry) -> str:
+    return keys.build_transfer_outcome_key(entry.postings[0].account_id, entry.reference)

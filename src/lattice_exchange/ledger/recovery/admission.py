@@ -1,0 +1,81 @@
+"""Decides whether an archiver may copy a store into an archive."""
+
+import asyncio
+from contextlib import suppress
+
+from lattice_exchange.ledger.recovery.history import describe_lost_history
+from lattice_exchange.ledger.recovery.identity import (
+    find_nodes_archive,
+    is_other_market,
+    read_saved_identity,
+    read_store_identity,
+)
+from lattice_exchange.ledger.recovery.restore_marker import require_complete_restore
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.archive.commits import is_archive_removed
+from lattice_exchange.store.archive.locations import is_same_location
+from lattice_exchange.store.archive.markers import NodesArchive
+from lattice_exchange.store.archive.objects import DamagedArchiveError
+from lattice_exchange.store.archive.snapshot import Snapshot, describe_store
+from lattice_exchange.store.base import Store
+
+_OVERRIDE_COMMAND = "`lattice ledger archive --once --accept-data-loss`"
+
+
+async def find_replaced_archive(store: Store, snapshot: Snapshot) -> NodesArchive | None:
+    """Return the nodes' archive if it was at the location of `snapshot`, and is no longer there."""
+    archive, commit = await find_nodes_archive(store), snapshot.commit
+    if archive is None or not any(
+        is_same_location(location, snapshot.location) for location in archive.locations
+    ):
+        return None
+    expected_ids = (
+        [archive.archive_id]
+        if archive.archive_id
+        else list((await read_store_identity(store)).commit_numbers)
+    )
+    is_present = commit.archive_id in expected_ids and not await asyncio.to_thread(
+        is_archive_removed, snapshot.objects, commit.number
+    )
+    return None if is_present else archive
+
+
+def build_replacement_error(location: str) -> LatticeError:
+    """Return the refusal of a location for which `find_replaced_archive` has a result."""
+    return LatticeError(
+        ErrorCode.INVALID_REQUEST,
+        f"{location} no longer holds the archive that the nodes wait for. Mount its disk or put it "
+        f"back, or start a new one without its history: {_OVERRIDE_COMMAND}",
+    )
+
+
+async def require_archived_history(
+    snapshot: Snapshot, name: str, store: Store, accepts_data_loss: bool
+) -> None:
+    """Raise if `store` is being restored, is not the archived store `name`, or is behind it."""
+    await require_complete_restore(name, store)
+    with suppress(DamagedArchiveError):  # `describe_lost_history` raises it.
+        await _require_same_store(snapshot, name, store)
+    if not accepts_data_loss and (loss := await describe_lost_history(snapshot, name, store)):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{loss}. Restore the store from it, or continue without those changes: "
+            + _OVERRIDE_COMMAND,
+        )
+
+
+async def _require_same_store(snapshot: Snapshot, name: str, store: Store) -> None:
+    if name not in snapshot.commit.stores:
+        return
+    identity = await read_store_identity(store)
+    if is_other_market(identity, await asyncio.to_thread(read_saved_identity, snapshot, name)):
+        cause = "it belongs to another market"
+    elif identity.names - {""} and name not in identity.names:
+        cause = f"it was archived as {describe_store(max(identity.names))}"
+    else:
+        return
+    raise LatticeError(
+        ErrorCode.INVALID_REQUEST,
+        f"{describe_store(name)} has diverged from the archive {snapshot.location}: {cause}. "
+        "Pass the configuration of the archived stores, or a new --output",
+    )
