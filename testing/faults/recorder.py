@@ -31,8 +31,6 @@ from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.simulation.cluster import LocalCluster
 from testing.faults.history import NOT_SENT, Call, HistoryWriter, read_clock
 
-# Shorter than most faults, so that retries overlap the attempts that they replace.
-TIMEOUT_SECONDS = 6.0
 RETRY_DELAY_SECONDS = 0.25
 RATE_LIMIT_DELAY_SECONDS = 1.0
 STATEMENT_PAGE_SIZE = 5
@@ -50,7 +48,11 @@ class Recorder:
     """
 
     def __init__(
-        self, cluster: LocalCluster, generator: random.Random, writer: HistoryWriter
+        self,
+        cluster: LocalCluster,
+        generator: random.Random,
+        writer: HistoryWriter,
+        timeout_seconds: float,
     ) -> None:
         self.calls: list[Call] = []
         self.api_keys = dict(cluster.state.buyer_api_keys)
@@ -61,7 +63,7 @@ class Recorder:
         context = ssl.create_default_context(cafile=state.ca_file)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context, limit=0),
-            timeout=aiohttp.ClientTimeout(total=TIMEOUT_SECONDS),
+            timeout=aiohttp.ClientTimeout(total=timeout_seconds),
         )
 
     async def aclose(self) -> None:

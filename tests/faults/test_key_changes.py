@@ -1,6 +1,7 @@
 """Keys and roots are replaced on a running market, and every promise holds."""
 
 import asyncio
+import dataclasses
 import shutil
 from contextlib import aclosing
 from pathlib import Path
@@ -26,7 +27,7 @@ from testing.faults.checker import check_history
 from testing.faults.history import HISTORY_FILE_NAME, read_history
 from testing.faults.local_run import HANG_TIMEOUT_SECONDS
 from testing.faults.workload import Workload
-from testing.waiting import wait_until
+from testing.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 from tests.faults.harness import WORKLOAD, create_fault_cluster
 
 NODE_IDS = ("exchange-0", "exchange-1")
@@ -57,7 +58,9 @@ def history(cluster):
         wait_for_receipt(calls, new_key["key_id"])
 
     async def record_history():
-        workload = Workload(cluster, WORKLOAD, cluster.state_directory / HISTORY_FILE_NAME)
+        # No fault is injected, so the client's timeout would only measure the machine's speed.
+        options = dataclasses.replace(WORKLOAD, request_timeout_seconds=DEFAULT_TIMEOUT_SECONDS)
+        workload = Workload(cluster, options, cluster.state_directory / HISTORY_FILE_NAME)
         async with asyncio.timeout(HANG_TIMEOUT_SECONDS), aclosing(workload):
             await workload.prepare_market()
             async with workload.generate_load():

@@ -29,6 +29,8 @@ class WorkloadOptions:
         admission_rate: New buyers, whose keys are replaced and which are suspended or revoked.
         removal_interval_seconds: Between the revocations of parties that trade, and between the
             purchases that expose a cheating seller.
+        request_timeout_seconds: By default shorter than most faults, so that retries overlap the
+            attempts that they replace.
         recovery_timeout_seconds: How long the final state may take. It only ends a run that hangs.
         models: New tasks use these in turn.
     """
@@ -45,6 +47,7 @@ class WorkloadOptions:
     suspension_interval_seconds: float = 5.0
     pause_interval_seconds: float = 90.0
     removal_interval_seconds: float = 130.0
+    request_timeout_seconds: float = 6.0
     recovery_timeout_seconds: float = 300.0
     models: tuple[ModelSpec, ...] = (LOGISTIC_MODEL, LOGISTIC_MODEL, LOGISTIC_MODEL, MLP_MODEL)
 
@@ -60,7 +63,7 @@ class TrafficContext:
         self.roles = assign_roles(cluster.market)
         self.random = random.Random(options.seed)
         self.writer = HistoryWriter(history_file)
-        self.recorder = Recorder(cluster, self.random, self.writer)
+        self.recorder = Recorder(cluster, self.random, self.writer, options.request_timeout_seconds)
         self._unfinished: set[asyncio.Task] = set()
         self._key_counter = itertools.count()
         # It scales the deposits of the poor buyers.
