@@ -46,8 +46,7 @@ def report_times(clock, replica_times, *, is_streamed=True):
         clock.succeeded(SimpleNamespace(connection_id=index, reply=reply))
 
 
-@pytest.mark.parametrize("replica_count", [2, 3])
-@pytest.mark.parametrize("wrong_index", [0, 1], ids=["client", "replica"])
+@pytest.mark.parametrize(("replica_count", "wrong_index"), [(2, 0), (3, 0), (3, 1)])
 @pytest.mark.parametrize("wrong_time", [0.0, 2e9])
 def test_one_wrong_clock_does_not_change_the_time(
     local_clocks, replica_count, wrong_index, wrong_time
@@ -57,6 +56,35 @@ def test_one_wrong_clock_does_not_change_the_time(
     local_clocks.time = lambda: times[0]
 
     report_times(clock, times[1:])
+
+    assert clock.read_time() == TRUE_TIME
+
+
+@pytest.mark.parametrize("wrong_time", [0.0, 2e9])
+@pytest.mark.parametrize("is_client_wrong", [False, True])
+def test_two_replicas_that_disagree_give_no_time_until_the_third_reports(
+    local_clocks, wrong_time, is_client_wrong
+):
+    clock = mongodb_clock.ReplicaClock()
+    local_clocks.time = lambda: wrong_time if is_client_wrong else TRUE_TIME
+
+    report_times(clock, [wrong_time, TRUE_TIME])
+
+    with pytest.raises(StoreError, match="differ by 1000000000 s"):
+        clock.read_time()
+    report_times(clock, [wrong_time, TRUE_TIME, TRUE_TIME])
+    assert clock.read_time() == TRUE_TIME
+
+
+@pytest.mark.parametrize("wrong_time", [0.0, TRUE_TIME + 30, 2e9])
+def test_step_on_the_machine_of_a_replica_and_the_client_does_not_change_the_time(
+    local_clocks, wrong_time
+):
+    clock = mongodb_clock.ReplicaClock()
+    report_times(clock, [TRUE_TIME] * 2)
+
+    local_clocks.time = lambda: wrong_time
+    report_times(clock, [wrong_time, TRUE_TIME])
 
     assert clock.read_time() == TRUE_TIME
 

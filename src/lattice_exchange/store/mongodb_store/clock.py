@@ -16,6 +16,7 @@ from lattice_exchange.store.mongodb_store.client import QUORUM_SIZE, REPLICA_COU
 
 # NTP slews each of two clocks by at most 500 parts in a million.
 _MAX_DRIFT_RATE = 1e-3
+_MAX_DISAGREEMENT_SECONDS = 60.0
 
 
 class _Reply(NamedTuple):
@@ -34,20 +35,21 @@ class ReplicaClock(monitoring.ServerHeartbeatListener):
         self._latest_replies: dict[object, _Reply] = {}
         self._request_times: dict[object, float] = {}
         self._offsets_seconds: dict[object, float] = {}
+        self._median_offset_seconds: float | None = None
         self._has_quorum = asyncio.Event()
 
     def read_time(self) -> float:
-        """Return the median time, or raise `unavailable` until two replicas have reported."""
-        now = time.monotonic()
-        times = [now + offset_seconds for offset_seconds in self._offsets_seconds.values()]
-        if len(times) < QUORUM_SIZE:
-            raise StoreError(
-                ErrorCode.UNAVAILABLE, "no majority of store replicas has reported its time"
+        """Return the median time, or raise `unavailable` until a majority has agreed on one."""
+        if self._median_offset_seconds is not None:
+            return time.monotonic() + self._median_offset_seconds
+        if len(offsets := self._offsets_seconds.values()) < QUORUM_SIZE:
+            message = "no majority of store replicas has reported its time"
+        else:
+            message = (
+                f"the clocks of the two reachable store replicas differ by "
+                f"{max(offsets) - min(offsets):.0f} s; correct the wrong one, or start the third"
             )
-        if len(times) < REPLICA_COUNT:
-            # The median of three stays between the two replicas, and outvotes a wrong one.
-            times.append(time.time())  # noqa: TID251
-        return statistics.median_low(times)
+        raise StoreError(ErrorCode.UNAVAILABLE, message)
 
     async def wait_for_quorum(self, timeout_seconds: float) -> None:
         """Return once `read_time` succeeds, or after `timeout_seconds`."""
@@ -73,8 +75,27 @@ class ReplicaClock(monitoring.ServerHeartbeatListener):
             offset_seconds = max(offset_seconds, kept_seconds)
         self._latest_replies[address] = _Reply(wall_time, now)
         self._offsets_seconds[address] = offset_seconds
-        if len(self._offsets_seconds) >= QUORUM_SIZE:
-            self._has_quorum.set()
+        self._update_median()
 
     def failed(self, event: monitoring.ServerHeartbeatFailedEvent) -> None:
         """Keep the replica's last offset, so that an outage does not move the median."""
+
+    def _update_median(self) -> None:
+        """Without a third replica, the earlier median outvotes a clock that steps.
+
+        This machine's wall clock may be one of the replicas', so it only chooses the first time
+        between two that agree.
+        """
+        offsets = list(self._offsets_seconds.values())
+        if len(offsets) < REPLICA_COUNT:
+            if self._median_offset_seconds is not None:
+                offsets.append(self._median_offset_seconds)
+            elif (
+                len(offsets) < QUORUM_SIZE
+                or max(offsets) - min(offsets) > _MAX_DISAGREEMENT_SECONDS
+            ):
+                return
+            else:
+                offsets.append(time.time() - time.monotonic())  # noqa: TID251
+        self._median_offset_seconds = statistics.median_low(offsets)
+        self._has_quorum.set()

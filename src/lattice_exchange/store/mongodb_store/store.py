@@ -340,7 +340,8 @@ class MongoStore(Store):
         # The supervisor stores the version before it creates this client's user.
         row = await self._database[FORMAT_COLLECTION_NAME].find_one() or {}
         require_format_version("the store", row.get("format_version", 0), STORE_FORMAT_VERSION)
-        await self._replica_clock.wait_for_quorum(self._timeout_seconds)
+        # The clock's error names its cause, so it must precede the operation's timeout.
+        await self._replica_clock.wait_for_quorum(self._timeout_seconds / 2)
         self._purge_clock = PurgeClock(self.read_time)
         self._is_format_checked = True
 
