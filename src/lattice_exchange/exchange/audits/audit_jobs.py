@@ -14,11 +14,13 @@ from lattice_exchange.audit.erasure_proof.verifier import verify_erasure
 from lattice_exchange.audit.errors import INVALID_PROOF_CODES, check_length
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.possession import PossessionChallenge, verify_possession
+from lattice_exchange.audit.release import ListingSketch, build_released_sketch
 from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.valuation.pilots.alignment import has_useless_updates
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.shortfall import has_operator_shortfall, has_shortfall
 
@@ -70,3 +72,12 @@ def compare_pilots(
     depleted_class_ids = [x for x, share in erased_shares.items() if share > _MAX_ERASED_SHARE]
     is_confirmed = has_operator_shortfall(context, audit, solo, depleted_class_ids)
     return "confirmed_shortfall" if is_confirmed else "shortfall"
+
+
+def is_audit_useless(
+    context_file: FilePath, sketch: ListingSketch, audit: PilotResult, solo: PilotResult
+) -> bool:
+    """Return `has_useless_updates`, which no buyer's task affects."""
+    context = worker_state.load_shared_object(context_file)
+    released = build_released_sketch(sketch, context.class_count)
+    return has_useless_updates(context, released, audit, solo)

@@ -8,6 +8,7 @@ Several nodes may audit one payment at once. The first verdict that is stored bi
 """
 
 import asyncio
+import math
 import random
 from collections import Counter
 from collections.abc import Sequence
@@ -16,7 +17,7 @@ from enum import StrEnum, auto
 
 import msgspec
 
-from lattice_exchange.exchange.audits.audit_jobs import compare_pilots
+from lattice_exchange.exchange.audits.audit_jobs import compare_pilots, is_audit_useless
 from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.audits.locks import OUTCOME_AUDIT_FAILED_REASON, delist_if_locked
 from lattice_exchange.exchange.audits.outcome_pilots import MissingPilot, OutcomePilots
@@ -56,6 +57,7 @@ class _Verdict(StrEnum):
     OUTDATED = auto()
     SHORTFALL = auto()
     CONFIRMED_SHORTFALL = auto()
+    USELESS = auto()  # It is stored as `DECLINED`, whose effects it has.
 
 
 class _Selection(msgspec.Struct, frozen=True):
@@ -78,6 +80,7 @@ _VERDICTS_WITHOUT_PILOT = {
 _REPORT_REASONS = {
     _Verdict.PASSED: "",
     _Verdict.DECLINED: "the seller refused the pilot, or reported too little budget for it",
+    _Verdict.USELESS: "the pilot's updates did not lead towards the solo pilot",
     _Verdict.SHORTFALL: "the pilot fell clearly short of the solo pilot on the buyer's task",
     _Verdict.CONFIRMED_SHORTFALL: (
         "the pilot fell clearly short of the solo pilot on the operator's task"
@@ -175,7 +178,8 @@ class OutcomeAuditor:
         while (stored := await self.store.get_object(key, _StoredVerdict)) is None:
             verdict = await self._reach_verdict(quote, line, kind)
             expires_at = self._compute_expiry_time()
-            puts = [Put(key, msgspec.msgpack.encode(_StoredVerdict(verdict)), expires_at)]
+            record = _StoredVerdict(_Verdict.DECLINED if verdict is _Verdict.USELESS else verdict)
+            puts = [Put(key, msgspec.msgpack.encode(record), expires_at)]
             if report := self._build_report(payment, line, verdict):
                 # A buyer chose its task, so only the operator's task marks a seller.
                 is_marked = verdict is _Verdict.CONFIRMED_SHORTFALL
@@ -197,16 +201,24 @@ class OutcomeAuditor:
         commitment_id = await self._get_trained_commitment_id(line, solo)
         if self.evidence.is_pilot_outdated(solo.pilot_id, commitment_id):
             return _Verdict.OUTDATED
+        context_file = await self.market_caches.get_context_file(line.commitment_id)
         comparison = await self.workers.run_urgent(
             compare_pilots,
-            await self.market_caches.get_context_file(line.commitment_id),
+            context_file,
             await self.tasks.get_task_file(quote.buyer_id, quote.task_id),
             result,
             solo,
             await self._compute_erased_shares(solo, commitment_id),
         )
         verdict = _Verdict(comparison)
-        if verdict is not _Verdict.PASSED and result.commitment_ids != solo.commitment_ids:
+        is_same_table = result.commitment_ids == solo.commitment_ids
+        if not (verdict is _Verdict.CONFIRMED_SHORTFALL and is_same_table):
+            sketch = await self.evidence.get_sketch(result.commitment_ids[0])
+            if await self.workers.run_urgent(is_audit_useless, context_file, sketch, result, solo):
+                # No budget restores the pilots, because every later audit reuses `result`.
+                await self._pilots.record_state(line, solo, is_due=True, declined_rho=math.inf)
+                return _Verdict.USELESS
+        if verdict is not _Verdict.PASSED and not is_same_table:
             return _Verdict.SHORTFALL  # Appended rows may explain it, so the audit stays due.
         await self._pilots.record_score(line, solo)
         return verdict

@@ -20,6 +20,7 @@ from lattice_exchange.models.network import Architecture, initialize_parameters
 from lattice_exchange.models.private_training import compute_momentum
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.gateway.training_messages import OUTCOME_PILOT_PREFIX
 
 PILOT_FORMAT_VERSION = 1
 CHECKPOINT_COUNT = 3
@@ -41,6 +42,14 @@ class Participant(msgspec.Struct, frozen=True):
     noise_multiplier: float
     rho: float
     weight: float
+
+
+class PilotStart(msgspec.Struct, frozen=True):
+    """The coordinates and the initial model of a pilot. See the fields of `PilotPlan`."""
+
+    initial_parameters: bytes
+    input_map: bytes
+    residual_scale: float
 
 
 class PilotPlan(msgspec.Struct, frozen=True):
@@ -146,6 +155,7 @@ class PilotResult(msgspec.Struct, frozen=True):
             is also interrupted if it lacks rounds for another reason, or a seller left it midway.
         completed_round_count: Its rounds of training. None in release 0.2.0 and earlier.
         mixture_rho: What a solo pilot's generation has left for its mixture. 0 up to release 0.3.0.
+        start: That of an outcome pilot, for its verdict. None up to release 0.4.0.
     """
 
     pilot_id: str
@@ -164,6 +174,7 @@ class PilotResult(msgspec.Struct, frozen=True):
     is_interrupted: bool = False
     completed_round_count: int | None = None
     mixture_rho: float = 0.0
+    start: PilotStart | None = None
 
     @property
     def priced_size(self) -> float:
@@ -265,6 +276,7 @@ def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
     }
     # Rows have low weights in a continued pilot because earlier generations trained on them.
     row_counts = [x.weight if plan.initial_effective_size else x.row_count for x in shares]
+    start = PilotStart(plan.initial_parameters, plan.input_map, plan.residual_scale)
     return PilotResult(
         pilot_id=plan.pilot_id,
         architecture=plan.architecture,
@@ -283,6 +295,7 @@ def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
         row_count=round(sum(row_counts)),
         has_all_rounds=state.round_index >= plan.round_count,
         completed_round_count=min(state.round_index, plan.round_count),
+        start=start if plan.pilot_id.startswith(OUTCOME_PILOT_PREFIX) else None,
     )
 
 

@@ -34,7 +34,7 @@ ClassMerger = Callable[[FloatArray], FloatArray]
 def is_informative(plan: PilotPlan) -> bool:
     """Return whether the pilot of `plan` is large enough to contradict another."""
     effective_size = plan.round_count * compute_round_size(plan, list(plan.participants))
-    return _is_large_enough(effective_size, plan.architecture)
+    return is_large_enough(effective_size, plan.architecture)
 
 
 def has_shortfall(
@@ -54,7 +54,7 @@ def has_shortfall(
             pilot predicts them, and the two count as equal on the rows that may have them.
     """
     audit_size = audit.checkpoints[-1].effective_size
-    if not _is_large_enough(audit_size, audit.architecture):
+    if not is_large_enough(audit_size, audit.architecture):
         return False  # A repeated attempt has less budget than `is_informative` was asked about.
     losses = compute_row_losses(scorer, inputs, audit, solo, merge_classes, depleted_class_ids)
     is_depleted = np.isin(np.arange(audit.architecture.class_count), depleted_class_ids)
@@ -102,5 +102,6 @@ def compute_row_losses(
     return score_rows(solo) - score_rows(audit)
 
 
-def _is_large_enough(effective_size: float, architecture: Architecture) -> bool:
+def is_large_enough(effective_size: float, architecture: Architecture) -> bool:
+    """Return whether a pilot of `effective_size` shows more than its privacy noise."""
     return effective_size >= max(_MIN_EFFECTIVE_SIZE, architecture.parameter_count)

@@ -24,12 +24,13 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.pilots.coordinator import (
     PilotPlan,
     PilotResult,
+    PilotStart,
     decode_parameters,
     encode_parameters,
 )
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.statistics.gaussian import draw_gaussian_rows
-from lattice_exchange.valuation.statistics.moments import rebuild_matrices
+from lattice_exchange.valuation.statistics.moments import ClassMoments, rebuild_matrices
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from lattice_exchange.valuation.types import ReleasedSketch
 
@@ -59,28 +60,45 @@ def initialize_plan(
     Args:
         sketch: That of the plan's only participant; None if it has several.
     """
-    moments = context.reference_moments
-    if sketch is not None:
-        moments = denoise_moments(decode_sketch(sketch), moments)
-    architecture, rng = plan.architecture, np.random.default_rng(0)
+    start = compute_start(context, plan.architecture, estimate_moments(context, sketch))
+    return msgspec.structs.replace(plan, **msgspec.structs.asdict(start))
+
+
+def estimate_moments(context: MarketContext, sketch: ReleasedSketch | None) -> ClassMoments:
+    """Return the moments of `sketch`, or those of the reference set without one."""
+    if sketch is None:
+        return context.reference_moments
+    return denoise_moments(decode_sketch(sketch), context.reference_moments)
+
+
+def compute_start(
+    context: MarketContext, architecture: Architecture, moments: ClassMoments
+) -> PilotStart:
+    """Return a network that is trained on Gaussian rows with `moments`, and its input map."""
+    rng = np.random.default_rng(0)
     center, covariance = moments.compute_total_moments()
     matrix = _build_preconditioner(context, architecture, covariance)
     input_map = InputMap.from_center(center, matrix)
-    labels = np.sort(
-        rng.choice(context.class_count, _SAMPLE_COUNT, p=moments.counts / moments.counts.sum())
-    )
-    normals = rng.standard_normal((_SAMPLE_COUNT, context.dimension), dtype=np.float32)
-    inputs = draw_gaussian_rows(moments, labels, normals)
+    inputs, labels = draw_mapped_rows(moments, input_map, _SAMPLE_COUNT, rng)
     network = msgspec.structs.replace(architecture, residual_width=0)
     parameters = np.zeros(architecture.parameter_count)
-    rows = input_map.map_rows(inputs / get_input_scale(context.dimension), inputs[:, :0])
-    parameters[: network.parameter_count] = _train_network(network, rows.projected, labels, rng)
-    return msgspec.structs.replace(
-        plan,
+    parameters[: network.parameter_count] = _train_network(network, inputs, labels, rng)
+    return PilotStart(
+        initial_parameters=encode_parameters(parameters),
         input_map=input_map.encode(),
         residual_scale=_compute_residual_scale(context) if architecture.residual_width else 0.0,
-        initial_parameters=encode_parameters(parameters),
     )
+
+
+def draw_mapped_rows(
+    moments: ClassMoments, input_map: InputMap, row_count: int, rng: np.random.Generator
+) -> tuple[FloatArray, IntArray]:
+    """Return the network's inputs for Gaussian rows with `moments`, and their labels."""
+    class_count, dimension = moments.means.shape
+    labels = np.sort(rng.choice(class_count, row_count, p=moments.counts / moments.counts.sum()))
+    normals = rng.standard_normal((row_count, dimension), dtype=np.float32)
+    inputs = draw_gaussian_rows(moments, labels, normals)
+    return input_map.map_rows(inputs / get_input_scale(dimension), inputs[:, :0]).projected, labels
 
 
 def continue_plan(plan: PilotPlan, previous: PilotResult) -> PilotPlan:

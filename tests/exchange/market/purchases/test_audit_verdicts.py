@@ -132,6 +132,22 @@ async def count_offered_pilots(market, seller):
     return len(selection.snapshot.profiles[seller.seller_id].inputs.solo_pilot_ids)
 
 
+@run_with_market(outcome_audit_share=1.0)
+async def test_seller_that_returns_the_start_is_not_paid_and_sells_only_its_sketch(market):
+    # The solo pilot scores as its start does, so the audit has no shortfall.
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    await wait_for_solo_pilots(market, seller)
+    seller.logistic_step = 0.0
+
+    drawn = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+    market.configure_nodes(outcome_audit_share=0.0)
+    undrawn = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert drawn.void_reason == undrawn.void_reason == "outcome_audit_failed"
+    assert await count_offered_pilots(market, seller) == 0
+    assert (await market.get_status(seller)).state == "listed"
+
+
 @run_with_market(outcome_audit_share=0.0)
 async def test_pilots_are_not_sold_without_approval(market):
     seller, quote_fields = await add_piloted_seller(market)
