@@ -382,8 +382,11 @@ async def test_gap_is_refused_and_the_state_before_it_restores(spare_store, tmp_
 
     with pytest.raises(DamagedArchiveError):
         open_backup(path)
-    with pytest.raises(DamagedArchiveError):
-        await write_backup(spare_store, path)
+    stale_store = await SqliteStore.open(tmp_path / "stale")
+    await restore_stores({"": stale_store}, open_backup(path, until))
+    with pytest.raises(DamagedArchiveError, match="may be behind it"):
+        await write_backup(stale_store, path)
+    await stale_store.close()
     assert verify_saved_stores(open_backup(path, until)).entry_count == 1
 
 

@@ -197,3 +197,23 @@ async def test_provenance_waits_for_the_release_and_not_for_later_entries(ledger
     await record_deposits(store, "later")
     await confirmations.confirm_provenance(payment)
     await monitor.close()
+
+
+@pytest.mark.parametrize("is_store_down", [False, True])
+async def test_backup_reads_the_whole_store_if_only_its_change_log_times_out(
+    store, tmp_path, monkeypatch, is_store_down
+):
+    await write_backup(store, path := tmp_path / "archive")
+    await record_deposits(store, "first")
+    old_position, read_changes = open_backup(path).commit.stores[""].position, store.read_changes
+
+    async def read_unless_old(position):
+        return await (raise_timeout if position == old_position else read_changes)(position)
+
+    monkeypatch.setattr(store, "read_changes", read_unless_old)
+    if is_store_down:
+        monkeypatch.setattr(store, "get_change_position", raise_timeout)
+        with pytest.raises(StoreError, match="injected"):
+            await write_backup(store, path)
+    else:
+        assert (await write_backup(store, path)).entry_count == 1

@@ -123,3 +123,42 @@ async def test_damaged_archive_is_not_replaced_by_an_empty_store(store, spare_st
             await write_backup(empty_store, path)
 
     assert open_backup(path).digest == expected_digest
+
+
+@use_sqlite
+@pytest.mark.parametrize("number", [1, 3, 4])
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_archiver_continues_after_a_damaged_recent_commit(
+    store, tmp_path, number, is_deleted
+):
+    await create_archive(store, path := tmp_path / "archive")
+    await record_deposits(store, "third")
+    await write_backup(store, path)
+    (file := path / build_commit_name(number)).write_bytes(b"damaged")
+    if is_deleted:
+        file.unlink()
+    await record_deposits(store, "fourth")
+
+    if number == 4 and not is_deleted:  # The store has no marker of a backup's last commit.
+        with pytest.raises(DamagedArchiveError, match="--accept-data-loss"):
+            await write_backup(store, path)
+        await archiver.write_backup({"": store}, open_objects(path), accepts_data_loss=True)
+    async with follow_stores({"": store}, open_objects(path)) as wait_for_entry:
+        await wait_for_entry(4)
+
+    assert find_archived_data(path) == await read_data(store)
+
+
+@use_sqlite
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the scrub finds a lost object")
+async def test_nothing_is_confirmed_on_a_damaged_archive(store, tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "scrub_snapshot", lambda snapshot: iter(()))  # Between passes.
+    files = await create_archive(store, path := tmp_path / "archive")
+
+    async with follow_stores({"": store}, open_objects(path)) as wait_for_entry:
+        await wait_for_entry(2)
+        files[0].unlink()
+        await record_deposits(store, "third")
+        await wait_for_entry(3)
+
+    assert find_archived_data(path) == await read_data(store)

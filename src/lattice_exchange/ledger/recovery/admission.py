@@ -12,12 +12,12 @@ from lattice_exchange.ledger.recovery.identity import (
 )
 from lattice_exchange.ledger.recovery.restore_marker import require_complete_restore
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.archive.commits import is_archive_removed
+from lattice_exchange.store.archive.commits import is_archive_removed, read_commit
 from lattice_exchange.store.archive.locations import is_same_location
 from lattice_exchange.store.archive.markers import NodesArchive
 from lattice_exchange.store.archive.objects import DamagedArchiveError
 from lattice_exchange.store.archive.snapshot import Snapshot, describe_store
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import ChangeLogGapError, Store
 
 _OVERRIDE_COMMAND = "`lattice ledger archive --once --accept-data-loss`"
 
@@ -62,6 +62,27 @@ async def require_archived_history(
             f"{loss}. Restore the store from it, or continue without those changes: "
             + _OVERRIDE_COMMAND,
         )
+
+
+async def require_unreadable_history(
+    snapshot: Snapshot, name: str, store: Store, damage: DamagedArchiveError
+) -> None:
+    """Raise unless `store` has all that was archived up to the unreadable `snapshot.commit`."""
+    commit = snapshot.commit
+    marker_number = (await read_store_identity(store)).commit_numbers.get(commit.archive_id)
+    if marker_number is not None:
+        if marker_number >= commit.number:
+            return
+        with suppress(DamagedArchiveError, ChangeLogGapError):
+            last_commit, _ = await asyncio.to_thread(read_commit, snapshot.objects, commit.number)
+            if name in last_commit.stores:
+                await store.read_changes(last_commit.stores[name].position)
+                return
+    raise DamagedArchiveError(
+        snapshot.location,
+        f"{damage.cause}, so {describe_store(name)} may be behind it. "
+        f"If it is current, run {_OVERRIDE_COMMAND}",
+    )
 
 
 async def _require_same_store(snapshot: Snapshot, name: str, store: Store) -> None:

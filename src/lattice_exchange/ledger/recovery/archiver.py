@@ -16,6 +16,7 @@ from lattice_exchange.ledger.recovery.admission import (
     build_replacement_error,
     find_replaced_archive,
     require_archived_history,
+    require_unreadable_history,
 )
 from lattice_exchange.ledger.recovery.history import decode_journal_end, read_saved_head
 from lattice_exchange.ledger.recovery.identity import read_market_id
@@ -130,6 +131,10 @@ class Archiver:
                 raise build_replacement_error(objects.location)
             archive = msgspec.structs.replace(replaced, archive_id=snapshot.commit.archive_id)
             archiver._replacement_puts = [Put(NODES_ARCHIVE_KEY, msgspec.msgpack.encode(archive))]
+        if (damage := archiver._writer.load_error) is not None:
+            archiver._unlogged_errors.append(damage)
+            for name in () if accepts_data_loss else stores:
+                await require_unreadable_history(snapshot, name, stores[name], damage)
         return archiver
 
     @property
@@ -165,6 +170,8 @@ class Archiver:
 
     def has_later_markers(self, commit_number: int) -> bool:
         """Return whether each store's state was read after that commit. It blocks."""
+        if self._writer.load_error is not None:
+            return False
         for name in self._stores:
             marker = find_saved_document(self._writer.snapshot, name, self._build_marker_key(name))
             if marker is None or marker.is_damaged:

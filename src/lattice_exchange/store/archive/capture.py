@@ -23,7 +23,7 @@ from lattice_exchange.store.archive.runs import (
     load_document,
     write_run,
 )
-from lattice_exchange.store.base import ChangeBatch, Document, Store
+from lattice_exchange.store.base import ChangeBatch, ChangeLogGapError, Document, Store, StoreError
 from lattice_exchange.store.retries import retry_store_call
 from lattice_exchange.store.runtime_rows import omit_runtime_document
 
@@ -31,6 +31,7 @@ MAX_BUFFER_BYTES = 16 * 1024 * 1024
 
 # A scan reads the change log this often, so that the log need not hold the whole scan's changes.
 _CHANGE_READ_INTERVAL_SECONDS = 2.0
+_MAX_READ_TIMEOUT_COUNT = 3
 _MERGE_STEP_SECONDS = 0.5
 # Each large value waits for two `fsync` calls or a bucket's round trips, and payments wait for all.
 _CONCURRENT_WRITE_COUNT = 8
@@ -72,8 +73,20 @@ class StoreCapture:
         self._compactor = RunCompactor(objects, self.runs, keeps_deletions=True)
 
     async def read_changes(self) -> None:
-        """Add every change that was acknowledged before this call. Raises `ChangeLogGapError`."""
-        await self._read_batches(self._store.read_changes)
+        """Add every change that was acknowledged before this call.
+
+        Raises:
+            ChangeLogGapError: The log lacks `position`, or the store answers and cannot read on
+                from there within its timeout, because it must skip too many runtime changes.
+        """
+        for _ in range(_MAX_READ_TIMEOUT_COUNT):
+            try:
+                return await self._read_batches(self._store.read_changes)
+            except StoreError as error:
+                if type(error) is not StoreError:  # Each subclass is an answer.
+                    raise
+            await self._store.get_change_position()  # It raises during an outage.
+        raise ChangeLogGapError
 
     async def scan_store(self, archived_rows: Iterator[Row]) -> None:
         """Compare all documents with `archived_rows`. `position` must precede this call."""

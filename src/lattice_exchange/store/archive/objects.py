@@ -16,6 +16,7 @@ class DamagedArchiveError(LatticeError):
 
     def __init__(self, location: str, cause: str) -> None:
         super().__init__(ErrorCode.INVALID_FILE, f"the archive {location} is damaged: {cause}")
+        self.cause = cause
 
 
 class ObjectStore(ABC):

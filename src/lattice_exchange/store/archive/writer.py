@@ -1,6 +1,7 @@
 """Appends commits to an archive, and compacts its runs."""
 
 from collections.abc import Mapping
+from contextlib import suppress
 
 import msgspec
 
@@ -10,6 +11,8 @@ from lattice_exchange.store.archive.commits import (
     StoreCommit,
     build_commit_name,
     find_commit_number,
+    iterate_commit_numbers,
+    read_commit,
     write_commit,
 )
 from lattice_exchange.store.archive.objects import DamagedArchiveError, ObjectStore
@@ -30,11 +33,19 @@ class ArchiveWriter:
         snapshot: The state at the last commit.
         damaged_names: The `Damage.store_name` of each damage that no commit has repaired yet.
             A store needs a capture that `is_base`. The commits' rows are still in memory.
+        load_error: Why the last commit's state is unreadable, if it is. `snapshot` then has that
+            commit's number and the rows of an earlier state, from which the captures continue.
     """
 
     def __init__(self, objects: ObjectStore) -> None:
-        self.snapshot = load_snapshot(objects, find_commit_number(objects))
         self.damaged_names: set[str | None] = set()
+        self.load_error: DamagedArchiveError | None = None
+        last_number = find_commit_number(objects)
+        try:
+            self.snapshot = load_snapshot(objects, last_number)
+        except DamagedArchiveError as error:
+            self.snapshot, self.load_error = _load_readable_state(objects, last_number), error
+            self.damaged_names.add(None)
         self._objects = objects
         self._runs: dict[str, list[Run]] = {}
         self._compactors: dict[str, RunCompactor] = {}
@@ -113,3 +124,20 @@ class ArchiveWriter:
             runs = self._runs[name] = []
             self._compactors[name] = RunCompactor(self._objects, runs, keeps_deletions=False)
         return self._runs[name]
+
+
+def _load_readable_state(objects: ObjectStore, last_number: int) -> Snapshot:
+    """Return the newest readable state, or an empty one, renumbered as commit `last_number`."""
+    snapshot, archive_id, digest = load_snapshot(objects, 0), None, ""
+    for number in iterate_commit_numbers(objects, last_number):
+        with suppress(DamagedArchiveError):
+            commit, commit_digest = read_commit(objects, number)
+            archive_id = archive_id or commit.archive_id
+            digest = commit_digest if number == last_number else digest
+            if commit.archive_id == archive_id:
+                snapshot = load_snapshot(objects, number)
+                break
+    commit = msgspec.structs.replace(
+        snapshot.commit, number=last_number, archive_id=archive_id or snapshot.commit.archive_id
+    )
+    return Snapshot(objects, commit, digest, snapshot.tails)
