@@ -293,3 +293,12 @@ def test_statement_keeps_amounts_numeric_and_references_as_text():
     rows = list(csv.DictReader(io.StringIO(file.getvalue(), newline="")))
     assert [row["reference"] for row in rows] == ["'=1+1", "' @SUM(A1)", 'a,"b"\nc']
     assert {row["amount_cents"] for row in rows} == {"-5"}
+
+
+def test_simulation_names_no_seller_that_was_unavailable():
+    omitted = [OmittedSeller("s2", "offline"), OmittedSeller("s3", "no_gain")]
+    quote = msgspec.json.decode(SIGNED_QUOTE.payload, type=Quote)
+
+    request = msgspec.structs.replace(quote, omitted=omitted).build_simulation_request()
+
+    assert request.seller_ids == ["s1", "s3"]

@@ -214,7 +214,8 @@ class Client(AccountHolderClient):
         quote = self.get_quote(quote) if isinstance(quote, str) else quote
         with classify_errors():
             request = quote.build_simulation_request()
-        return self._verify_quote(run_quote_job(self._transport, request, on_progress))
+        signed = run_quote_job(self._transport, request, on_progress, is_exact_mix=True)
+        return self._verify_quote(signed)
 
     async def request_quote_async(
         self,

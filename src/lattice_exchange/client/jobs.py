@@ -42,10 +42,17 @@ def get_signed_quote(job: ValuationJob) -> SignedDocument:
 
 
 def run_quote_job(
-    transport: Transport, request: QuoteRequest, on_progress: ProgressCallback | None
+    transport: Transport,
+    request: QuoteRequest,
+    on_progress: ProgressCallback | None,
+    *,
+    is_exact_mix: bool = False,
 ) -> SignedDocument:
     """Submit `request` and wait. An exception, such as `KeyboardInterrupt`, cancels the job."""
-    job = transport.call_route(SUBMIT_VALUATION, ValuationJobRequest(uuid.uuid4().hex, request))
+    job_request = ValuationJobRequest(uuid.uuid4().hex, request)
+    # An older exchange ignores an unknown query parameter, but would refuse an unknown field.
+    query = {"is_exact_mix": "true"} if is_exact_mix else None
+    job = transport.call_route(SUBMIT_VALUATION, job_request, query=query)
     try:
         job = poll_job(transport, job.job_id, _QUOTE_TIMEOUT_SECONDS, on_progress)
     except BaseException:

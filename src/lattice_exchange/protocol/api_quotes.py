@@ -260,6 +260,10 @@ class QuoteLine(msgspec.Struct, frozen=True):
             msgspec.structs.force_setattr(self, "list_cents", self.amount_cents)
 
 
+# Why a quote that names an available seller may omit it.
+_VALUED_REASONS = ("no_gain", "below_min_price", "duplicate", "public_data")
+
+
 class OmittedSeller(msgspec.Struct, frozen=True):
     """A seller that the request covered and the quote does not sell."""
 
@@ -489,7 +493,9 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     def build_simulation_request(self) -> QuoteRequest:
         """Return a request for the sellers that this quote's request named, or its search chose."""
         request = self._rebuild_request()
-        unsold_ids = [] if request.is_search else [seller.seller_id for seller in self.omitted]
+        # A seller that was unavailable may have returned, and would change the offer.
+        valued_ids = [x.seller_id for x in self.omitted if x.reason in _VALUED_REASONS]
+        unsold_ids = [] if request.is_search else valued_ids
         if not (seller_ids := [line.seller_id for line in self.lines] + unsold_ids):
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST, f"quote {self.quote_id} has no sellers to simulate"

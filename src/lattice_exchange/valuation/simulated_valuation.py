@@ -12,7 +12,7 @@ from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.unsketched_classes import include_unsketched_classes
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.prices import round_figure
+from lattice_exchange.valuation.pricing.prices import round_baseline_score, round_figure
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
 from lattice_exchange.valuation.simulation.generator import TableGenerator
 from lattice_exchange.valuation.simulation.other_models import correct_estimate, shift_gains
@@ -127,7 +127,7 @@ class SimulatedValuator:
             valuation = replace(valuation, delivered_class_gains={}, delivered_group_gains={})
         return replace(
             valuation,
-            baseline_score=round(self._baseline_score, 2),
+            baseline_score=round_baseline_score(self._baseline_score),
             delivered_baseline_score=valuation.baseline_score,
         )
 

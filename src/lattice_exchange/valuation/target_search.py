@@ -10,11 +10,11 @@ from lattice_exchange.protocol.api import MAX_AMOUNT_CENTS
 from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE, NoSaleReason, PricePoint
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.pricing.candidate_mixes import (
-    MAX_ENUMERATED_SELLER_COUNT,
     CandidateMix,
     CandidateMixes,
     shortlist_sellers,
 )
+from lattice_exchange.valuation.pricing.candidates import MAX_ENUMERATED_SELLER_COUNT
 from lattice_exchange.valuation.pricing.min_prices import apply_min_prices
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
 from lattice_exchange.valuation.pricing.requirements import (
@@ -109,8 +109,10 @@ class TargetSearch:
         eligible_ids = {*request.seller_ids} - {
             *builder.find_ineligible_sellers(request.seller_ids)
         }
-        if len(eligible_ids) <= MAX_ENUMERATED_SELLER_COUNT:
-            return CandidateMixes(builder, valuator.breakdown, frozenset(eligible_ids))
+        if request.is_exact_mix or len(eligible_ids) <= MAX_ENUMERATED_SELLER_COUNT:
+            return CandidateMixes(
+                builder, valuator.breakdown, frozenset(eligible_ids), is_exact=request.is_exact_mix
+            )
         # The score of a search without requirements must be reachable as a target.
         unlimited = replace(request, budget_cents=MAX_AMOUNT_CENTS)
         lines = valuator.value_request(builder.market, unlimited, builder.tariff).lines

@@ -106,12 +106,14 @@ class ValuationRequest:
 
     Attributes:
         is_whole_market: The buyer named no seller, so those that are not sold are only counted.
+        is_exact_mix: Requirements apply to the offer of all `seller_ids`, and select no other mix.
     """
 
     seller_ids: tuple[str, ...]
     max_seller_count: int | None = None
     budget_cents: int | None = None
     is_whole_market: bool = False
+    is_exact_mix: bool = False
 
     @property
     def is_search(self) -> bool:

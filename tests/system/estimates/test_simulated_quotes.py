@@ -127,6 +127,17 @@ def test_simulation_changes_only_the_pooled_gains(cluster, client, request_optio
     assert client.simulate_quote(fast).price_cents == fast.price_cents
 
 
+def test_simulation_of_a_quote_with_a_target_keeps_its_mix(cluster, client):
+    task = create_buyer_task(cluster, client)
+    named = client.request_quote(task, SELLER_IDS)
+    # This stands for a search of many sellers that has missed a cheaper subset of its mix.
+    quote = msgspec.structs.replace(named, target_score=named.free_score + 0.1)
+
+    simulated = client.simulate_quote(quote)
+
+    assert (simulated.lines, simulated.target_score) == (named.lines, quote.target_score)
+
+
 def test_repeats_agree_over_nodes_and_interfaces(cluster, client, buyer_id):
     task = create_buyer_task(cluster, client)
     body = {"task_id": task.task_id, "seller_ids": SELLER_IDS[::-1], "estimate": "simulated"}

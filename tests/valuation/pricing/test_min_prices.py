@@ -116,3 +116,23 @@ def test_own_minimum_never_raises_an_amount(value_request, seller_id, max_seller
         if any(line.seller_id == seller_id for line in quote.lines):
             assert quote == value_request(request, **minimums | {seller_id: 0})
         assert all(line.list_cents >= minimums[line.seller_id] for line in quote.lines)
+
+
+@pytest.mark.parametrize("selling_id", SELLER_CLASSES)
+def test_cheapest_price_is_not_that_of_a_declined_offer(value_request, selling_id):
+    min_prices = dict.fromkeys(SELLER_CLASSES.keys() - {selling_id}, 10**9)
+
+    valuation = value_request(replace(NAMED, budget_cents=1), **min_prices)
+
+    solo = value_request(ValuationRequest((selling_id,)))
+    repeated = value_request(replace(NAMED, budget_cents=solo.price_cents), **min_prices)
+    assert valuation.no_sale_reason == "over_budget"
+    assert valuation.cheapest_price_cents == solo.price_cents == repeated.price_cents
+
+
+def test_no_budget_is_stated_if_all_sellers_decline(value_request):
+    min_prices = dict.fromkeys(SELLER_CLASSES, 10**9)
+
+    valuation = value_request(replace(NAMED, budget_cents=1), **min_prices)
+
+    assert (valuation.no_sale_reason, valuation.cheapest_price_cents) == ("below_min_price", None)

@@ -1,10 +1,12 @@
 """An offer depends on its sold sellers, and not on the request that selected them."""
 
+from dataclasses import replace
 from itertools import combinations
 
 import numpy as np
 import pytest
 
+from lattice_exchange.protocol.api_quotes import add_gain
 from lattice_exchange.protocol.specs import DETECTION_METRICS, ModelSpec, OperatingPoint
 from lattice_exchange.valuation.pricing.requirements import Requirements
 from lattice_exchange.valuation.target_search import TargetSearch
@@ -91,3 +93,48 @@ def test_curve_and_target_sell_the_named_offer_of_their_sellers(market, valuator
         quote = search.value_requirements(Requirements(point.delivered_score))
         assert ([*get_amounts(quote)], quote.price_cents) == (point.seller_ids, point.price_cents)
         assert_offer_is_stable(market, valuator, quote)
+
+
+def test_exact_mix_keeps_its_offer_although_a_subset_meets_the_target(market, valuator):
+    quote = request_quote(market, valuator, SELLER_IDS)
+    request = ValuationRequest(tuple(get_amounts(quote)))
+    target = Requirements(add_gain(quote.baseline_score, quote.free_alternative.gain + 0.1))
+
+    searched, exact = (
+        TargetSearch(valuator, market.snapshot, x, Tariff(), {}, {}).value_requirements(target)
+        for x in (request, replace(request, is_exact_mix=True))
+    )
+
+    assert searched.lines != exact.lines == quote.lines
+
+
+def test_binding_budget_selects_the_best_affordable_mix_of_six_sellers(market, valuator):
+    seller_ids, session = SELLER_IDS[:6], valuator.session
+    mixes = (mix for size in range(6) for mix in combinations(seller_ids, size + 1))
+    quotes = list(filter(get_amounts, (request_quote(market, valuator, mix) for mix in mixes)))
+    max_cents = request_quote(market, valuator, seller_ids, max_seller_count=6).price_cents
+
+    def compute_objective(quote):
+        profiles = [market.snapshot.profiles[key] for key in get_amounts(quote)]
+        fused = session.fusion.fuse_sellers(profiles)
+        gain = 0.75 * session.get_mix_gain(profiles) + 0.25 * (fused.gain - fused.optimism)
+        return gain - 0.05 * len(profiles)
+
+    for budget_cents in {x.price_cents for x in quotes if x.price_cents < max_cents}:
+        quote = request_quote(market, valuator, seller_ids, budget_cents=budget_cents)
+        objectives = (compute_objective(x) for x in quotes if x.price_cents <= budget_cents)
+        assert compute_objective(quote) == pytest.approx(max(objectives))
+
+
+def test_stated_scores_are_those_of_their_models_rounded_once(market, valuator):
+    task, fusion = valuator.session.task, valuator.session.fusion
+    free_score = task.baseline_score + max(task.free_gain, fusion.ensemble.gain)
+    quotes = [request_quote(market, valuator, mix) for mix in combinations(SELLER_IDS, 2)]
+
+    for quote in filter(get_amounts, quotes):
+        fused = fusion.fuse_sellers(market.snapshot.profiles[key] for key in get_amounts(quote))
+        gains = 0, quote.free_alternative.gain, quote.deliverable_gain
+        expected_scores = task.baseline_score, free_score, task.scorer.score_logits(fused.logits)
+        scores = [add_gain(quote.baseline_score, gain) for gain in gains]
+        assert scores == pytest.approx(expected_scores, abs=0.0505)
+        assert min(quote.overfitting_deduction, quote.cap_deduction) >= 0

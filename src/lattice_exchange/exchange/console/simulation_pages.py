@@ -11,10 +11,14 @@ from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, ValuationJ
 from lattice_exchange.protocol.signatures import decode_document
 
 
-async def start_simulation(page: PageContext, request: QuoteRequest) -> Response[Any]:
+async def start_simulation(
+    page: PageContext, request: QuoteRequest, *, is_exact_mix: bool = False
+) -> Response[Any]:
     """Submit `request` as a job, and redirect to its progress."""
     job_request = ValuationJobRequest(f"console-{uuid.uuid4().hex}", quote=request)
-    job = await page.call_api(api_routes.SUBMIT_VALUATION, data=job_request)
+    job = await page.call_api(
+        api_routes.SUBMIT_VALUATION, data=job_request, is_exact_mix=is_exact_mix
+    )
     return build_redirect(f"/simulations/{job.job_id}")
 
 
@@ -22,7 +26,8 @@ async def start_simulation(page: PageContext, request: QuoteRequest) -> Response
 async def simulate_quote(page: PageContext, quote_id: str) -> Response[Any]:
     """Start a simulation with the sellers of a quote."""
     signed = await page.call_api(api_routes.GET_QUOTE, quote_id=quote_id)
-    return await start_simulation(page, decode_document(signed, Quote).build_simulation_request())
+    request = decode_document(signed, Quote).build_simulation_request()
+    return await start_simulation(page, request, is_exact_mix=True)
 
 
 @get("/simulations/{job_id:str}", access=api_routes.BUYER_READ_OR_QUOTE)

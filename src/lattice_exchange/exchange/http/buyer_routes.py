@@ -148,9 +148,15 @@ async def create_price_curve(call: ApiCall, data: PriceCurveRequest) -> PriceCur
 
 
 @implement_route(api_routes.SUBMIT_VALUATION)
-async def submit_valuation(call: ApiCall, data: ValuationJobRequest) -> ValuationJob:
-    """Accept a quote or ranking request durably, and return a job to poll."""
-    job = await call.services.valuation_jobs.submit_job(call.identity.party_id, data)
+async def submit_valuation(
+    call: ApiCall, data: ValuationJobRequest, is_exact_mix: bool = False
+) -> ValuationJob:
+    """Accept a quote or ranking request durably, and return a job to poll.
+
+    With `is_exact_mix`, a simulated quote's requirements select no subset of its `seller_ids`.
+    """
+    jobs = call.services.valuation_jobs
+    job = await jobs.submit_job(call.identity.party_id, data, is_exact_mix=is_exact_mix)
     return await _renew_job_quote(call, job)
 
 

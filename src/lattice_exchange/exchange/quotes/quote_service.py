@@ -82,8 +82,13 @@ class QuoteService:
         """Value a request for the fast estimate, and return the signed quote once it is stored."""
         return await self.issue_quote(await self.draft_quote(buyer_id, request))
 
-    async def draft_quote(self, buyer_id: str, request: QuoteRequest) -> QuoteDraft:
-        """Select the sellers, and value and price the mix with the fast estimate."""
+    async def draft_quote(
+        self, buyer_id: str, request: QuoteRequest, *, is_exact_mix: bool = False
+    ) -> QuoteDraft:
+        """Select the sellers, and value and price the mix with the fast estimate.
+
+        See `ValuationRequest` for `is_exact_mix`.
+        """
         validate_quote_request(request)
         with self.metrics.time_quote_stage("task"):
             cached = await self.tasks.load_task(buyer_id, request.task_id)
@@ -101,14 +106,14 @@ class QuoteService:
             )
         tariff = self._get_tariff()
         valuation = await self._value_selection(
-            cached, request, selection, credit.cents_by_seller, tariff
+            cached, request, selection, credit.cents_by_seller, tariff, is_exact_mix
         )
         while reduced_selection := self.selector.omit_stalled_sellers(
             selection, _collect_decided_ids(valuation)
         ):
             selection = reduced_selection
             valuation = await self._value_selection(
-                cached, request, selection, credit.cents_by_seller, tariff
+                cached, request, selection, credit.cents_by_seller, tariff, is_exact_mix
             )
         return QuoteDraft(cached, request, valuation, selection, tariff)
 
@@ -180,13 +185,14 @@ class QuoteService:
         selection: SellerSelection,
         credits: Mapping[str, int],
         tariff: Tariff,
+        is_exact_mix: bool,
     ) -> Valuation:
         if not selection.available_ids or (request.require_all and selection.omitted):
             raise selection.build_refusal(require_all=request.require_all)
         with self.metrics.time_quote_stage("valuation"):
             if request.has_requirements:
                 valuation, _ = await self._search_targets(
-                    cached, request, selection, credits, tariff
+                    cached, request, selection, credits, tariff, is_exact_mix=is_exact_mix
                 )
                 _validate_min_gains(request, cached.task, valuation)
                 return valuation
@@ -238,6 +244,8 @@ class QuoteService:
         selection: SellerSelection,
         credits: Mapping[str, int],
         tariff: Tariff,
+        *,
+        is_exact_mix: bool = False,
     ) -> tuple[Valuation, list[PricePoint]]:
         """Run a bulk job, because it prices as many mixes as a ranking does."""
         quote_request = request if isinstance(request, QuoteRequest) else None
@@ -253,6 +261,7 @@ class QuoteService:
                 request.max_seller_count,
                 quote_request.budget_cents if quote_request else None,
                 is_whole_market=request.seller_ids is None,
+                is_exact_mix=is_exact_mix,
             ),
             tariff,
             credits,

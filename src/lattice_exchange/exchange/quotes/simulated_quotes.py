@@ -53,6 +53,8 @@ class SimulatedQuoteService:
         buyer_id: str,
         request: QuoteRequest,
         report_progress: Callable[[float], Awaitable[None]],
+        *,
+        is_exact_mix: bool = False,
     ) -> SignedDocument:
         """Return the signed quote once it is stored. Call it within `acquire_slot`.
 
@@ -64,7 +66,7 @@ class SimulatedQuoteService:
         async def forward_progress() -> None:
             await report_progress(read_progress(progress_file))
 
-        draft = await self.quotes.draft_quote(buyer_id, request)
+        draft = await self.quotes.draft_quote(buyer_id, request, is_exact_mix=is_exact_mix)
         async with run_in_background(
             run_periodically(forward_progress, _PROGRESS_INTERVAL_SECONDS)
         ):

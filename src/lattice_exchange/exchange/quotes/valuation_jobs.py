@@ -40,6 +40,7 @@ class _JobRecord(msgspec.Struct, frozen=True):
     request: ValuationJobRequest
     job: ValuationJob
     format_version: int = 1
+    is_exact_mix: bool = False
 
 
 class ValuationJobService:
@@ -64,14 +65,22 @@ class ValuationJobService:
         self._cancellations: KeyedTasks[ValuationJob] = KeyedTasks("cancel_valuation_job")
         self._submission_locks = defaultdict[tuple[str, bool], asyncio.Lock](asyncio.Lock)
 
-    async def submit_job(self, buyer_id: str, request: ValuationJobRequest) -> ValuationJob:
+    async def submit_job(
+        self, buyer_id: str, request: ValuationJobRequest, *, is_exact_mix: bool = False
+    ) -> ValuationJob:
         """Store the job and start it. A repeated `idempotency_key` returns the existing job."""
+        if is_exact_mix and not (
+            request.is_simulated and request.quote and request.quote.seller_ids
+        ):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, "is_exact_mix needs a simulated quote with seller_ids"
+            )
         job_id = f"job_{hashlib.sha256(request.idempotency_key.encode()).hexdigest()[:32]}"
         name = f"{buyer_id}/{job_id}"
         while (record := await self._store.get_object(_JOB_PREFIX + name, _JobRecord)) is None:
             await self._validate_request(buyer_id, request)
             job = ValuationJob(job_id, "pending", self._store.read_time())
-            record = _JobRecord(buyer_id, request, job)
+            record = _JobRecord(buyer_id, request, job, is_exact_mix=is_exact_mix)
             puts = [
                 Put(_JOB_PREFIX + name, msgspec.msgpack.encode(record)),
                 Put(PENDING_PREFIX + name, _SIMULATION_MARKER if request.is_simulated else b""),
@@ -207,7 +216,10 @@ class ValuationJobService:
             await self._quotes.directory.refresh_state()
             if request.quote and request.is_simulated:
                 signed = await self._simulations.create_quote(
-                    record.buyer_id, request.quote, report_progress
+                    record.buyer_id,
+                    request.quote,
+                    report_progress,
+                    is_exact_mix=record.is_exact_mix,
                 )
                 job = replace(job, quote=signed, progress=1.0)
             elif request.quote:

@@ -21,7 +21,7 @@ from lattice_exchange.valuation.estimation.fusion.delivery import (
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import PilotModel
-from lattice_exchange.valuation.pricing.prices import GAIN_TOLERANCE_POINTS
+from lattice_exchange.valuation.pricing.prices import GAIN_TOLERANCE_POINTS, rebase_gain
 from lattice_exchange.valuation.pricing.requirements import (
     NO_REQUIREMENTS,
     Requirements,
@@ -50,13 +50,18 @@ def select_model(
     requirements: Requirements,
     job_results: list[PilotResult],
 ) -> tuple[ModelSource, float, tuple[Layer, ...], DeliveredGains]:
-    """Return the result of `select_task_model`, with its gains by class and by subgroup."""
+    """Return the result of `select_task_model`, with its gains by class and by subgroup.
+
+    Its gain is over the rounded baseline, like those of a quote.
+    """
     valuator = worker_state.load_valuator(task_file)
     context = worker_state.load_shared_object(upload.context_file)
     data = upload.decode_request()[0]
     model = select_task_model(context, data, valuator, profiles, job_results, requirements)
     breakdown, logits = valuator.breakdown, apply_layers(model.layers, sort_validation_rows(data))
-    return *model, breakdown.describe_gains(breakdown.measure_gains(logits))
+    subset_gains = breakdown.describe_gains(breakdown.measure_gains(logits))
+    gain = rebase_gain(valuator.session.task.baseline_score, model.gain)
+    return model.source, gain, model.layers, subset_gains
 
 
 def select_task_model(

@@ -14,7 +14,10 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.breakdown import Breakdown
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.candidates import iterate_candidates
+from lattice_exchange.valuation.pricing.candidates import (
+    MAX_ENUMERATED_SELLER_COUNT,
+    iterate_candidates,
+)
 from lattice_exchange.valuation.pricing.credit import compute_price
 from lattice_exchange.valuation.pricing.offers import OfferBuilder, build_cache_key
 from lattice_exchange.valuation.pricing.requirements import (
@@ -23,7 +26,6 @@ from lattice_exchange.valuation.pricing.requirements import (
 )
 from lattice_exchange.valuation.types import ValuationLine
 
-MAX_ENUMERATED_SELLER_COUNT = 6
 _LEADER_COUNT, _WEAKER_COUNT, _CREDITED_COUNT = 12, 12, 8
 _BEAM_WIDTH = 3
 _EXTENSION_ROUND_COUNT, _EXTENSION_COUNT = 3, 3
@@ -73,13 +75,18 @@ class CandidateMixes:
         breakdown: Breakdown,
         seller_ids: SellerSet,
         initial_ids: SellerSet = frozenset(),
+        *,
+        is_exact: bool = False,
     ) -> None:
-        """Price the mixes, one of which is `initial_ids`."""
+        """Price the mixes, one of which is `initial_ids`, or if `is_exact` only `seller_ids`."""
         self.seller_ids = seller_ids
         self._builder, self._breakdown = builder, breakdown
         self._mixes: dict[SellerSet, CandidateMix | None] = {}
         self._proxy_gains: dict[SellerSet, float] = {}
-        self._is_enumerated = len(seller_ids) <= MAX_ENUMERATED_SELLER_COUNT
+        self._is_enumerated = is_exact or len(seller_ids) <= MAX_ENUMERATED_SELLER_COUNT
+        if is_exact:
+            self._add_mixes([seller_ids])
+            return
         for size in range(1, len(seller_ids) + 1 if self._is_enumerated else 2):
             self._add_mixes(map(frozenset, combinations(sorted(seller_ids), size)))
         if not self._is_enumerated:

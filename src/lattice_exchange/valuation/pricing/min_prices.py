@@ -9,11 +9,13 @@ from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import cache
 
+from lattice_exchange.protocol.api import MAX_AMOUNT_CENTS
 from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller
 from lattice_exchange.valuation.types import Valuation, ValuationLine, ValuationRequest
 
 _REASON: NoSaleReason = "below_min_price"
 _MAX_REPEATED_SEARCH_COUNT = 8
+_MAX_TRIED_BUDGET_COUNT = 8
 
 
 def apply_min_prices(
@@ -24,11 +26,60 @@ def apply_min_prices(
 ) -> Valuation:
     """Return `valuation`, or a smaller mix if some list amounts are below `min_prices`.
 
+    Its `cheapest_price_cents`, as the budget, gives a sale despite `min_prices`.
+    """
+    value_request = cache(value_request)
+    result = _remove_declined_lines(valuation, request, min_prices, value_request)
+    if result.cheapest_price_cents is None or not any(map(min_prices.get, request.seller_ids)):
+        return result
+    return _verify_cheapest_price(result, request, min_prices, value_request)
+
+
+def _verify_cheapest_price(
+    valuation: Valuation,
+    request: ValuationRequest,
+    min_prices: Mapping[str, int],
+    value_request: Callable[[ValuationRequest], Valuation],
+) -> Valuation:
+    """Try the prices that searches reveal as budgets, lowest first. `valuation` has no lines."""
+    prices = {valuation.cheapest_price_cents or 0}
+
+    def record_prices(request: ValuationRequest) -> Valuation:
+        result = value_request(request)
+        prices.update((result.price_cents, result.cheapest_price_cents or 0))
+        return result
+
+    def value_budget(budget_cents: int) -> Valuation:
+        limited = replace(request, budget_cents=budget_cents)
+        return _remove_declined_lines(record_prices(limited), limited, min_prices, record_prices)
+
+    unlimited = value_budget(MAX_AMOUNT_CENTS)
+    # A budget that covers every offer of the unlimited searches has their result.
+    cheapest_cents = max(prices) if unlimited.lines else MAX_AMOUNT_CENTS
+    tried_budgets, min_cents = set[int](), request.budget_cents or 0
+    for _ in range(_MAX_TRIED_BUDGET_COUNT):
+        if not (budgets := [x for x in prices - tried_budgets if min_cents < x < cheapest_cents]):
+            break
+        tried_budgets.add(budget_cents := min(budgets))
+        if value_budget(budget_cents).lines:
+            cheapest_cents = budget_cents
+    if cheapest_cents == MAX_AMOUNT_CENTS:
+        return unlimited
+    return replace(valuation, cheapest_price_cents=cheapest_cents)
+
+
+def _remove_declined_lines(
+    valuation: Valuation,
+    request: ValuationRequest,
+    min_prices: Mapping[str, int],
+    value_request: Callable[[ValuationRequest], Valuation],
+) -> Valuation:
+    """Repeat `request` until every line of its result has its seller's minimum price.
+
     Sellers leave one at a time, because the others' amounts may then reach their minimums. A search
     continues among all other sellers, for one line fewer. If nothing remains, the request is
     repeated without the sellers that declined.
     """
-    value_request = cache(value_request)
     result, current, declined_ids, search_count = valuation, request, set[str](), 0
     while lines := [x for x in result.lines if x.list_cents < min_prices.get(x.seller_id, 0)]:
         kept_count = len(result.lines) - 1

@@ -20,6 +20,7 @@ from lattice_exchange.valuation.pricing.credit import apply_credits
 from lattice_exchange.valuation.pricing.prices import (
     compute_line_amounts,
     compute_shapley_values,
+    rebase_gain,
     round_figure,
 )
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
@@ -79,7 +80,8 @@ class OfferBuilder:
         self._fusions: dict[frozenset[str], Fusion] = {}
         self.free_fusion = self.fuse_sellers([])
         self.free_alternative = select_free_alternative(session.task, self.free_fusion)
-        self.unpriced_gain = max(self.free_alternative.gain, self.free_fusion.gain)
+        stated_gain = self.free_alternative.gain - rebase_gain(session.task.baseline_score, 0)
+        self.unpriced_gain = max(stated_gain, self.free_fusion.gain)
 
     def find_ineligible_sellers(self, seller_ids: Iterable[str]) -> dict[str, str]:
         """Return the reason for each of `seller_ids` that no offer can contain."""
@@ -267,7 +269,10 @@ class OfferBuilder:
 
 def select_free_alternative(task: PreparedTask, free_fusion: Fusion) -> FreeAlternative:
     """Return the better of the task's tuned model and the ensemble of its tuned models."""
-    tuned_gain, ensemble_gain = round_figure(task.free_gain), round_figure(free_fusion.gain)
+    tuned_gain, ensemble_gain = (
+        round_figure(rebase_gain(task.baseline_score, gain))
+        for gain in (task.free_gain, free_fusion.gain)
+    )
     gain = max(tuned_gain, ensemble_gain)
     return FreeAlternative(gain, task.free_model.spec, is_ensemble=ensemble_gain > tuned_gain)
 

@@ -17,6 +17,8 @@ _EVALUATION_BUDGET = 96
 _MIN_ORDER_PAIR_COUNT = 2
 # Quoted gains are rounded to a tenth of a point.
 GAIN_TOLERANCE_POINTS = 0.1
+# It exceeds the float32 error of a score, so one halfway between two tenths is rounded down.
+_TIE_OFFSET_POINTS = 2e-4
 
 
 class LineAmount(NamedTuple):
@@ -94,6 +96,23 @@ def round_figure(value: float) -> float:
     if not math.isfinite(value):
         raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the estimate is not finite")
     return round(float(value), 1) + 0.0
+
+
+def round_baseline_score(baseline_score: float) -> float:
+    """Return the nearest hundredth whose own rounding is the nearest tenth of `baseline_score`."""
+    tenths, hundredths = round_figure(baseline_score - _TIE_OFFSET_POINTS), round(baseline_score, 2)
+    if round(hundredths, 1) == tenths:
+        return hundredths
+    return round(hundredths + math.copysign(0.01, tenths - hundredths), 2)
+
+
+def rebase_gain(baseline_score: float, gain: float) -> float:
+    """Return the measured `gain` as one over the rounded `baseline_score`.
+
+    `add_gain` of its `round_figure` is then the model's own score, rounded once.
+    """
+    score, baseline_score = (baseline_score + x - _TIE_OFFSET_POINTS for x in (gain, 0))
+    return score - round_figure(baseline_score)
 
 
 def round_figures(values: FloatArray) -> FloatArray:

@@ -56,9 +56,10 @@ def build_delivered_model(
             returned only if all do.
     """
     layers = build_fused_layers(context.transform, task_fusion, fusion)
-    if data.model.kind != "mlp" or not fusion.sources:
-        return DeliveredModel(fusion.gain, layers)
     validation = sort_validation_rows(data)
+    if data.model.kind != "mlp" or not fusion.sources:
+        logits = apply_layers(layers, validation)
+        return DeliveredModel(compute_gain(task_fusion.task, logits), layers)
     min_gain = (fusion.gain if quoted_gain is None else quoted_gain) - _MAX_SHORTFALL
     distiller = Distiller(
         layers,
