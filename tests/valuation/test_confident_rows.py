@@ -11,6 +11,7 @@ from sklearn.preprocessing import StandardScaler
 
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.specs import RANKING_METRICS, ModelSpec, OperatingPoint
+from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
 from testing.in_process_market import GaussianClasses, InProcessMarket
@@ -70,3 +71,16 @@ def test_baseline_score_matches_scikit_learn(metric, l2_penalty):
     scores = estimator.decision_function(features.astype(float))
     expected_score = compute_expected_score(metric, labels == 1, scores)
     assert task.baseline_score == pytest.approx(expected_score, abs=0.5)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its float32 logits are all equal")
+def test_auroc_of_a_nearly_constant_mlp_matches_scikit_learn():
+    draw_records = GaussianClasses(class_count=4).draw_records
+    train, validation = draw_records(300, 2), draw_records(1_000, 30)
+    model = ModelSpec("mlp", l2_penalty=1_000, hidden_units=16)
+    data = TaskData(*train, *validation, model, "auroc")
+
+    task = prepare_task(InProcessMarket(draw_records(120, 1)).context, data)
+
+    expected_score = measure_scores(train, validation, [], model).auroc
+    assert task.baseline_score == pytest.approx(expected_score, abs=5)

@@ -183,6 +183,7 @@ class ExchangeNode:
             quote_store=self.quotes,
             ledger=self.ledger,
             metrics=self.metrics,
+            find_purchased_score=PurchaseStore(store).find_purchased_score,
         )
         self.valuations = ValuationRouter(
             self.quote_service, self.peers, self.owners, self.admission

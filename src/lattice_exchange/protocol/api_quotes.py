@@ -339,8 +339,8 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         free_score: That of `free_alternative`.
         delivered_score: That of the model that the buyer would receive. Null without `lines`.
         delivered_score_interval: The 90% interval of that model's score on new rows.
-        improvement: `none` if `delivered_score` is at most `current_score`, and `uncertain` if the
-            lower end of its interval is.
+        improvement: `none` if `delivered_score` is at most `current_score` or the score of a model
+            that was bought for this task, and `uncertain` if the lower end of its interval is.
         delivered_class_gains: That model's recall gain by class name.
         delivered_group_gains: That model's metric gain by subgroup name.
         overfitting_deduction: The part of `delivered_score - free_score` that is not priced because
@@ -531,6 +531,15 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         """The gain over the baseline that the price stands for, including the unpriced part."""
         return min(self.deliverable_gain, self.priced_gain + self.free_gain)
 
+    def compare_score(self, score: float) -> Improvement | None:
+        """Return the `improvement` over a model with `score`, or None without `lines`."""
+        if self.delivered_score is None:
+            return None
+        if self.delivered_score <= score:
+            return "none"
+        is_clear = min(self.delivered_score_interval or [self.delivered_score]) > score
+        return "clear" if is_clear else "uncertain"
+
     def _rebuild_request(self) -> QuoteRequest:
         return QuoteRequest(
             self.task_id,
@@ -551,10 +560,8 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         msgspec.structs.force_setattr(self, "free_score", add_gain(baseline_score, self.free_gain))
         if self.lines:
             score = add_gain(baseline_score, self.deliverable_gain)
-            is_clear = min(self.delivered_score_interval or [score]) > current_score
-            improvement = "none" if score <= current_score else "clear" if is_clear else "uncertain"
             msgspec.structs.force_setattr(self, "delivered_score", score)
-            msgspec.structs.force_setattr(self, "improvement", improvement)
+            msgspec.structs.force_setattr(self, "improvement", self.compare_score(current_score))
 
 
 class RankingRequest(RequestBody, frozen=True, omit_defaults=True):

@@ -47,6 +47,7 @@ _PREFIXES = {
         "migration/",
         "pilot/",
         "purchase/",
+        "purchased-score/",
         "relay/",
         "schema/",
         "seller-checkpoint/",

@@ -96,6 +96,7 @@ def rank_sellers(market, monkeypatch):
             ),
             workers=pool or RecordingPool(),
             clock=lambda: 0.0,
+            find_purchased_score=AsyncMock(return_value=None),
             ledger=SimpleNamespace(
                 get_credit=AsyncMock(return_value=MagicMock(cents_by_seller={}))
             ),

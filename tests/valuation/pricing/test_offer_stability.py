@@ -138,3 +138,14 @@ def test_stated_scores_are_those_of_their_models_rounded_once(market, valuator):
         scores = [add_gain(quote.baseline_score, gain) for gain in gains]
         assert scores == pytest.approx(expected_scores, abs=0.0505)
         assert min(quote.overfitting_deduction, quote.cap_deduction) >= 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a search maximizes the pooled gain")
+@pytest.mark.parametrize("valuator", ["sensitivity"], indirect=True)
+def test_budget_search_delivers_the_score_of_the_price_curve(market, valuator):
+    request = ValuationRequest(SELLER_IDS[:6])
+    search = TargetSearch(valuator, market.snapshot, request, Tariff(), {}, {})
+
+    for point in search.list_price_points():
+        quote = request_quote(market, valuator, request.seller_ids, budget_cents=point.price_cents)
+        assert add_gain(quote.baseline_score, quote.deliverable_gain) >= point.delivered_score

@@ -4,7 +4,7 @@ import asyncio
 import math
 import os
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
@@ -54,13 +54,18 @@ _NEW_TASK_SECONDS = 10.0
 
 @dataclass(frozen=True)
 class QuoteDraft:
-    """A valuation, and the state of the market that it is for."""
+    """A valuation, and the state of the market that it is for.
+
+    Attributes:
+        purchased_score: That of the best model that the buyer has bought for the task.
+    """
 
     cached: CachedTask
     request: QuoteRequest
     valuation: Valuation
     selection: SellerSelection
     tariff: Tariff
+    purchased_score: float | None = None
 
 
 @dataclass(frozen=True)
@@ -77,6 +82,7 @@ class QuoteService:
     metrics: NodeMetrics
     ledger: LedgerReader
     clock: MarketClock
+    find_purchased_score: Callable[[str, str], Awaitable[float | None]]
 
     async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
         """Value a request for the fast estimate, and return the signed quote once it is stored."""
@@ -115,7 +121,10 @@ class QuoteService:
             valuation = await self._value_selection(
                 cached, request, selection, credit.cents_by_seller, tariff, is_exact_mix
             )
-        return QuoteDraft(cached, request, valuation, selection, tariff)
+        purchased_score = None
+        if valuation.lines and credit.cents_by_seller:  # Without credit it has only free models.
+            purchased_score = await self.find_purchased_score(buyer_id, request.task_id)
+        return QuoteDraft(cached, request, valuation, selection, tariff, purchased_score)
 
     async def create_price_curve(self, buyer_id: str, request: PriceCurveRequest) -> PriceCurve:
         """Find the best delivered score at each budget."""
@@ -146,6 +155,8 @@ class QuoteService:
         quote = self._build_quote(
             draft.cached.task, draft.request, draft.valuation, draft.selection, draft.tariff
         )
+        if draft.purchased_score is not None and draft.purchased_score > quote.current_score:
+            quote = replace(quote, improvement=quote.compare_score(draft.purchased_score))
         signed = self.signer.sign_document(quote)
         with self.metrics.time_quote_stage("storage"):
             await self.quote_store.save_quote(quote, signed)
@@ -185,7 +196,7 @@ class QuoteService:
         selection: SellerSelection,
         credits: Mapping[str, int],
         tariff: Tariff,
-        is_exact_mix: bool,
+        is_exact_mix: bool = False,
     ) -> Valuation:
         if not selection.available_ids or (request.require_all and selection.omitted):
             raise selection.build_refusal(require_all=request.require_all)

@@ -8,7 +8,7 @@ from cachetools import LRUCache
 from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
 from lattice_exchange.exchange.training.runner import PilotJob
 from lattice_exchange.protocol.api_payments import ModelSource
-from lattice_exchange.protocol.api_quotes import DeliveredGain, Quote
+from lattice_exchange.protocol.api_quotes import DeliveredGain, Quote, add_gain
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.store.base import Store
@@ -151,6 +151,7 @@ class PurchaseStore:
         """
         digest = hashlib.sha256(model_file).hexdigest()
         await put_blob(self._store, f"{_build_model_key(payment_id)}/{digest}", model_file)
+        await self._raise_purchased_score(await self.get_purchase(payment_id), result)
 
         def add_result(stored: Purchase | None) -> Purchase:
             if (purchase := _require_purchase(payment_id, stored)).is_final:
@@ -158,6 +159,11 @@ class PurchaseStore:
             return msgspec.structs.replace(purchase, result=result, model_sha256=digest)
 
         return await self._store.update_object(_build_key(payment_id), Purchase, add_result)
+
+    async def find_purchased_score(self, buyer_id: str, task_id: str) -> float | None:
+        """Return the highest realized score of the buyer's deliveries for a task, if it has any."""
+        document = await self._store.get_monotonic(_build_score_key(buyer_id, task_id))
+        return document.decode(float) if document else None
 
     async def record_build_failure(self, payment_id: str) -> Purchase:
         """Count a failed model build, and abandon delivery at `MAX_BUILD_FAILURE_COUNT`."""
@@ -202,6 +208,14 @@ class PurchaseStore:
         )
         raise LatticeError(ErrorCode.NOT_FOUND, f"the model of {payment_id} {cause}")
 
+    async def _raise_purchased_score(self, purchase: Purchase, result: DeliveryResult) -> None:
+        """It precedes the result, so that no crash leaves a delivered model without its score."""
+        if not purchase.is_final:
+            quote = purchase.decode_quote()
+            score = add_gain(quote.get_delivered_baseline_score(), result.realized_gain)
+            key = _build_score_key(quote.buyer_id, quote.task_id)
+            await self._store.update_object(key, float, lambda stored: max(stored or 0.0, score))
+
 
 def _require_purchase(payment_id: str, purchase: Purchase | None) -> Purchase:
     if purchase is None:
@@ -215,6 +229,10 @@ def _build_not_found_error(payment_id: str) -> LatticeError:
 
 def _build_key(payment_id: str) -> str:
     return f"purchase/{payment_id}"
+
+
+def _build_score_key(buyer_id: str, task_id: str) -> str:
+    return f"purchased-score/{buyer_id}/{task_id}"
 
 
 def _build_model_key(payment_id: str) -> str:

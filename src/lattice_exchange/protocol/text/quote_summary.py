@@ -62,7 +62,10 @@ def list_warnings(quote: Quote) -> list[str]:
             "You would receive an MLP with one hidden layer, not a model of your kind. The sellers "
             f"and the price are chosen for: {describe_model(quote.delivered_model)}."
         )
-    if quote.improvement == "none":
+    if quote.improvement != quote.compare_score(quote.current_score):
+        verdict = "is no better than" if quote.improvement == "none" else "may not beat"
+        warnings.append(f"The model you would receive {verdict} one that you bought for this task.")
+    elif quote.improvement == "none":
         warnings.append(
             "The model you would receive is no better than your model now: "
             f"{quote.delivered_score:.1f}% against {quote.current_score:.1f}%."
