@@ -2,23 +2,32 @@
 
 import asyncio
 import sqlite3
+import time
 from contextlib import asynccontextmanager, closing
 from datetime import UTC, datetime
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 
 from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.cli import replica as replica_cli
+from lattice_exchange.exchange import wiring
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
+from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.ledger.recovery import archiver
+from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.migrations.store import runner
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.archive import writer
+from lattice_exchange.store.archive.commits import build_commit_name
 from lattice_exchange.store.archive.locations import open_objects
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, restore_backup, write_backup
+from tests.exchange.node.test_task_store import REQUEST, build_task
 from tests.ledger.test_archive import read_data, record_deposits, write_config
 from tests.ledger.test_archive_losses import invoke_command
 from tests.ledger.test_backup_contents import record_purchase
@@ -200,3 +209,127 @@ async def test_buyer_store_restore_replaces_any_damaged_row(open_store, tmp_path
     assert (await invoke_command("restore", "--buyer-store", "east", *config)).exit_code == 0
 
     assert (await east.get_document(key)).value == b"intact"
+
+
+async def test_forced_recovery_uses_a_buyer_stores_own_backup(open_store, tmp_path, monkeypatch):
+    east, stale = await open_store("east"), await open_store("stale")
+    await write_backup(east, path := tmp_path / "backup")
+    await restore_backup(stale, path)
+    await east.put_document("quote/b/q", b"")
+    await write_backup(east, path)
+
+    assert "was completed" in await complete_disk(monkeypatch, stale, path)
+
+    assert await read_data(stale) == await read_data(east)
+
+
+async def write_damaged_history(store, path, monkeypatch):
+    """Archive three deposits. Return the time of the second, whose commit is then damaged."""
+    monkeypatch.setattr(writer, "_MAX_TAIL_COMMIT_COUNT", 1)
+    times = []
+    for key in ("first", "second", "third"):
+        await record_deposits(store, key)
+        await write_backup(store, path)
+        times.append(format_commit_time(path))
+    for number in (3, 4):
+        (path / build_commit_name(number)).write_bytes(b"damaged")
+    return times[1]
+
+
+async def test_damaged_earlier_commit_is_reported(open_store, tmp_path, monkeypatch):
+    until = await write_damaged_history(await open_store("old"), tmp_path / "archive", monkeypatch)
+
+    verification = await invoke_command("verify-backup", tmp_path / "archive", "--json")
+    config = write_config(tmp_path, "new", archive="archive")
+    restore = await invoke_command("restore", "--until", until, *config, "--json")
+
+    for result in (verification, restore):
+        assert (result.exit_code, build_commit_name(3) in result.stdout) == (1, True)
+
+
+async def test_lost_object_of_an_earlier_state_is_reported(open_store, tmp_path):
+    await (store := await open_store("old")).put_document("blob-chunk/a", bytes(100_000))
+    await write_backup(store, path := tmp_path / "archive")
+    await store.delete_document("blob-chunk/a")
+    await write_backup(store, path)
+    assert (await invoke_command("verify-backup", path)).exit_code == 0
+    (lost_file := max(path.glob("objects/*/*"), key=lambda file: file.stat().st_size)).unlink()
+
+    result = await invoke_command("verify-backup", path, "--json")
+
+    assert (result.exit_code, lost_file.name in result.stdout) == (1, True)
+
+
+@pytest.mark.parametrize("lost_name", [None, "", "east"])
+async def test_backup_continues_exactly_if_the_restore_lost_nothing(
+    open_store, tmp_path, lost_name
+):
+    stores = {"": await open_store("old"), "east": await open_store("old-east")}
+    await record_deposits(stores[""], "first")
+    await archiver.write_backup(stores, open_objects(tmp_path / "archive"))
+    if lost_name is not None:
+        await stores[lost_name].put_document("quote/b/q", b"")
+    await archiver.write_backup(stores, open_objects(path := tmp_path / "nightly"))
+    config = write_market_config(tmp_path, "new")
+    assert (await invoke_command("restore", *config)).exit_code == 0
+    await record_deposits(await open_store("new"), "second")
+
+    backup = await invoke_command("backup", "--output", path, *config)
+
+    assert backup.exit_code == (lost_name is not None)
+    assert ("is behind" in str(backup.exception)) == (lost_name is not None)
+
+
+@pytest.mark.parametrize("command", ["restore", "force-recovery"])
+async def test_recovery_keeps_unsold_rows_for_an_import(open_store, tmp_path, monkeypatch, command):
+    store, task = await open_store("old"), build_task(-100)
+    await record_deposits(store, "first")
+    tasks = TaskStore(AsyncMock(return_value=store), 0.0)
+    await ChunkStore(AsyncMock(return_value=store)).write_content("buyer", "hash", b"rows", 1.0)
+    await tasks.save_task(task, REQUEST, ["hash"])
+    await store.put_document("quote/buyer/q", b"signed", expires_at=task.expires_at)
+    await write_backup(store, path := tmp_path / "archive")
+    if command == "restore":
+        result = await invoke_command("restore", *write_config(tmp_path, "new", archive="archive"))
+        assert result.exit_code == 0
+        store = await open_store("new")
+    else:
+        await complete_disk(monkeypatch, store, path)
+    tasks = TaskStore(get_store := AsyncMock(return_value=store), 0.0)
+
+    await store.purge_expired(time.time() + 6 * 86_400)
+
+    assert await tasks.get_request(await tasks.get_task("buyer", "task")) == REQUEST
+    assert await ChunkStore(get_store).find_content("buyer", "hash") == b"rows"
+    assert (await store.get_document("quote/buyer/q")).value == b"signed"
+    await store.purge_expired(time.time() + 8 * 86_400)
+    assert [x.key for x in await read_data(store) if x.expires_at] == []
+
+
+async def test_store_is_not_purged_during_its_restore(open_store, monkeypatch):
+    await (store := await open_store("east")).put_document("quote/b/q", b"", expires_at=1.0)
+    await store.put_document(RESTORE_MARKER_KEY, b"")
+    monkeypatch.setattr(wiring, "run_periodically", lambda function, _: function())
+
+    await wiring._run_purges(store)
+    assert await store.get_document("quote/b/q") is not None
+    await store.delete_document(RESTORE_MARKER_KEY)
+    await wiring._run_purges(store)
+    assert await store.get_document("quote/b/q") is None
+
+
+@pytest.mark.parametrize("is_sold", [False, True])
+async def test_buyer_store_restore_lists_each_task_once(open_store, tmp_path, is_sold):
+    store, lost_store, east = [await open_store(name) for name in ("old", "lost", "old-east")]
+    saved_tasks, tasks = (TaskStore(AsyncMock(return_value=x), 0.0) for x in (lost_store, east))
+    await saved_tasks.save_task(task := build_task(1000), b"request")
+    if is_sold:
+        await saved_tasks.retain_task("buyer", "task")
+    await write_backup(store, tmp_path / "archive", {"east": lost_store})
+    await tasks.save_task(msgspec.structs.replace(task, created_at=task.created_at + 1), b"request")
+    config = write_market_config(tmp_path, "old")
+
+    assert (await invoke_command("restore", "--buyer-store", "east", *config)).exit_code == 0
+
+    page = await tasks.list_tasks("buyer", None, 10)
+    assert page.items == [await tasks.get_task("buyer", "task")]

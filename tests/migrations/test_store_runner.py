@@ -81,6 +81,21 @@ async def test_buyer_conversion_runs_on_every_store_and_again_after_a_restore(st
     assert converted_stores == [store, buyer_store, buyer_store]
 
 
+async def test_migration_waits_until_the_earlier_release_has_stopped(store):
+    calls = []
+
+    async def migrate_after_heartbeat(age_seconds):
+        status = NodeStatus("old-node", "", "", 1, 0, store.read_time() - age_seconds)
+        await store.put_object("node/old-node", status)
+        await runner.migrate_stores(store, (), [build_migration("a", calls)])
+
+    with pytest.raises(LatticeError, match="still runs on old-node"):
+        await migrate_after_heartbeat(-3600)
+    assert calls == []
+    await migrate_after_heartbeat(60)
+    assert calls == ["a"]
+
+
 async def test_incomplete_restore_is_not_migrated(store):
     class StartRestore:
         def list_required_keys(self, _):

@@ -41,6 +41,7 @@ from lattice_exchange.ledger.recovery.history import (
 )
 from lattice_exchange.ledger.recovery.restore import restore_stores
 from lattice_exchange.ledger.recovery.restore_marker import UNFINISHED_RESTORE_KEY
+from lattice_exchange.ledger.recovery.retention import postpone_purges
 from lattice_exchange.ledger.recovery.sources import select_newest_copies
 from lattice_exchange.ledger.verification import (
     add_problems,
@@ -52,13 +53,16 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.store.administration import open_stores
-from lattice_exchange.store.archive.commits import describe_gaps
 from lattice_exchange.store.archive.locations import load_archive_location, open_objects
 from lattice_exchange.store.archive.snapshot import (
     SavedStores,
     Snapshot,
     describe_store,
     read_snapshot,
+)
+from lattice_exchange.store.archive.verification import (
+    describe_archive_damage,
+    describe_skipped_commit,
 )
 from lattice_exchange.store.base import DamagedStoreError, Store
 from lattice_exchange.store.config import load_store_configs
@@ -155,7 +159,7 @@ def verify_backup(location: str, until: UntilOption = None, as_json: JsonOption 
     """Check the checksums, the ledger and the references of a backup or an archive."""
     report = verify_saved_market(saved := _open_saved_stores(location, until))
     if isinstance(saved, Snapshot):
-        report = add_problems(report, describe_gaps(saved.objects))
+        report = add_problems(report, describe_archive_damage(saved.objects))
     _print_report(report, as_json)
 
 
@@ -191,6 +195,8 @@ def restore_backup(
         return await restore_buyer_store(stores[""], saved, name, stores[name], repair_store)
 
     report = _run_on_stores(config_file, load_stores, may_create=True)
+    if until is not None and isinstance(saved, Snapshot):
+        report = add_problems(report, describe_skipped_commit(saved, _parse_time(until)))
     if saved.archived_at:
         print(f"restored {saved.location} as of {format_time(saved.archived_at)}", file=sys.stderr)
     _print_report(report, as_json)
@@ -245,6 +251,8 @@ async def _restore_market(
     async def finish_restore(report: VerificationReport) -> VerificationReport:
         await migrate_stores(stores[""], [stores[key] for key in stores if key])
         refusals = await _import_lost_receipts(stores, receipts)
+        for store in stores.values():
+            await postpone_purges(store)
         report = await asyncio.to_thread(verify_saved_market, saved, ledger_report=report)
         return add_problems(report, refusals)
 

@@ -9,8 +9,10 @@ import msgspec
 import typer
 
 from lattice_exchange.cli.output import JsonOption, print_result
+from lattice_exchange.exchange.tasks.task_store import repair_task_history
 from lattice_exchange.ledger.recovery.history import find_archive_progress
 from lattice_exchange.ledger.recovery.restore import complete_store
+from lattice_exchange.ledger.recovery.retention import postpone_purges
 from lattice_exchange.ledger.recovery.store_names import identify_store
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.administration import open_stores
@@ -134,12 +136,17 @@ async def _complete_from_archive(
     async with open_stores({"": MongoConfig(addresses, config.tls)}) as stores:
         if (progress := await find_archive_progress(stores[""])) is not None:
             snapshot = snapshot or _read_recorded_archive(progress.location)
-        if snapshot is None:
-            return "warning: no archive has followed this store, so it may lack confirmed payments"
-        names = await identify_store(stores[""], buyer_store_name)
-        if any([await complete_store(stores[""], snapshot, name) for name in names]):
-            return f"the remaining disk was behind, and was completed from {snapshot.location}"
-        return f"the remaining disk has all that {snapshot.location} has"
+        outcome = "warning: no archive has followed this store, so it may lack confirmed payments"
+        if snapshot is not None:
+            outcome = f"the remaining disk has all that {snapshot.location} has"
+            for name in await identify_store(stores[""], snapshot, buyer_store_name):
+                if await complete_store(stores[""], snapshot, name):
+                    outcome = (
+                        f"the remaining disk was behind, and was completed from {snapshot.location}"
+                    )
+        await repair_task_history(stores[""])
+        await postpone_purges(stores[""])
+        return outcome
 
 
 def _read_recorded_archive(location: str) -> Snapshot:

@@ -14,6 +14,7 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_operator import NodeStatus
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.network.certificates import get_expiry_time
 from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.store.base import MarketClock, Store
@@ -113,6 +114,22 @@ class NodeRegistry:
         return (
             f"{self._expiring_file} expires at {format_time(self._expires_at)}; "
             "renew it and restart the node"
+        )
+
+
+async def require_stopped_nodes(store: Store, cluster_version: int) -> None:
+    """Raise `unavailable` while a node that does not support `cluster_version` has a heartbeat."""
+    nodes = [x.decode(NodeStatus) async for x in store.iterate_documents(_NODE_PREFIX)]
+    min_heartbeat_at = store.read_time() - _HEARTBEAT_TIMEOUT_SECONDS
+    if node_ids := [
+        node.node_id
+        for node in nodes
+        if node.latest_version < cluster_version and node.heartbeat_at > min_heartbeat_at
+    ]:
+        raise LatticeError(
+            ErrorCode.UNAVAILABLE,
+            f"the store needs a migration to {cluster_version=}, but an earlier release still "
+            f"runs on {', '.join(node_ids)}; stop those nodes",
         )
 
 

@@ -21,9 +21,13 @@ from lattice_exchange.exchange.cluster_version import (
 )
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.enrollment.credentials import SellerCredentials
-from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
+from lattice_exchange.exchange.enrollment.enrollment import (
+    SEED_COPY_INTERVAL_SECONDS,
+    EnrollmentService,
+)
 from lattice_exchange.exchange.enrollment.listings import ListingService
 from lattice_exchange.exchange.enrollment.requests import SellerRequestHandler
+from lattice_exchange.exchange.enrollment.seed_copy import SeedCopy
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
 from lattice_exchange.exchange.gateway import balancing, consent_feed, liveness, rosters
 from lattice_exchange.exchange.gateway.gateway import Gateway
@@ -94,6 +98,7 @@ from lattice_exchange.exchange.workers.shared_cache import TABLE_CACHE_SHARE, cr
 from lattice_exchange.exchange.workers.worker_pool import NodeLoad, WorkerPool
 from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.ledger.keys import CATALOGUE_PREFIX, UNDELIVERED_PREFIX
+from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.protocol.network.tls import TlsFiles
@@ -353,6 +358,7 @@ class ExchangeNode:
             workers=self.workers,
             schemas=self.schemas,
             derivation_secret=self.derivation_secret,
+            seed_copy=SeedCopy(self.config.data_directory),
         )
         self.listings = ListingService(
             clock=self.clock,
@@ -657,6 +663,7 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(auditor.poll_stored_seeds, possession.SEED_POLL_INTERVAL_SECONDS),
             run_periodically(balancer.balance_sessions, balancing.BALANCE_INTERVAL_SECONDS),
             run_periodically(node.pacer.adjust_limits, slots.ADJUSTMENT_INTERVAL_SECONDS),
+            run_periodically(node.enrollments.copy_former_seeds, SEED_COPY_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(stalled.schedule_pilots, stalled_pilots.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(
@@ -689,7 +696,9 @@ async def _connect_store(config: StoreConfig) -> AsyncIterator[Store]:
 
 async def _run_purges(store: Store) -> None:
     async def purge_expired_documents() -> None:
-        await store.purge_expired(await store.read_purge_time())
+        # Only the last step of a buyer store's restore retains what was sold after the backup.
+        if await store.get_document(RESTORE_MARKER_KEY) is None:
+            await store.purge_expired(await store.read_purge_time())
 
     await run_periodically(purge_expired_documents, _PURGE_INTERVAL_SECONDS)
 

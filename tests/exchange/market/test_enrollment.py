@@ -1,9 +1,12 @@
 """Enrollment, replacement, reissue and the limits on each."""
 
+from pathlib import Path
+
 import msgspec
 import pytest
 
 from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.protocol.api_operator import AuditReview
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway import seller_messages as messages
@@ -39,6 +42,33 @@ async def test_manifest_keeps_its_seed_across_a_node_crash(market):
     assert status.row_count == sketch.credited_row_count > 0
     (version,) = await market.nodes[1].evidence.get_versions(commitment_id)
     assert version.commitments in manifest
+
+
+@run_with_market()
+async def test_manifests_keep_their_seeds_across_a_key_replacement_and_a_restore(market):
+    seller, manifests = await market.add_seller(), []
+    for _ in range(2):
+        manifests.append(seller.commit_table())
+        await seller.enroll_segment(manifests[-1])
+    expected_seeds = [x.seed for x in seller.list_requests(messages.EnrollmentChallenge)]
+    former_secret = market.nodes[0].derivation_secret
+    await market.crash_node(0)
+    market.keys.replace_root_key()
+    market.keys = MarketKeys.load_or_create(market.directory / "keys")
+    await market.start_node("node-0")
+    await wait_until((Path(market.nodes[1].config.data_directory) / "enrollment-seeds.json").exists)
+    await market.crash_node(1)
+    await market.start_node("node-0")
+    await (node := market.nodes[2]).store.delete_document(f"enrollment/{seller.seller_id}")
+
+    *old_enrollments, new_enrollment = [
+        await node.enrollments._record_manifest(seller.seller_id, manifest)
+        for manifest in (*manifests, seller.commit_table())
+    ]
+
+    assert [enrollment.seed for enrollment in old_enrollments] == expected_seeds
+    parts = ("enrollment-seed", seller.seller_id, new_enrollment.manifest_hash)
+    assert new_enrollment.seed != former_secret.derive_secret(*parts)
 
 
 @run_with_market()

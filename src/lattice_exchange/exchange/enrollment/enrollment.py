@@ -4,6 +4,7 @@ The manifest's hash and its seed are stored in one write before the seller sees 
 seller's sequence numbers only rise, so a manifest has one seed for ever. Every later step can be
 repeated: the seller offers the manifest again, to any node, until it has the verdict. The seed is
 a keyed hash of the manifest, so that also holds for a store that was restored from a backup.
+`SeedCopy` has the seeds of former keys.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.audit_jobs import verify_answer
 from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.enrollment.receipts import create_receipt, find_sequence
+from lattice_exchange.exchange.enrollment.seed_copy import SeedCopy
 from lattice_exchange.exchange.gateway.session import (
     SellerSession,
     SellerUnresponsiveError,
@@ -37,6 +39,9 @@ from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
 from lattice_exchange.store.base import MarketClock, Put, Store, StoreError
 
+SEED_COPY_INTERVAL_SECONDS = 3_600.0
+
+_KEY_PREFIX = "enrollment/"
 _DAY_SECONDS = 86_400
 _VERDICT_TIMEOUT_SECONDS = 30.0
 _RETRY_DELAY_SECONDS = 1.0
@@ -51,6 +56,7 @@ class Enrollment(msgspec.Struct, frozen=True, kw_only=True):
         offer_times: Those of the seller's manifests in the last day.
         commitment_id: The segment ID, once the manifest has passed.
         manifest_count: All manifests that the seller has offered. Each is a new draw of the seed.
+        earlier_seeds: By manifest hash, those of the seller's earlier manifests that did not fail.
     """
 
     format_version: int = 1
@@ -63,6 +69,12 @@ class Enrollment(msgspec.Struct, frozen=True, kw_only=True):
     commitment_id: str | None = None
     failure_reason: str | None = None
     manifest_count: int = 1
+    earlier_seeds: dict[str, bytes] = {}
+
+    def collect_seeds(self) -> dict[str, bytes]:
+        """Return the seed of each manifest that has not failed, by its hash."""
+        seeds = {} if self.status == "failed" else {self.manifest_hash: self.seed}
+        return self.earlier_seeds | seeds
 
 
 async def get_enrollments(store: Store, seller_ids: Sequence[str]) -> dict[str, Enrollment]:
@@ -82,6 +94,7 @@ class EnrollmentService:
     workers: WorkerPool
     schemas: SchemaRegistry
     derivation_secret: DerivationSecret
+    seed_copy: SeedCopy
     clock: MarketClock
     slots: PacedSlots
 
@@ -91,6 +104,22 @@ class EnrollmentService:
         session.tasks.start_task(
             enrollment.manifest_hash, self._finish_enrollment, session, offer, enrollment
         )
+
+    async def copy_former_seeds(self) -> None:
+        """Save each stored seed that another derivation key has produced to `seed_copy`."""
+        seeds_by_seller = {}
+        async for document in self.store.iterate_exported_documents(_KEY_PREFIX):
+            if not document.is_damaged:
+                enrollment = document.decode(Enrollment)
+                seeds_by_seller[enrollment.seller_id] = {
+                    manifest_hash: seed
+                    for manifest_hash, seed in enrollment.collect_seeds().items()
+                    if seed != self._derive_seed(enrollment.seller_id, manifest_hash)
+                }
+        await self.seed_copy.save_seeds(seeds_by_seller)
+
+    def _derive_seed(self, seller_id: str, manifest_hash: str) -> bytes:
+        return self.derivation_secret.derive_secret("enrollment-seed", seller_id, manifest_hash)
 
     async def _record_manifest(self, seller_id: str, manifest: bytes) -> Enrollment:
         store, key = self.store, _build_key(seller_id)
@@ -103,7 +132,9 @@ class EnrollmentService:
             seller_id=seller_id,
             sequence_number=-1 if previous is None else previous.sequence_number,
             manifest_hash=manifest_hash,
-            seed=self.derivation_secret.derive_secret("enrollment-seed", seller_id, manifest_hash),
+            seed=self.seed_copy.find_seed(seller_id, manifest_hash)
+            or self._derive_seed(seller_id, manifest_hash),
+            earlier_seeds={} if previous is None else previous.collect_seeds(),
             offer_times=await self._admit_offer(seller_id, previous),
             manifest_count=1 if previous is None else previous.manifest_count + 1,
         )
@@ -244,4 +275,4 @@ def _build_report(enrollment: Enrollment, created_at: float) -> AuditReport | No
 
 
 def _build_key(seller_id: str) -> str:
-    return f"enrollment/{seller_id}"
+    return _KEY_PREFIX + seller_id

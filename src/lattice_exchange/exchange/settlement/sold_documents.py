@@ -5,7 +5,12 @@ from typing import NamedTuple
 
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
-from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, TaskStore, build_task_key
+from lattice_exchange.exchange.tasks.task_store import (
+    LOST_PREFIX,
+    TaskStore,
+    build_task_key,
+    repair_task_history,
+)
 from lattice_exchange.ledger.reader import MAX_PAGE_SIZE, LedgerReader
 from lattice_exchange.ledger.types import Payment, PaymentStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -58,6 +63,7 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
     buyer_ids = [key for key in party_ids if directory.get_store_name(key) == name]
     for buyer_id in buyer_ids:
         await tasks.repair_incomplete_tasks(buyer_id)
+    await repair_task_history(buyer_store)
     for missing in await find_missing_documents(store, {name: buyer_store}):
         if missing.store_name != name:
             continue

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -13,11 +14,13 @@ from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Document, Put, Store
+from lattice_exchange.store.base import DamagedStoreError, Document, Put, Store
 from lattice_exchange.store.blobs import MANIFEST_PREFIX, get_blob, put_blob
 
 # It is followed by the key of a sold document that no backup had. A restore has reported that loss.
 LOST_PREFIX = "lost/"
+
+_HISTORY_PREFIX = "task-history/"
 
 
 class StoredTask(Task, frozen=True):
@@ -157,6 +160,19 @@ class TaskStore:
         return task.expires_at and task.expires_at + self._purge_delay_seconds
 
 
+async def repair_task_history(store: Store) -> None:
+    """List each task once, after a restore has merged two versions of `store`."""
+    async for row in store.iterate_exported_documents(_HISTORY_PREFIX):
+        with suppress(DamagedStoreError):  # The verification reports it.
+            if not row.is_damaged:
+                entry = row.decode(Task)
+                task = await store.get_object(build_task_key(entry.buyer_id, entry.task_id), Task)
+                if task is None or _build_history_key(task) != row.key:
+                    await store.write_documents(
+                        deletes=[row.key], expected_revisions={row.key: row.revision}
+                    )
+
+
 async def _repair_request(store: Store, task: Task, purge_at: float | None) -> None:
     """Give a task that lost its request another version's copy, or raise `not_found`."""
     if await get_blob(store, key := build_request_key(task)) is not None:
@@ -199,7 +215,7 @@ def build_request_key(task: Task) -> str:
 
 
 def _build_history_prefix(buyer_id: str) -> str:
-    return f"task-history/{buyer_id}/"
+    return f"{_HISTORY_PREFIX}{buyer_id}/"
 
 
 def _build_history_key(task: Task) -> str:

@@ -7,9 +7,14 @@ import msgspec
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.journal_replay import VerificationReport
-from lattice_exchange.ledger.recovery.history import is_head_stored, read_saved_head
+from lattice_exchange.ledger.recovery.history import (
+    is_head_stored,
+    read_saved_head,
+    record_loaded_state,
+)
 from lattice_exchange.ledger.recovery.loading import load_documents
 from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
+from lattice_exchange.ledger.recovery.sources import get_source
 from lattice_exchange.ledger.verification import add_problems, describe_damage, verify_store
 from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -69,6 +74,7 @@ async def restore_buyer_store(
     for documents in (iter(()), iterate_buyer_documents(saved, name)):
         await load_documents(buyer_store, documents, resolve)
         await delete_damaged_blobs(buyer_store, _TASK_BLOB_PREFIX)
+    await record_loaded_state(buyer_store, get_source(saved, name), name)
     if repair_store is not None:
         await repair_store()
     await buyer_store.delete_document(RESTORE_MARKER_KEY)

@@ -1,7 +1,11 @@
 """Compares the history of a store with that of an archive."""
 
 import asyncio
+import hashlib
 from collections.abc import Mapping
+from contextlib import suppress
+
+import msgspec
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import hash_journal_entry
@@ -10,11 +14,13 @@ from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.archive.commits import find_commit_number
 from lattice_exchange.store.archive.locations import open_objects
 from lattice_exchange.store.archive.markers import (
+    MARKER_PREFIX,
     PROGRESS_KEY,
     ArchiveMarker,
     ArchiveProgress,
     build_marker_key,
 )
+from lattice_exchange.store.archive.objects import DamagedArchiveError
 from lattice_exchange.store.archive.snapshot import (
     SavedStores,
     Snapshot,
@@ -23,6 +29,10 @@ from lattice_exchange.store.archive.snapshot import (
     load_snapshot,
 )
 from lattice_exchange.store.base import DamagedStoreError, Document, Store
+
+_STATE_ID_PREFIX = "state-"
+# The position and state key of each archived store. An archiver retries a stale store at each pass.
+_state_keys: dict[tuple[str, str], tuple[str, str]] = {}
 
 
 def decode_journal_end(head_value: bytes | None) -> LedgerHead:
@@ -91,10 +101,38 @@ async def describe_lost_history(snapshot: Snapshot, name: str, store: Store) -> 
         return None  # A verification reports the damage.
     if marker is not None and marker.commit_number >= commit_number:
         return None
+    with suppress(DamagedArchiveError, DamagedStoreError):
+        if await store.export_documents(None, MARKER_PREFIX + _STATE_ID_PREFIX) and (
+            await store.get_document(await asyncio.to_thread(_build_state_key, snapshot, name))
+        ):
+            return None
     return (
         f"{describe_store(name)} is behind the archive {snapshot.location}: "
         f"it lacks changes that were archived by commit {commit_number}"
     )
+
+
+async def record_loaded_state(store: Store, saved: SavedStores, name: str) -> None:
+    """Record that the history of `store` includes its copy in `saved`.
+
+    An idle archive lacks the newest markers of other archives, although it has all of their rows.
+    """
+    if isinstance(saved, Snapshot):
+        key = await asyncio.to_thread(_build_state_key, saved, name)
+        await store.put_object(key, ArchiveMarker(saved.commit.number))
+
+
+def _build_state_key(snapshot: Snapshot, name: str) -> str:
+    """Return a marker's key that is equal for all archives with the same rows of store `name`."""
+    copy_id, position = (snapshot.commit.archive_id, name), snapshot.commit.stores[name].position
+    if copy_id not in _state_keys or _state_keys[copy_id][0] != position:
+        digest = hashlib.sha256()
+        for row in snapshot.iterate_rows(name):
+            if not row.key.startswith(MARKER_PREFIX):
+                digest.update(msgspec.msgpack.encode((row.key, row.revision, row.checksum)))
+        key = build_marker_key(_STATE_ID_PREFIX + digest.hexdigest(), name)
+        _state_keys[copy_id] = (position, key)
+    return _state_keys[copy_id][1]
 
 
 async def _describe_lost_commits(snapshot: Snapshot, name: str, store: Store) -> str | None:

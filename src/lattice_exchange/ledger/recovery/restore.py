@@ -12,6 +12,7 @@ from lattice_exchange.ledger.recovery.history import (
     decode_journal_end,
     describe_lost_history,
     is_head_saved,
+    record_loaded_state,
 )
 from lattice_exchange.ledger.recovery.loading import load_documents, prefer_saved
 from lattice_exchange.ledger.recovery.restore_marker import (
@@ -19,7 +20,7 @@ from lattice_exchange.ledger.recovery.restore_marker import (
     UNFINISHED_RESTORE_KEY,
     is_restoring,
 )
-from lattice_exchange.ledger.recovery.sources import CombinedStores
+from lattice_exchange.ledger.recovery.sources import get_source
 from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.ledger.verification import require_consistent_ledger
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -71,7 +72,7 @@ async def _is_loaded(store: Store, saved: SavedStores) -> bool:
     loaded = await store.get_object(UNFINISHED_RESTORE_KEY, _LoadedState)
     if loaded is None or await is_restoring("", store):
         return False
-    source = saved.sources[""] if isinstance(saved, CombinedStores) else saved
+    source = get_source(saved, "")
     return saved.digest == loaded.digest or (
         isinstance(source, Snapshot)
         and source.archived_at > loaded.archived_at
@@ -141,6 +142,7 @@ async def _load_ledger_store(store: Store, saved: SavedStores) -> None:
         return stored if is_kept else prefer_saved(stored, document)
 
     await load_documents(store, saved.iterate_documents(""), resolve)
+    await record_loaded_state(store, get_source(saved, ""), "")
 
 
 async def _load_buyer_store(store: Store, saved: SavedStores, name: str) -> None:
@@ -150,6 +152,7 @@ async def _load_buyer_store(store: Store, saved: SavedStores, name: str) -> None
         iterate_buyer_documents(saved, name),
         lambda _, stored, document: prefer_saved(stored, document) or stored,
     )
+    await record_loaded_state(store, get_source(saved, name), name)
 
 
 async def _load_head(store: Store, saved: SavedStores) -> None:

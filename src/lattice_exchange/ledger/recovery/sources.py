@@ -43,6 +43,11 @@ class CombinedStores:
         return self.sources.get(store_name, self.sources[""]).iterate_documents(store_name, prefix)
 
 
+def get_source(saved: SavedStores, name: str) -> SavedStores:
+    """Return the backup or archive from which `saved` reads the store `name`."""
+    return saved.sources.get(name, saved) if isinstance(saved, CombinedStores) else saved
+
+
 def select_newest_copies(backup: SavedStores, archive: Snapshot) -> SavedStores:
     """Return each store from the source that has its later state.
 

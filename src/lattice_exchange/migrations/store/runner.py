@@ -13,7 +13,7 @@ from lattice_exchange.exchange.cluster_version import (
     read_progress,
     require_supported_version,
 )
-from lattice_exchange.exchange.node_registry import NodeRegistry
+from lattice_exchange.exchange.node_registry import NodeRegistry, require_stopped_nodes
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.recovery.restore_marker import require_finished_restore
 from lattice_exchange.migrations.store.migration import Migration
@@ -38,7 +38,8 @@ async def migrate_stores(
 
     Raises:
         LatticeError: `unsupported_version` if a later release has migrated `store`, `unavailable`
-            during its restore, or an error of a store. A repeated call resumes.
+            during its restore or while an earlier release's node runs, or an error of a store.
+            A repeated call resumes.
     """
     leases = LeaseManager(store, _LEASE_NAME)
     numbers = [number for number, item in enumerate(migrations, 1) if not item.is_online]
@@ -50,6 +51,7 @@ async def migrate_stores(
         require_supported_version(progress.cluster_version, len(migrations))
         if progress.completed_count >= required_count:
             return progress
+        await require_stopped_nodes(store, required_count)
         if not await _try_migrations(store, buyer_stores, leases, migrations[:required_count]):
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
