@@ -25,6 +25,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.archive import writer
 from lattice_exchange.store.archive.commits import build_commit_name
 from lattice_exchange.store.archive.locations import open_objects
+from lattice_exchange.store.base import Put
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, restore_backup, write_backup
 from tests.exchange.node.test_task_store import REQUEST, build_task
@@ -333,3 +334,21 @@ async def test_buyer_store_restore_lists_each_task_once(open_store, tmp_path, is
 
     page = await tasks.list_tasks("buyer", None, 10)
     assert page.items == [await tasks.get_task("buyer", "task")]
+
+
+async def test_buyer_store_restore_uses_the_backup_and_the_archive(open_store, tmp_path):
+    store, lost_store, east = [await open_store(name) for name in ("old", "lost", "old-east")]
+    await lost_store.put_many([Put("quote/b/sold", b""), Put("quote/b/purged", b"", 1.0)])
+    for name in ("archive", "nightly"):
+        await write_backup(store, tmp_path / name, {"east": lost_store})
+    await east.put_document("quote/b/later", b"")
+    config = write_market_config(tmp_path, "old")
+    assert (await invoke_command("archive", "--once", "--accept-data-loss", *config)).exit_code == 0
+    await east.delete_document("quote/b/later")
+
+    restore = await invoke_command(
+        "restore", tmp_path / "nightly", "--buyer-store", "east", *config
+    )
+
+    assert [x.key for x in await read_data(east)] == ["quote/b/later", "quote/b/sold"]
+    assert (restore.exit_code, (await invoke_command("verify", *config)).exit_code) == (0, 0)

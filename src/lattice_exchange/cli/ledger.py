@@ -2,8 +2,8 @@
 
 import asyncio
 import sys
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from functools import partial
 from pathlib import Path
@@ -42,7 +42,7 @@ from lattice_exchange.ledger.recovery.history import (
 from lattice_exchange.ledger.recovery.restore import restore_stores
 from lattice_exchange.ledger.recovery.restore_marker import UNFINISHED_RESTORE_KEY
 from lattice_exchange.ledger.recovery.retention import postpone_purges
-from lattice_exchange.ledger.recovery.sources import select_newest_copies
+from lattice_exchange.ledger.recovery.sources import get_source, select_newest_copies
 from lattice_exchange.ledger.verification import (
     add_problems,
 )
@@ -182,8 +182,11 @@ def restore_backup(
     saved = _open_saved_stores(_require_location(location, config_file), until)
     archive_location = load_archive_location(config_file)
     restores_latest = until is None and not ignores_archive
+    sources = [saved]
     if location and archive_location and restores_latest:
-        saved = _prefer_archive(saved, archive_location)
+        with _suggest_ignoring_archive(saved):
+            sources.append(archive := read_snapshot(open_objects(archive_location)))
+            saved = select_newest_copies(saved, archive)
 
     async def load_stores(stores: Stores) -> VerificationReport:
         if (name := buyer_store_name) is None:
@@ -192,7 +195,14 @@ def restore_backup(
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
         repair_store = partial(_repair_and_report_losses, stores[""], name, stores[name])
-        return await restore_buyer_store(stores[""], saved, name, stores[name], repair_store)
+        earlier_copies = [
+            source
+            for source in sources
+            if source is not get_source(saved, name) and name in source.list_store_names()
+        ]
+        return await restore_buyer_store(
+            stores[""], saved, name, stores[name], repair_store, earlier_copies
+        )
 
     report = _run_on_stores(config_file, load_stores, may_create=True)
     if until is not None and isinstance(saved, Snapshot):
@@ -274,10 +284,10 @@ def _open_saved_stores(location: str, until: str | None) -> SavedStores:
     return read_snapshot(open_objects(location), None if until is None else _parse_time(until))
 
 
-def _prefer_archive(saved: SavedStores, location: str) -> SavedStores:
-    """Take each store from the archive at `location` if that copy is newer than the `saved` one."""
+@contextmanager
+def _suggest_ignoring_archive(saved: SavedStores) -> Iterator[None]:
     try:
-        return select_newest_copies(saved, read_snapshot(open_objects(location)))
+        yield
     except LatticeError as error:
         message = f"{error.message}. To restore {saved.location} without it, add --ignore-archive"
         raise LatticeError(error.code, message) from error

@@ -1,7 +1,7 @@
 """Restores one lost or damaged buyer store, while the ledger keeps its later payments."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 
 import msgspec
 
@@ -40,9 +40,11 @@ async def restore_buyer_store(
     name: str,
     buyer_store: Store,
     repair_store: Callable[[], Awaitable[None]] | None = None,
+    earlier_copies: Sequence[SavedStores] = (),
 ) -> VerificationReport:
     """Add what `buyer_store` lacks of its copy in `saved`. The ledger's `store` does not change.
 
+    `earlier_copies` then add what it still lacks, because `saved` may have accepted a loss.
     A damaged document counts as lost. It is deleted, and reported if nothing replaces it.
     Until the last step, `repair_store`, has ended, `buyer_store` has `RESTORE_MARKER_KEY`.
     """
@@ -71,10 +73,13 @@ async def restore_buyer_store(
     await buyer_store.check_integrity()
     await buyer_store.put_document(RESTORE_MARKER_KEY, b"")
     # The first pass only deletes. Blobs without checksums have only their hash to show damage.
-    for documents in (iter(()), iterate_buyer_documents(saved, name)):
+    passes = [iter(()), iterate_buyer_documents(saved, name)]
+    passes += [_iterate_earlier_documents(x, name, saved.archived_at) for x in earlier_copies]
+    for documents in passes:
         await load_documents(buyer_store, documents, resolve)
         await delete_damaged_blobs(buyer_store, _TASK_BLOB_PREFIX)
-    await record_loaded_state(buyer_store, get_source(saved, name), name)
+    for source in (saved, *earlier_copies):
+        await record_loaded_state(buyer_store, get_source(source, name), name)
     if repair_store is not None:
         await repair_store()
     await buyer_store.delete_document(RESTORE_MARKER_KEY)
@@ -91,6 +96,13 @@ def iterate_buyer_documents(saved: SavedStores, name: str) -> Iterator[Document]
     is_shared = find_saved_document(saved, name, keys.HEAD_KEY) is not None
     for document in saved.iterate_documents(name):
         if not is_shared or document.key.startswith(_BUYER_KEY_PREFIXES):
+            yield document
+
+
+def _iterate_earlier_documents(saved: SavedStores, name: str, now: float) -> Iterator[Document]:
+    """Omit the outdated markers, and the documents that had expired by `now`."""
+    for document in iterate_buyer_documents(saved, name):
+        if not document.key.startswith(MARKER_PREFIX) and (document.expires_at or now) >= now:
             yield document
 
 
