@@ -1,5 +1,7 @@
 """A node keeps its key and the revocations through restarts, and through a restore of the store."""
 
+import shutil
+
 import pytest
 
 from lattice_exchange.exchange.market_keys import MarketKeys
@@ -51,6 +53,18 @@ async def test_restored_store_gets_a_later_revocation_from_a_nodes_disk(store, k
     assert restarted.is_revoked.is_set()
     with pytest.raises(LatticeError, match="is revoked"):
         restarted.sign_document(KeyRevocation("any document"))
+
+
+async def test_revocation_outlasts_a_copy_of_the_provisioned_directory(store, keys, tmp_path):
+    keys.issue_signing_key(key_file := tmp_path / "provisioned" / "signing.key", "a")
+    shutil.copytree(key_file.parent, key_directory := tmp_path / "node" / "keys")
+    files = KeyFiles(key_directory / key_file.name, keys.root_signer.public_key, tmp_path / "data")
+    revocation = keys.root_signer.sign_document(KeyRevocation("stolen"))
+    await NodeSigner(store, files).extend_ring(KeyRing({}, {"stolen": revocation}))
+
+    shutil.copytree(key_file.parent, key_directory, dirs_exist_ok=True)
+
+    assert NodeSigner(store, files).key_ring.revocations == {"stolen": revocation}
 
 
 async def test_rotation_needs_the_root_and_the_candidate_and_outlasts_a_restart(store, keys):

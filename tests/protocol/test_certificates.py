@@ -119,6 +119,24 @@ def test_gateway_accepts_only_sellers_from_the_seller_authority_and_former_roots
                 perform_handshake(server_files, client_files, **options)
 
 
+@pytest.mark.parametrize("extra_text", ["OU=exchange", "CN=other", "O=Other"])
+def test_subject_that_only_starts_as_a_sellers_has_no_role(tmp_path, monkeypatch, extra_text):
+    keys = MarketKeys.load_or_create(tmp_path / "keys")
+    server_files = keys.authority.issue_files(tmp_path / "e", "exchange", "e")
+    seller_authority = CertificateAuthority.load_files(tmp_path / "keys" / "seller-authority")
+    subject = x509.Name.from_rfc4514_string(f"CN=name,{extra_text},OU=seller,O=Lattice Exchange")
+    monkeypatch.setattr(certificates, "_build_subject", lambda *_: subject)
+    files = seller_authority.issue_files(tmp_path / "client", "seller", "name")
+
+    identity = perform_handshake(
+        server_files,
+        msgspec.structs.replace(files, ca_file=server_files.ca_file),
+        seller_ca_file=seller_authority.certificate_file,
+    )
+
+    assert identity is None
+
+
 def test_seller_follows_two_replacements_and_then_refuses_the_old_root(tmp_path):
     keys = MarketKeys.load_or_create(tmp_path / "keys")
     seller = keys.authority.issue_files(tmp_path / "seller", "seller", "s0")

@@ -405,6 +405,20 @@ def test_browser_raises_the_threshold_with_two_keys(page, staff_keys, operator):
     operator.update_settings(SettingsUpdate(approval_threshold_cents=THRESHOLD_CENTS))
 
 
+def test_repeated_threshold_form_succeeds(page, staff_keys, operator):
+    sign_in(page, staff_keys["alice"])
+    page.get_by_role("link", name="Approvals").click()
+    form = page.locator("form[action='/console/approval-threshold']")
+    form.get_by_label("Threshold").fill(f"{THRESHOLD_CENTS / 100:.2f}")
+    # The first submission of a double click.
+    operator.update_settings(SettingsUpdate(approval_threshold_cents=THRESHOLD_CENTS))
+
+    with page.expect_navigation() as navigation:
+        form.get_by_role("button", name="Set threshold").click()
+
+    assert navigation.value.ok
+
+
 def test_every_action_names_its_key_and_the_market_verifies(cluster, operator, staff):
     key_names = [action.key_name for action in operator.iterate_actions()]
     config_file = cluster.state.list_processes("exchange")[0].config_file

@@ -77,6 +77,7 @@ from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
+from lattice_exchange.exchange.settlement.withdrawals import WithdrawalService
 from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.signing.ring_store import RING_PREFIX
@@ -345,6 +346,7 @@ class ExchangeNode:
     def _build_enrollment(self) -> None:
         seller_authority = CertificateAuthority.load_files(Path(self.config.ca_key_file).parent)
         self.credentials = SellerCredentials(
+            revocation_copy=self.revocation_copy,
             clock=self.clock,
             directory=self.directory,
             authority=seller_authority,
@@ -461,13 +463,21 @@ class ExchangeNode:
             signer=self.signer,
             delivery_reader=self.delivery_reader,
         )
+        self.confirmations = Confirmations(
+            store=self.store,
+            archive=self.archive,
+            directory=self.directory,
+            receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.verifier),
+        )
+        self.withdrawals = WithdrawalService(
+            directory=self.directory, ledger=self.ledger, confirmations=self.confirmations
+        )
         self.suspensions = SuspensionService(
             ledger=self.ledger, directory=self.directory, payments=self.payments
         )
 
     def build_api_services(self) -> ApiServices:
         """Return the services that request handlers may call."""
-        receipt_copies = ReceiptCopies(self.config.data_directory, self.signer.verifier)
         return ApiServices(
             clock=self.clock,
             config=self.config,
@@ -476,13 +486,8 @@ class ExchangeNode:
             ledger=self.ledger,
             cluster_version=self.cluster_version,
             archive=self.archive,
-            confirmations=Confirmations(
-                store=self.store,
-                archive=self.archive,
-                directory=self.directory,
-                receipt_copies=receipt_copies,
-            ),
-            receipt_copies=receipt_copies,
+            confirmations=self.confirmations,
+            receipt_copies=self.confirmations.receipt_copies,
             issued_documents=self.issued_documents,
             signer=self.signer,
             derivation_secret=self.derivation_secret,
@@ -502,6 +507,8 @@ class ExchangeNode:
             valuation_jobs=self.valuation_jobs,
             payments=self.payments,
             suspensions=self.suspensions,
+            revocation_copy=self.revocation_copy,
+            withdrawals=self.withdrawals,
             event_feed=EventFeed(self.store, self.ledger, self.archive),
             delivery_reader=self.delivery_reader,
             seller_statuses=self.seller_statuses,
@@ -543,6 +550,9 @@ class ExchangeNode:
             run_periodically(reconcile, suspensions.RECONCILE_INTERVAL_SECONDS),
             run_periodically(release_reservations, reservations.RELEASE_INTERVAL_SECONDS),
             run_periodically(log_transfers, suspensions.RECONCILE_INTERVAL_SECONDS),
+            run_periodically(
+                self.withdrawals.reconcile_approvals, suspensions.RECONCILE_INTERVAL_SECONDS
+            ),
             *map(_run_purges, [self.store, *self.buyer_stores.values()]),
         )
 

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.authorization import Authorization
 from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
 from lattice_exchange.ledger.spending_rules import THRESHOLD_DETAIL, plan_unapproved_withdrawal
 from lattice_exchange.ledger.state import LedgerState
@@ -45,6 +46,7 @@ class TransferFunds(msgspec.Struct, frozen=True):
         key_name: The API key that requested it.
         approved_by: The second key, if one has approved it.
         threshold_cents: The limit on recent withdrawals without `approved_by`, if one is set.
+        refusal: If set, it becomes the outcome of an unused `idempotency_key`, and no funds move.
     """
 
     kind: Literal[EntryKind.DEPOSIT, EntryKind.WITHDRAWAL]
@@ -55,6 +57,8 @@ class TransferFunds(msgspec.Struct, frozen=True):
     key_name: str | None = None
     approved_by: str | None = None
     threshold_cents: int | None = None
+    authorization: Authorization | None = None
+    refusal: LatticeError | None = None
 
     def __post_init__(self) -> None:
         validate_account_id(self.account_id)
@@ -71,6 +75,8 @@ class TransferFunds(msgspec.Struct, frozen=True):
         outcome = find_outcome(state, outcome_key, request)
         if outcome is not None and outcome.transfer is not None:
             return outcome.transfer
+        if self.authorization is not None:
+            self.authorization.require_current(state.head.pause_version, state.now)
         authors = {"key_name": self.key_name, "approved_by": self.approved_by}
         details, window = {name: value for name, value in authors.items() if value}, None
         if self.threshold_cents is not None and self.approved_by is None:
@@ -115,6 +121,8 @@ class TransferFunds(msgspec.Struct, frozen=True):
         state.put_row(spelling_key, self.idempotency_key)
 
     def _check_funds(self, state: LedgerState) -> None:
+        if self.refusal is not None:
+            raise self.refusal
         if self.kind is EntryKind.WITHDRAWAL:
             account = state.get_account(self.account_id)
             if not self.allow_suspended:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.account_rules import require_active_account, require_available_funds
+from lattice_exchange.ledger.authorization import Authorization
 from lattice_exchange.ledger.credit_rules import (
     charge_free_delivery,
     list_credit_keys,
@@ -64,6 +65,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
     free_deliveries_per_day: int | None = None
     key_name: str | None = None
     monthly_limits: dict[str, int | None] = {}
+    authorization: Authorization | None = None
 
     def __post_init__(self) -> None:
         validate_text(
@@ -96,6 +98,9 @@ class HoldPayment(msgspec.Struct, frozen=True):
         payment = state.get_row(keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id), Payment)
         if payment is not None and payment.buyer_id != self.buyer_id:
             raise LatticeError(ErrorCode.FORBIDDEN, "the quote belongs to another buyer")
+        if self.authorization is not None:
+            account = state.get_account(build_buyer_account_id(self.buyer_id))
+            self.authorization.require_current(account.suspension_version, state.now)
         outcome_key = self._build_outcome_key()
         is_new_key = find_outcome(state, outcome_key, self.quote_id) is None
         if payment is None:

@@ -8,6 +8,7 @@ from lattice_exchange.ledger.account_rules import (
     SetSettlementPaused,
     TransferFunds,
 )
+from lattice_exchange.ledger.authorization import Authorization
 from lattice_exchange.ledger.catalogue import CatalogueReader
 from lattice_exchange.ledger.committer import MAX_BATCH_SIZE, Committer
 from lattice_exchange.ledger.idempotency import RefusePayment
@@ -68,10 +69,16 @@ class Ledger(LedgerReader):
         *,
         idempotency_key: str,
         key_name: str | None = None,
+        authorization: Authorization | None = None,
     ) -> Transfer:
         """Add funds from outside the market, once for each `idempotency_key`."""
         command = TransferFunds(
-            EntryKind.DEPOSIT, account_id, amount_cents, idempotency_key, key_name=key_name
+            EntryKind.DEPOSIT,
+            account_id,
+            amount_cents,
+            idempotency_key,
+            key_name=key_name,
+            authorization=authorization,
         )
         return await self._committer.submit_command(command)
 
@@ -85,6 +92,8 @@ class Ledger(LedgerReader):
         key_name: str | None = None,
         approved_by: str | None = None,
         threshold_cents: int | None = None,
+        authorization: Authorization | None = None,
+        refusal: LatticeError | None = None,
     ) -> Transfer:
         """Remove available funds from the market, once for each `idempotency_key`."""
         command = TransferFunds(
@@ -96,6 +105,8 @@ class Ledger(LedgerReader):
             key_name,
             approved_by,
             threshold_cents,
+            authorization,
+            refusal,
         )
         return await self._committer.submit_command(command)
 
@@ -114,6 +125,7 @@ class Ledger(LedgerReader):
         free_deliveries_per_day: int | None = None,
         key_name: str | None = None,
         monthly_limits: Mapping[str, int | None] | None = None,
+        authorization: Authorization | None = None,
     ) -> Payment:
         """Move the price of a verified quote into escrow.
 
@@ -140,6 +152,7 @@ class Ledger(LedgerReader):
             free_deliveries_per_day,
             key_name,
             dict(monthly_limits or {}),
+            authorization,
         )
         return await self._committer.submit_command(command)
 

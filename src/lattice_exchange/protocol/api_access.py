@@ -72,6 +72,7 @@ class Approval(msgspec.Struct, frozen=True, kw_only=True):
         request: The body of the request.
         status: An `approved` request has not taken effect yet, and a `completed` one has.
         decided_by: The name of the key that approved or rejected it.
+        failure_reason: Why a `failed` request was refused after its approval.
     """
 
     approval_id: str
@@ -80,5 +81,6 @@ class Approval(msgspec.Struct, frozen=True, kw_only=True):
     requested_by: str
     created_at: float
     expires_at: float
-    status: Literal["pending", "approved", "completed", "rejected", "expired"] = "pending"
+    status: Literal["pending", "approved", "completed", "rejected", "failed", "expired"] = "pending"
     decided_by: str | None = None
+    failure_reason: str | None = None

@@ -10,7 +10,7 @@ from litestar.response import Redirect
 
 from lattice_exchange.exchange.console.context import PAGE_SIZE, PageContext, build_redirect
 from lattice_exchange.exchange.console.forms import parse_amount_cents
-from lattice_exchange.exchange.console.operator_pages import DirectoryForm
+from lattice_exchange.exchange.console.operator_pages import DirectoryForm, ignore_repetition
 from lattice_exchange.exchange.http.endpoints import Cursor
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_access import SCOPES_BY_ROLE, ApiKeyRequest, CreatedApiKey
@@ -111,12 +111,18 @@ async def update_threshold(page: PageContext) -> Response[Any]:
         threshold_cents = parse_amount_cents("Threshold", str(page.form.get("threshold", "")))
         if threshold_cents is None:
             raise LatticeError(ErrorCode.INVALID_REQUEST, "enter a threshold")
-        with suppress_error(ErrorCode.APPROVAL_REQUIRED):  # The next page lists the request.
-            await page.call_api(
-                api_routes.UPDATE_SETTINGS,
-                data=SettingsUpdate(approval_threshold_cents=threshold_cents),
-                directory_version=page.convert_form(DirectoryForm).directory_version,
-            )
+
+        async def is_applied() -> bool:
+            settings = page.call.services.directory.settings
+            return settings.approval_threshold_cents == threshold_cents
+
+        async with ignore_repetition(is_applied):
+            with suppress_error(ErrorCode.APPROVAL_REQUIRED):  # The next page lists the request.
+                await page.call_api(
+                    api_routes.UPDATE_SETTINGS,
+                    data=SettingsUpdate(approval_threshold_cents=threshold_cents),
+                    directory_version=page.convert_form(DirectoryForm).directory_version,
+                )
     except LatticeError as error:
         return await _render_approvals(page, error=error)
     return build_redirect("/approvals")

@@ -57,7 +57,7 @@ async def update_settings(page: PageContext) -> Redirect:
         settings = page.call.services.directory.settings
         return settings.settlement_paused == update.settlement_paused
 
-    async with _ignore_repetition(is_applied):
+    async with ignore_repetition(is_applied):
         await page.call_api(
             api_routes.UPDATE_SETTINGS,
             data=update,
@@ -88,7 +88,7 @@ async def update_seller(page: PageContext, seller_id: str) -> Redirect:
     async def is_applied() -> bool:
         return page.call.services.directory.require_party(seller_id).paused == update.paused
 
-    async with _ignore_repetition(is_applied):
+    async with ignore_repetition(is_applied):
         await page.call_api(
             api_routes.UPDATE_PARTY,
             party_id=seller_id,
@@ -120,7 +120,7 @@ async def review_audit(page: PageContext, audit_id: str) -> Redirect:
         audit = await page.call_api(api_routes.GET_FAILED_AUDIT, audit_id=audit_id)
         return audit.review_decision == review.decision
 
-    async with _ignore_repetition(is_applied):
+    async with ignore_repetition(is_applied):
         await page.call_api(
             api_routes.REVIEW_AUDIT,
             audit_id=audit_id,
@@ -138,7 +138,7 @@ async def show_actions(page: PageContext, cursor: Cursor = None) -> Response[str
 
 
 @asynccontextmanager
-async def _ignore_repetition(is_applied: Callable[[], Awaitable[bool]]) -> AsyncIterator[None]:
+async def ignore_repetition(is_applied: Callable[[], Awaitable[bool]]) -> AsyncIterator[None]:
     """Suppress a version conflict if the requested state holds, as after a double click."""
     try:
         yield

@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from cryptography import x509
 
 from lattice_exchange.exchange.parties.directory import Directory, ExpiredTokenError
+from lattice_exchange.exchange.parties.revocation_copy import RevocationCopy
+from lattice_exchange.protocol.errors import ErrorCode, suppress_error
 from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.protocol.gateway.seller_handshake import ConnectionRefusal
 from lattice_exchange.protocol.gateway.seller_messages import (
@@ -31,6 +33,7 @@ class SellerCredentials:
     directory: Directory
     authority: CertificateAuthority
     clock: MarketClock
+    revocation_copy: RevocationCopy
 
     async def refresh_keys(self) -> None:
         """Make `find_refusal` reflect every change acknowledged before this call."""
@@ -55,6 +58,8 @@ class SellerCredentials:
             seller_id = await self.directory.redeem_join_token(request.token, key_hash)
         except ExpiredTokenError:
             raise RefusedError(RefusalCode.TOKEN_EXPIRED) from None
+        with suppress_error(ErrorCode.OUTCOME_UNKNOWN):  # The other nodes copy it too.
+            await self.revocation_copy.save_copy()
         return self._sign_request(request.signing_request, seller_id)[0]
 
     def renew_certificate(

@@ -14,11 +14,17 @@ from lattice_exchange.exchange.http.endpoints import (
 from lattice_exchange.exchange.http.operator_routes import record_withdrawal, update_settings
 from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.exchange.parties import key_commands
-from lattice_exchange.exchange.parties.approvals import Decision
+from lattice_exchange.exchange.parties.approvals import (
+    Decision,
+    build_ended_error,
+    build_failure,
+    is_approved_withdrawal,
+    is_final_refusal,
+)
 from lattice_exchange.exchange.parties.directory import hash_request
 from lattice_exchange.ledger.spending_rules import get_monthly_spending
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Page
+from lattice_exchange.protocol.api import Page, RequestBody
 from lattice_exchange.protocol.api_access import (
     ApiKey,
     ApiKeyRequest,
@@ -26,6 +32,8 @@ from lattice_exchange.protocol.api_access import (
     ApprovalAction,
     CreatedApiKey,
 )
+from lattice_exchange.protocol.api_operator import SettingsUpdate, TransferRequest
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 @implement_route(api_routes.CREATE_API_KEY)
@@ -36,7 +44,13 @@ async def create_api_key(
     request_hash = hash_request(request_id, call.identity, data)
     secret = call.derive_secret("lxk", request_id, request_hash)
     return await key_commands.create_key(
-        call.services.directory, call.identity, data, secret, request_hash, call.api_key
+        call.services.directory,
+        call.identity,
+        data,
+        secret,
+        request_hash,
+        call.api_key,
+        call.approval_id,
     )
 
 
@@ -53,7 +67,12 @@ async def list_api_keys(
 @implement_route(api_routes.REVOKE_API_KEY)
 async def revoke_api_key(call: ApiCall, name: str) -> ApiKey:
     """Revoke a key and the keys that it created, on every node at once."""
-    key = await key_commands.revoke_key(call.services.directory, call.identity, name)
+    services = call.services
+    key = await key_commands.revoke_key(
+        services.directory, call.identity, name, call.caller.require_access
+    )
+    await services.suspensions.apply_revocation(call.identity)
+    await services.revocation_copy.save_copy()
     return (await _add_spending(call, [key]))[0]
 
 
@@ -77,20 +96,59 @@ async def approve_request(call: ApiCall, approval_id: str) -> Approval:
     """
     directory = call.services.directory
     approval = await _decide_request(call, approval_id, "approved")
-    endpoint = _ENDPOINTS_BY_ACTION.get(approval.action)
-    if approval.status == "approved" and endpoint and endpoint.route.request_type:
-        requester = directory.keys.require_active_identity(call.identity, approval.requested_by)
-        data = msgspec.convert(approval.request, endpoint.route.request_type)
-        # Concurrent repeats must not turn the completed request into a new one.
-        options = {} if endpoint is record_withdrawal else {"request_id": approval_id}
-        await endpoint.handler(ApiCall(call.services, requester), data, **options)
-    return directory.approvals.require_approval(approval_id)
+    if approval.status == "approved" and approval.action in _ENDPOINTS_BY_ACTION:
+        try:
+            await _run_request(call, approval)
+        except LatticeError as refusal:
+            if not is_final_refusal(refusal):
+                raise
+            if is_approved_withdrawal(approval):
+                await call.services.withdrawals.reconcile_approvals()
+            else:
+                await directory.end_approval(build_failure(approval, refusal))
+            # A concurrent repeat may have completed it.
+            if directory.approvals.require_approval(approval_id).status != "completed":
+                raise
+    approval = directory.approvals.require_approval(approval_id)
+    if approval.status not in ("approved", "completed"):
+        raise build_ended_error(approval)
+    return approval
 
 
 @implement_route(api_routes.REJECT_REQUEST)
 async def reject_request(call: ApiCall, approval_id: str) -> Approval:
-    """Reject a pending request."""
-    return await _decide_request(call, approval_id, "rejected")
+    """Reject a request that has not taken effect."""
+    approvals = call.services.directory.approvals
+    try:
+        return await _decide_request(call, approval_id, "rejected")
+    except LatticeError as refusal:
+        if refusal.code is not ErrorCode.VERSION_CONFLICT:
+            raise
+    if is_approved_withdrawal(approval := approvals.require_approval(approval_id)):
+        await call.services.withdrawals.reject_withdrawal(call.caller, approval)
+        if (approval := approvals.require_approval(approval_id)).status != "completed":
+            return approval
+    if (approval.status, approval.decided_by) != ("rejected", call.identity.key_name):
+        raise build_ended_error(approval)
+    return approval
+
+
+async def _run_request(call: ApiCall, approval: Approval) -> None:
+    """Call the handler of an approved request as its requester, in the state that it saw."""
+    directory, approval_id = call.services.directory, approval.approval_id
+    endpoint, request_type = _ENDPOINTS_BY_ACTION[approval.action]
+    directory.approvals.require_usable(approval_id)
+    requester = directory.keys.require_active_identity(call.identity, approval.requested_by)
+    # Concurrent repeats must not turn the completed request into a new one.
+    options: dict[str, object] = (
+        {} if endpoint is record_withdrawal else {"request_id": approval_id}
+    )
+    if endpoint is update_settings:
+        options["directory_version"] = directory.approvals.get_request_version(approval_id)
+    requester_call = ApiCall(call.services, requester, approval_id=approval_id)
+    await endpoint.handler(
+        requester_call, msgspec.convert(approval.request, request_type), **options
+    )
 
 
 async def _decide_request(call: ApiCall, approval_id: str, decision: Decision) -> Approval:
@@ -103,6 +161,7 @@ async def _decide_request(call: ApiCall, approval_id: str, decision: Decision) -
             key_name,
         ),
         request_hash=hash_request(approval_id, action, key_name),
+        precondition=call.caller.require_access,
     )
     return directory.approvals.require_approval(approval_id)
 
@@ -115,10 +174,10 @@ async def _add_spending(call: ApiCall, keys: list[ApiKey]) -> list[ApiKey]:
     return [replace(key, spent_cents=spent_cents_by_key.get(key.name, 0)) for key in keys]
 
 
-_ENDPOINTS_BY_ACTION: dict[ApprovalAction, Endpoint] = {
-    "record_withdrawal": record_withdrawal,
-    "update_settings": update_settings,
-    "create_api_key": create_api_key,
+_ENDPOINTS_BY_ACTION: dict[ApprovalAction, tuple[Endpoint, type[RequestBody]]] = {
+    "record_withdrawal": (record_withdrawal, TransferRequest),
+    "update_settings": (update_settings, SettingsUpdate),
+    "create_api_key": (create_api_key, ApiKeyRequest),
 }
 ENDPOINTS = [
     create_api_key,

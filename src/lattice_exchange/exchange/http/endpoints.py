@@ -8,7 +8,8 @@ from litestar.enums import RequestEncodingType
 from litestar.params import Body, Parameter
 
 from lattice_exchange.exchange.http.services import ApiServices
-from lattice_exchange.exchange.parties.api_keys import encode_secret, generate_secret
+from lattice_exchange.exchange.parties.api_keys import encode_secret, generate_secret, hash_secret
+from lattice_exchange.exchange.parties.callers import Caller
 from lattice_exchange.protocol.api import MAX_PAGE_SIZE, Identity
 from lattice_exchange.protocol.api_routes import Route
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, MAX_SCHEMA_VERSION
@@ -44,9 +45,11 @@ class ApiCall:
         identity: Identity | None,
         response_headers: dict[str, str] | None = None,
         api_key: str | None = None,
+        approval_id: str | None = None,
     ) -> None:
         self.services = services
         self.api_key = api_key
+        self.approval_id = approval_id
         self.response_headers = {} if response_headers is None else response_headers
         self._identity = identity
 
@@ -56,6 +59,12 @@ class ApiCall:
         if self._identity is None:
             raise RuntimeError("a public route has no identity")
         return self._identity
+
+    @property
+    def caller(self) -> Caller:
+        """Checks the key again when the call's change commits."""
+        key_hash = self.api_key and hash_secret(self.api_key)
+        return Caller(self.services.directory, self.identity, key_hash, self.approval_id)
 
     def derive_secret(self, prefix: str, request_id: str | None, request_hash: str | None) -> str:
         """Return a secret that is new for each call, and equal for all attempts of one."""

@@ -1,6 +1,5 @@
 """Handlers for the operator. Each one that changes something adds to the action log."""
 
-from functools import partial
 from typing import Annotated
 
 from litestar.params import Parameter
@@ -29,7 +28,7 @@ from lattice_exchange.exchange.parties.transfer_log import log_transfer
 from lattice_exchange.exchange.settlement.confirmations import report_unknown_outcome
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Chunk, Page, SchemaInfo, StoredChunk
+from lattice_exchange.protocol.api import Chunk, Identity, Page, SchemaInfo, StoredChunk
 from lattice_exchange.protocol.api_operator import (
     Admission,
     AdmissionRequest,
@@ -45,7 +44,7 @@ from lattice_exchange.protocol.api_operator import (
     TransferRequest,
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 
 Precondition = Annotated[
@@ -94,14 +93,19 @@ async def admit_party(
 ) -> Admission:
     """Admit a buyer or seller, or replace its secrets. The secrets are shown only here."""
     request_hash = hash_request(request_id, data)
-    return await call.services.directory.admit_party(
+    admission = await call.services.directory.admit_party(
         data,
         directory_version,
         request_hash,
         lambda prefix: call.derive_secret(prefix, request_id, request_hash),
         key_name=call.identity.key_name,
         needs_approval=await _has_funds_above_threshold(call, data.party_id),
+        precondition=call.caller.require_access,
     )
+    if data.party_id in call.services.directory.readmitted_party_ids:
+        await call.services.suspensions.apply_revocation(Identity(data.role, data.party_id))
+        await call.services.revocation_copy.save_copy()
+    return admission
 
 
 @implement_route(api_routes.LIST_PARTIES)
@@ -133,8 +137,11 @@ async def update_party(
         directory_version,
         hash_request(request_id, party_id, data),
         key_name=call.identity.key_name,
+        precondition=call.caller.require_access,
     )
     await call.services.suspensions.apply_party_status(party_id)
+    if data.status not in (None, "active"):
+        await call.services.revocation_copy.save_copy()
     return party
 
 
@@ -162,11 +169,14 @@ async def record_deposit(call: ApiCall, data: TransferRequest) -> Account:
     """Credit a party once for each idempotency key, and return the balances after the credit."""
     await call.services.directory.refresh_state()
     party = call.services.directory.require_party(data.party_id)
-    transfer = await call.services.ledger.record_deposit(
-        build_account_id(party),
-        data.amount_cents,
-        idempotency_key=data.idempotency_key,
-        key_name=call.identity.key_name,
+    transfer = await call.caller.commit_command(
+        lambda authorization: call.services.ledger.record_deposit(
+            build_account_id(party),
+            data.amount_cents,
+            idempotency_key=data.idempotency_key,
+            key_name=call.identity.key_name,
+            authorization=authorization,
+        )
     )
     return await _confirm_transfer(call, party, transfer)
 
@@ -177,38 +187,13 @@ async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
 
     Above `approval_threshold_cents`, it is stored for a second key and gets `approval_required`.
     """
-    directory, key_name = call.services.directory, call.identity.key_name
-    await directory.refresh_state()
-    party = directory.require_party(data.party_id)
-    plan_approval = partial(directory.approvals.plan_approval, "record_withdrawal", data, key_name)
-    approval = plan_approval()
+    await call.services.directory.refresh_state()
+    party = call.services.directory.require_party(data.party_id)
     await call.services.confirmations.require_archiver(
         build_account_id(party), data.idempotency_key
     )
-    try:
-        transfer = await call.services.ledger.record_withdrawal(
-            build_account_id(party),
-            data.amount_cents,
-            idempotency_key=data.idempotency_key,
-            # A revocation is permanent, so the block on withdrawals would strand the balance.
-            allow_suspended=party.status == "revoked",
-            key_name=key_name,
-            approved_by=approval.decided_by,
-            threshold_cents=directory.settings.approval_threshold_cents,
-        )
-    except LatticeError as refusal:
-        if refusal.code is ErrorCode.APPROVAL_REQUIRED:
-            with prefix_errors(refusal.message):
-                await directory.append_entry(lambda: directory.build_request_entry(plan_approval()))
-        raise
-    account = await _confirm_transfer(call, party, transfer)
-    if approval.status == "approved":
-        completed = replace(approval, status="completed")
-        await directory.append_entry(
-            lambda: directory.build_approval_entry("complete_request", completed, key_name),
-            request_hash=hash_request(approval.approval_id, "complete_request"),
-        )
-    return account
+    transfer = await call.services.withdrawals.record_withdrawal(call.caller, data)
+    return await _confirm_transfer(call, party, transfer)
 
 
 @implement_route(api_routes.GET_SETTINGS)
@@ -228,10 +213,16 @@ async def update_settings(
 ) -> MarketSettings:
     """Change the tariff or the default quota, or pause settlement. Issued quotes stay valid."""
     settings = await call.services.directory.update_settings(
-        data, directory_version, hash_request(request_id, data), key_name=call.identity.key_name
+        data,
+        directory_version,
+        hash_request(request_id, data),
+        key_name=call.identity.key_name,
+        precondition=call.caller.require_access,
     )
-    if data.settlement_paused is not None:
+    # This also makes the ledger refuse a withdrawal that was checked against another threshold.
+    if data.settlement_paused is not None or data.approval_threshold_cents is not None:
         await call.services.suspensions.apply_settlement_pause()
+    if data.settlement_paused is not None:
         return settings
     return replace(settings, settlement_paused=(await call.services.ledger.get_head()).is_paused)
 

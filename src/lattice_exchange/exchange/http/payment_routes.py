@@ -38,9 +38,7 @@ async def create_payment(
     """
     quote = await call.services.payments.identify_quote(data.quote)
     await _require_receipted_payment(call, ledger_types.derive_payment_id(quote.quote_id))
-    payment = await call.services.payments.create_payment(
-        call.identity.party_id, data, call.identity.key_name
-    )
+    payment = await call.services.payments.create_payment(call.identity.party_id, data, call.caller)
     payment = await call.services.payments.wait_until_final(payment, wait_seconds)
     with report_unknown_outcome():
         return await _confirm_payment(call.services, payment)

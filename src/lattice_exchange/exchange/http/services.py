@@ -13,6 +13,7 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.revocation_copy import RevocationCopy
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.placement.owners import TaskOwners
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore
@@ -26,6 +27,7 @@ from lattice_exchange.exchange.settlement.issued_documents import IssuedDocument
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
+from lattice_exchange.exchange.settlement.withdrawals import WithdrawalService
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.tasks.task_service import TaskService
@@ -52,6 +54,8 @@ class ApiServices:
     derivation_secret: DerivationSecret
     metrics: NodeMetrics
     directory: Directory
+    revocation_copy: RevocationCopy
+    withdrawals: WithdrawalService
     evidence: EvidenceStore
     workers: WorkerPool
     schemas: SchemaRegistry

@@ -12,10 +12,12 @@ from lattice_exchange.protocol.api import PRIMARY_KEY_NAME, Identity, RequestBod
 from lattice_exchange.protocol.api_access import Approval, ApprovalAction
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.formatting import format_time
+from lattice_exchange.store.base import StoreError
 
 OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
 APPROVAL_LIFETIME_SECONDS = 86_400
 MAX_PENDING_COUNT = 1_000
+_TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 
 Decision = Literal["approved", "rejected"]
 
@@ -28,33 +30,68 @@ class ApprovalIndex:
         self._keys = keys
         self._clock = clock
         self._approvals: dict[str, Approval] = {}
+        self._request_versions: dict[str, int] = {}
+        self._former_key_ids: set[str] = set()
 
-    def apply_approval(self, approval: Approval, operator_key_hash: str | None) -> None:
+    def apply_approval(
+        self, approval: Approval, operator_key_hash: str | None, version: int
+    ) -> None:
         """Add an approval, or replace its state. An open one ends with its primary key.
 
         Otherwise a request of a stolen primary key would appear to be its successor's.
         """
         if _is_open(approval) and operator_key_hash != self._operator_key_hash:
-            approval = replace(approval, status="expired")
+            self._former_key_ids.add(approval.approval_id)
+        if approval.failure_reason is not None:  # See `encode_status`.
+            approval = replace(approval, status="failed")
         self._approvals[approval.approval_id] = approval
+        self._request_versions.setdefault(approval.approval_id, version)
+
+    def get_request_version(self, approval_id: str) -> int:
+        """Return the directory's version at the request, which is the state that it changes."""
+        return self._request_versions[approval_id]
+
+    def list_approved_withdrawals(self) -> list[Approval]:
+        """Return the withdrawals whose outcome the log lacks, expired ones included."""
+        return list(filter(is_approved_withdrawal, self._approvals.values()))
+
+    def is_usable(self, approval: Approval) -> bool:
+        """Return whether `approval` is open, and neither it nor one of its keys has ended."""
+        key_names = filter(None, (approval.requested_by, approval.decided_by))
+        return (
+            _is_open(approval)
+            and approval.expires_at > self._clock()
+            and approval.approval_id not in self._former_key_ids
+            and all(self._keys.is_active(OPERATOR_IDENTITY, name) for name in key_names)
+        )
+
+    def require_usable(self, approval_id: str) -> None:
+        """Raise `version_conflict` unless the approval `is_usable`."""
+        if not self.is_usable(approval := self.require_approval(approval_id)):
+            status = "expired" if _is_open(approval) else approval.status
+            raise build_ended_error(replace(approval, status=status))
 
     def list_approvals(self) -> list[Approval]:
         """Return all approvals, newest first."""
         return [self.require_approval(approval_id) for approval_id in reversed(self._approvals)]
 
     def require_approval(self, approval_id: str) -> Approval:
-        """Return the approval with its current status, or raise `not_found`."""
+        """Return the approval with its current status, or raise `not_found`.
+
+        Only the ledger can tell that an approved withdrawal has expired without an effect.
+        """
         if (approval := self._approvals.get(approval_id)) is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"no request has {approval_id=}")
-        is_expired = _is_open(approval) and approval.expires_at <= self._clock()
-        return replace(approval, status="expired") if is_expired else approval
+        if not _is_open(approval) or self.is_usable(approval) or is_approved_withdrawal(approval):
+            return approval
+        return replace(approval, status="expired")
 
     def plan_approval(
         self, action: ApprovalAction, request: RequestBody, key_name: str
     ) -> Approval:
         """Return the pending or approved approval of exactly this request, or else a new one."""
         content = msgspec.json.encode(request)
-        for approval in filter(_is_open, self.list_approvals()):
+        for approval in filter(self.is_usable, reversed(self._approvals.values())):
             if (approval.action, approval.requested_by) == (action, key_name) and (
                 msgspec.json.encode(approval.request) == content
             ):
@@ -85,10 +122,11 @@ class ApprovalIndex:
             raise LatticeError(ErrorCode.INVALID_REQUEST, message)
 
     def build_decision(self, approval_id: str, decision: Decision, caller: Identity) -> Approval:
-        """Return the pending approval after `decision`, or refuse."""
+        """Return the approval after `decision`, or refuse. The ledger ends approved withdrawals."""
         approval = self.require_approval(approval_id)
-        if approval.status != "pending":
-            raise LatticeError(ErrorCode.VERSION_CONFLICT, f"{approval_id} is {approval.status}")
+        can_end = decision == "rejected" and not is_approved_withdrawal(approval)
+        if approval.status != "pending" and not (approval.status == "approved" and can_end):
+            raise build_ended_error(approval)
         self._keys.require_active_identity(caller, caller.key_name)
         if decision == "approved":
             requester = self._keys.require_active_identity(caller, approval.requested_by)
@@ -113,6 +151,33 @@ def build_approval_error(approval: Approval) -> LatticeError:
         f"this needs a second key, which must approve {approval.approval_id} "
         f"by {format_time(approval.expires_at)}",
     )
+
+
+def build_ended_error(approval: Approval) -> LatticeError:
+    """Return the answer to a decision that the status of `approval` does not allow."""
+    reason = f": {approval.failure_reason}" if approval.failure_reason else ""
+    message = f"{approval.approval_id} is {approval.status}{reason}"
+    return LatticeError(ErrorCode.VERSION_CONFLICT, message)
+
+
+def build_failure(approval: Approval, refusal: LatticeError) -> Approval:
+    """Return `approval` after `refusal` has ended it."""
+    return replace(approval, status="failed", failure_reason=f"{refusal.code}: {refusal.message}")
+
+
+def encode_status(approval: Approval) -> Approval:
+    """Return `approval` as the log stores it. Release 0.4.0 cannot decode the status `failed`."""
+    return replace(approval, status="rejected") if approval.status == "failed" else approval
+
+
+def is_final_refusal(error: LatticeError) -> bool:
+    """Return whether `error` refuses a request, as opposed to leaving it undecided."""
+    return not isinstance(error, StoreError) and error.code not in _TRANSIENT_CODES
+
+
+def is_approved_withdrawal(approval: Approval) -> bool:
+    """Return whether the ledger may have carried out `approval` without the log's knowledge."""
+    return approval.status == "approved" and approval.action == "record_withdrawal"
 
 
 def _is_open(approval: Approval) -> bool:

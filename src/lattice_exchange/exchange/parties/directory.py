@@ -20,8 +20,16 @@ from lattice_exchange.exchange.parties.approvals import (
     OPERATOR_IDENTITY,
     ApprovalIndex,
     build_approval_error,
+    build_ended_error,
+    build_failure,
+    encode_status,
 )
 from lattice_exchange.exchange.parties.named_keys import KeyIndex, KeyRecord
+from lattice_exchange.exchange.parties.party_access import (
+    AccessIndex,
+    PartyAccess,
+    SellerCredential,
+)
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Identity, Page, RequestBody, Role
 from lattice_exchange.protocol.api_access import Approval, ApprovalAction
@@ -35,7 +43,7 @@ from lattice_exchange.protocol.api_operator import (
     Quota,
     SettingsUpdate,
 )
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.store.base import DamagedStoreError, Document, Put, Store, StoreError
 from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.logs import LogFollower
@@ -57,8 +65,20 @@ _LOGGED_ACTIONS = (
     "approve_request",
     "reject_request",
     "complete_request",
+    "fail_request",
+    "expire_request",
 )
+_ENDING_ACTIONS = {
+    "completed": "complete_request",
+    "rejected": "reject_request",
+    "failed": "fail_request",
+    "expired": "expire_request",
+}
 _REVOKED_KEY_HASH = "revoked"  # It is the hash of no key.
+
+
+# Called at the position of a new entry. It raises to refuse the entry.
+Precondition = Callable[[], None] | None
 
 
 class ExpiredTokenError(LatticeError):
@@ -86,6 +106,18 @@ class _PartyRecord(msgspec.Struct, frozen=True):
     seller_key_hash: str | None = None
     store_name: str | None = None
 
+    @property
+    def credential(self) -> SellerCredential:
+        if self.party.role != "seller":
+            return SellerCredential()
+        return SellerCredential(
+            self.seller_key_hash, self.join_token_hash, self.is_join_token_redeemed
+        )
+
+    def apply_access(self, access: PartyAccess) -> "_PartyRecord":
+        party = replace(self.party, status=access.status)
+        return replace(self, party=party, **msgspec.structs.asdict(access.credential))
+
 
 class LogEntry(msgspec.Struct, frozen=True):
     """An action and its effect.
@@ -94,6 +126,7 @@ class LogEntry(msgspec.Struct, frozen=True):
         request_hash: Identifies the call that made the entry, see `hash_request`.
         operator_key_hash: The operator's primary key at the time of `approval`.
         revoked_key_hashes: Keys whose revocation or replacement a restore has lost.
+        restored_access: That of `record`, with its original times, if a restore had lost it.
     """
 
     action: OperatorAction
@@ -105,6 +138,7 @@ class LogEntry(msgspec.Struct, frozen=True):
     approval: Approval | None = None
     operator_key_hash: str | None = None
     revoked_key_hashes: tuple[str, ...] = ()
+    restored_access: PartyAccess | None = None
 
     @property
     def party_id(self) -> str | None:
@@ -130,6 +164,7 @@ class Directory:
     Attributes:
         version: The number of log entries applied.
         keys: The named keys.
+        readmitted_party_ids: The parties whose primary key was ever replaced.
     """
 
     def __init__(
@@ -150,12 +185,20 @@ class Directory:
         self._batcher = Batcher(self._append_batch, max_batch_size=256)
         self.version = 0
         self.settings = MarketSettings()
+        self.access = AccessIndex()
+        self.readmitted_party_ids: set[str] = set()
         self.keys = KeyIndex(self._get_primary_key_hash, self.read_time)
         self.approvals = ApprovalIndex(self.keys, self.read_time, operator_key_hash)
 
     def read_time(self) -> float:
         """Return the market's time."""
         return self._store.read_time()
+
+    def adopt_copy(self, key_hashes: frozenset[str], parties: dict[str, PartyAccess]) -> None:
+        """Enforce the revocations that the node has kept on its disk."""
+        self.keys.copied_revocations, self.access.copied = key_hashes, parties
+        for party_id, record in self._records.items():
+            self._records[party_id] = record.apply_access(self.access.get_access(party_id))
 
     async def refresh_state(self) -> None:
         """Apply every action that was committed before this call."""
@@ -177,6 +220,14 @@ class Directory:
         if (party := self.get_party(party_id)) is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"{party_id=} was never admitted")
         return party
+
+    def require_active_party(self, party_id: str) -> None:
+        """Raise `unauthenticated` if the party is revoked, and `forbidden` if it is suspended."""
+        party = self.get_party(party_id)
+        if party is None or party.status == "revoked":
+            raise _build_key_error()
+        if party.status == "suspended":
+            raise LatticeError(ErrorCode.FORBIDDEN, f"{party.role} {party.party_id} is suspended")
 
     def list_parties(self) -> list[Party]:
         """Return all parties in order of their IDs."""
@@ -234,15 +285,10 @@ class Directory:
         undecided = await self._log.apply_committed()
         if any(self._affects_key(item.decode(LogEntry), key_hash) for item in undecided):
             await self._log.resolve_undecided()
-        identity = self.find_identity(key_hash)
-        if identity is not None and identity.role == "operator":
-            return identity
-        party = None if identity is None else self.get_party(identity.party_id)
-        if identity is None or party is None or party.status == "revoked":
-            message = "the API key is unknown or revoked, or has expired"
-            raise LatticeError(ErrorCode.UNAUTHENTICATED, message)
-        if party.status == "suspended":
-            raise LatticeError(ErrorCode.FORBIDDEN, f"{party.role} {party.party_id} is suspended")
+        if (identity := self.find_identity(key_hash)) is None:
+            raise _build_key_error()
+        if identity.role != "operator":
+            self.require_active_party(identity.party_id)
         return identity
 
     async def admit_party(
@@ -254,6 +300,7 @@ class Directory:
         *,
         key_name: str | None = None,
         needs_approval: bool = False,
+        precondition: Precondition = None,
     ) -> Admission:
         """Create a party, or replace an existing one's secrets and revoke all its other keys.
 
@@ -270,6 +317,7 @@ class Directory:
             party = self.get_party(request.party_id) or Party(
                 request.party_id, request.role, request.party_id, "active", now
             )
+            party = replace(party, status=self.access.get_access(party.party_id).status)
             if party.role != request.role or party.status == "revoked":
                 raise LatticeError(
                     ErrorCode.INVALID_REQUEST,
@@ -287,9 +335,12 @@ class Directory:
             )
             action = build_action(now, "admit_party", party.party_id, key_name, role=party.role)
             entry = LogEntry(action, record)
-            return self.gate_entry(entry, "admit_party", request) if needs_approval else entry
+            if needs_approval:
+                return self.gate_entry(entry, "admit_party", request, version)
+            return entry
 
-        record = (await self.append_entry(build_entry, version, request_hash)).get_record()
+        entry = await self.append_entry(build_entry, version, request_hash, precondition)
+        record = entry.get_record()
         return Admission(record.party, api_key, join_token, record.join_token_expires_at)
 
     async def update_party(
@@ -300,6 +351,7 @@ class Directory:
         request_hash: str | None = None,
         *,
         key_name: str | None = None,
+        precondition: Precondition = None,
     ) -> Party:
         """Apply `update`. A revoked party cannot be reactivated."""
         changes = _get_changed_fields(update)
@@ -312,7 +364,8 @@ class Directory:
             action = build_action(self.read_time(), "update_party", party_id, key_name, **changes)
             return LogEntry(action, record)
 
-        return (await self.append_entry(build_entry, version, request_hash)).get_record().party
+        entry = await self.append_entry(build_entry, version, request_hash, precondition)
+        return entry.get_record().party
 
     async def update_settings(
         self,
@@ -321,6 +374,7 @@ class Directory:
         request_hash: str | None = None,
         *,
         key_name: str | None = None,
+        precondition: Precondition = None,
     ) -> MarketSettings:
         """Apply `update` and return the resulting settings. A higher threshold needs approval."""
         changes = _get_changed_fields(update)
@@ -337,11 +391,11 @@ class Directory:
                 return entry
             # An approval is used up even if it is no longer needed, or it could undo a lowering.
             approval = self.approvals.plan_approval("update_settings", update, key_name or "")
-            is_raised = threshold_cents > self.settings.approval_threshold_cents
-            is_gated = is_raised or approval.status == "approved"
-            return self.gate_entry(entry, "update_settings", update) if is_gated else entry
+            if threshold_cents > self.settings.approval_threshold_cents:
+                return self.gate_entry(entry, "update_settings", update, version)
+            return _complete_approval(entry, approval) if approval.status == "approved" else entry
 
-        entry = await self.append_entry(build_entry, version, request_hash)
+        entry = await self.append_entry(build_entry, version, request_hash, precondition)
         return entry.settings or self.settings
 
     async def redeem_join_token(self, join_token: str, public_key_hash: str) -> str:
@@ -396,16 +450,27 @@ class Directory:
         page = await scan_page(self._store, _HISTORY_PREFIX, _HistoryEntry, cursor, limit)
         return Page([entry.action for entry in page.items], page.next_cursor)
 
-    def gate_entry(self, entry: LogEntry, action: ApprovalAction, request: RequestBody) -> LogEntry:
-        """Return `entry` if a second key has approved `request`, and else the request's entry."""
+    def gate_entry(
+        self,
+        entry: LogEntry,
+        action: ApprovalAction,
+        request: RequestBody,
+        version: int | None = None,
+    ) -> LogEntry:
+        """Return `entry` if a second key has approved `request`, and else the request's entry.
+
+        An approval fails if the target of `entry` has changed since its request.
+        """
         approval = self.approvals.plan_approval(action, request, entry.action.key_name or "")
         if approval.status == "pending":
+            if version is not None and self._has_conflict(entry, version, is_new=True):
+                raise _build_conflict_error(entry, version)
             return self.build_request_entry(approval)
-        return replace(
-            entry,
-            action=replace(entry.action, approved_by=approval.decided_by),
-            approval=replace(approval, status="completed"),
-        )
+        request_version = self.approvals.get_request_version(approval.approval_id)
+        if self._has_conflict(entry, request_version, is_new=True):
+            failed = build_failure(approval, _build_conflict_error(entry, request_version))
+            return self.build_approval_entry("fail_request", failed, approval.requested_by)
+        return _complete_approval(entry, approval)
 
     def build_request_entry(self, approval: Approval) -> LogEntry:
         """Return the entry that stores a pending `approval`, or raise if it is stored."""
@@ -417,32 +482,61 @@ class Directory:
         logged_action = build_action(
             self.read_time(), action, approval.approval_id, key_name, request=approval.action
         )
-        return LogEntry(logged_action, approval=approval, operator_key_hash=self._operator_key_hash)
+        return LogEntry(
+            logged_action,
+            approval=encode_status(approval),
+            operator_key_hash=self._operator_key_hash,
+        )
+
+    async def end_approval(self, ended: Approval) -> None:
+        """Log the final state `ended`, unless the request is no longer approved."""
+
+        def build_entry() -> LogEntry:
+            if (
+                approval := self.approvals.require_approval(ended.approval_id)
+            ).status != "approved":
+                raise build_ended_error(approval)
+            key_name = ended.decided_by if ended.status == "rejected" else ended.requested_by
+            return self.build_approval_entry(_ENDING_ACTIONS[ended.status], ended, key_name or "")
+
+        with suppress_error(ErrorCode.VERSION_CONFLICT):
+            await self.append_entry(build_entry)
+
+    def build_restoration_entry(self, party_id: str) -> LogEntry:
+        """Return the entry that logs the party's restrictions which only this node has."""
+        access, logged = self.access.get_access(party_id), self.access.logged[party_id]
+        if access == logged:
+            raise LatticeError(ErrorCode.VERSION_CONFLICT, f"the log is current for {party_id=}")
+        parameters = {"seller_key": "restored"} if access.credential != logged.credential else {}
+        if access.status != logged.status:
+            parameters["status"] = access.status
+        action = build_action(self.read_time(), "restore_revocations", party_id, None, **parameters)
+        return LogEntry(action, self._records[party_id], restored_access=access)
 
     async def append_entry(
         self,
         build_entry: Callable[[], LogEntry],
         version: int | None = None,
         request_hash: str | None = None,
+        precondition: Precondition = None,
     ) -> LogEntry:
         """Append the entry, which is built again whenever another one precedes it.
 
         The entry is refused if its target has changed since `version`, the directory's version
         when the operator decided. A delayed request therefore cannot undo a later one. If an
         entry with `request_hash` exists, that one is returned and nothing changes. An entry that
-        requests an approval raises `approval_required` once it is stored.
+        requests an approval raises `approval_required` once it is stored, and one that fails
+        an approval raises `version_conflict`.
         """
 
         def build_unless_changed() -> LogEntry:
             if request_hash in self._entries_by_request:
                 return self._entries_by_request[request_hash]
+            if precondition is not None:
+                precondition()
             entry = replace(build_entry(), request_hash=request_hash)
             if version is not None and self._has_conflict(entry, version):
-                raise LatticeError(
-                    ErrorCode.VERSION_CONFLICT,
-                    f"{entry.action.target} has changed since directory_version={version}, "
-                    "so this change was not applied",
-                )
+                raise _build_conflict_error(entry, version)
             return entry
 
         outcome = await self._batcher.submit_request(build_unless_changed)
@@ -450,6 +544,8 @@ class Directory:
             raise outcome
         if outcome.approval is not None and outcome.approval.status == "pending":
             raise build_approval_error(outcome.approval)
+        if outcome.approval is not None and outcome.approval.failure_reason is not None:
+            raise build_ended_error(replace(outcome.approval, status="failed"))
         return outcome
 
     def _get_primary_key_hash(self, role: Role, party_id: str) -> str:
@@ -458,14 +554,14 @@ class Directory:
         key_hash = self._records[party_id].api_key_hash
         return _REVOKED_KEY_HASH if self.keys.is_hash_revoked(key_hash) else key_hash
 
-    def _has_conflict(self, entry: LogEntry, version: int) -> bool:
+    def _has_conflict(self, entry: LogEntry, version: int, *, is_new: bool = False) -> bool:
         """Return whether `entry` would overwrite a change that followed `version`.
 
-        Without a `request_hash`, any change of its target may be its own earlier attempt.
+        Without a `request_hash` or `is_new`, any change of its target may be its earlier attempt.
         """
         changes = self._changes.get(entry.party_id, {})
         values = {name: value for name, (number, value) in changes.items() if number > version}
-        if entry.request_hash is None:
+        if entry.request_hash is None and not is_new:
             return bool(values)
         if entry.action.action == "admit_party":  # It replaces the keys of an admission or a join.
             return not values.keys().isdisjoint([*entry.action.parameters, "redeem_join_token"])
@@ -530,6 +626,19 @@ class Directory:
             or (owner is not None and entry.party_id == owner.party_id)
         )
 
+    def _update_access(self, entry: LogEntry) -> PartyAccess:
+        """Apply the record of `entry` to `access`, and return what the node enforces."""
+        record, now = entry.get_record(), entry.action.created_at
+        party = record.party
+        access = entry.restored_access or self.access.logged.get(party.party_id, PartyAccess())
+        if entry.restored_access is None:
+            if party.status != access.status or "status" in entry.action.parameters:
+                access = access.set_status(party.status, now)
+            if record.credential != access.credential:
+                access = access.set_credential(record.credential, now)
+        self.access.logged[party.party_id] = access
+        return self.access.get_access(party.party_id)
+
     def _apply_entries(self, documents: list[Document]) -> None:
         for number, document in enumerate(documents, self.version + 1):
             if document.key != (expected_key := _build_log_key(number)):
@@ -545,14 +654,15 @@ class Directory:
                     del self._party_ids_by_key_hash[previous.api_key_hash]
                     if previous.api_key_hash != entry.record.api_key_hash:
                         self.keys.logged_revocations.add(previous.api_key_hash)
-                self._records[party_id] = entry.record
+                        self.readmitted_party_ids.add(party_id)
+                self._records[party_id] = entry.record.apply_access(self._update_access(entry))
                 self._party_ids_by_key_hash[entry.record.api_key_hash] = party_id
             for key_record in entry.keys:
                 self.keys.apply_record(key_record)
             self.keys.logged_revocations.update(entry.revoked_key_hashes)
-            if entry.approval is not None:
-                self.approvals.apply_approval(entry.approval, entry.operator_key_hash)
             self.version += 1
+            if entry.approval is not None:
+                self.approvals.apply_approval(entry.approval, entry.operator_key_hash, self.version)
             if entry.record is not None or entry.settings is not None:
                 for name, value in (entry.action.parameters or {entry.action.action: ""}).items():
                     self._changes[entry.party_id][name] = (self.version, value)
@@ -588,6 +698,27 @@ def describe_logged_action(document: Document) -> str | None:
     if action.action not in _LOGGED_ACTIONS:
         return None
     return f"{action.action} for {action.target} at {action.created_at:.6f}"
+
+
+def _complete_approval(entry: LogEntry, approval: Approval) -> LogEntry:
+    return replace(
+        entry,
+        action=replace(entry.action, approved_by=approval.decided_by),
+        approval=replace(approval, status="completed"),
+    )
+
+
+def _build_conflict_error(entry: LogEntry, version: int) -> LatticeError:
+    return LatticeError(
+        ErrorCode.VERSION_CONFLICT,
+        f"{entry.action.target} has changed since directory_version={version}, "
+        "so this change was not applied",
+    )
+
+
+def _build_key_error() -> LatticeError:
+    message = "the API key is unknown or revoked, or has expired"
+    return LatticeError(ErrorCode.UNAUTHENTICATED, message)
 
 
 def _get_changed_fields(update: msgspec.Struct) -> dict[str, object]:

@@ -1,7 +1,13 @@
 """Creates and revokes named API keys in the directory's log."""
 
 from lattice_exchange.exchange.parties.api_keys import hash_secret
-from lattice_exchange.exchange.parties.directory import Directory, LogEntry, build_action
+from lattice_exchange.exchange.parties.callers import Caller
+from lattice_exchange.exchange.parties.directory import (
+    Directory,
+    LogEntry,
+    Precondition,
+    build_action,
+)
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_access import ApiKey, ApiKeyRequest, CreatedApiKey
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
@@ -14,6 +20,7 @@ async def create_key(
     secret: str,
     request_hash: str | None = None,
     creator_secret: str | None = None,
+    approval_id: str | None = None,
 ) -> CreatedApiKey:
     """Create a key whose secret is `secret`, unless `request` has the hash of another.
 
@@ -23,8 +30,6 @@ async def create_key(
     key_hash = request.key_hash or hash_secret(secret)
 
     def build_entry() -> LogEntry:
-        if creator_secret and directory.find_identity(hash_secret(creator_secret)) is None:
-            raise LatticeError(ErrorCode.UNAUTHENTICATED, "the API key has just been revoked")
         record = directory.keys.build_record(creator, request, key_hash)
         if directory.has_key_hash(key_hash) or directory.keys.is_hash_revoked(key_hash):
             raise LatticeError(ErrorCode.INVALID_REQUEST, "key_hash belongs to another key")
@@ -50,11 +55,14 @@ async def create_key(
             )
         return directory.gate_entry(entry, "create_api_key", request)
 
-    entry = await directory.append_entry(build_entry, request_hash=request_hash)
+    caller = Caller(directory, creator, creator_secret and hash_secret(creator_secret), approval_id)
+    entry = await directory.append_entry(build_entry, None, request_hash, caller.require_access)
     return CreatedApiKey(entry.keys[0].key, None if request.key_hash else secret)
 
 
-async def revoke_key(directory: Directory, caller: Identity, name: str) -> ApiKey:
+async def revoke_key(
+    directory: Directory, caller: Identity, name: str, precondition: Precondition = None
+) -> ApiKey:
     """Revoke the caller's key `name` and its descendants. A repeat changes nothing."""
 
     def build_entry() -> LogEntry:
@@ -68,7 +76,7 @@ async def revoke_key(directory: Directory, caller: Identity, name: str) -> ApiKe
         return LogEntry(action, keys=records)
 
     with suppress_error(ErrorCode.VERSION_CONFLICT):
-        await directory.append_entry(build_entry)
+        await directory.append_entry(build_entry, precondition=precondition)
     return directory.keys.require_key(caller, name).key
 
 

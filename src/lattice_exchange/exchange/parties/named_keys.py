@@ -73,7 +73,7 @@ class KeyIndex:
     def describe_key(self, record: KeyRecord) -> ApiKey:
         """Return the key with its current status."""
         key = record.key
-        if not self._is_under_primary_key(record) or self.is_hash_revoked(record.key_hash):
+        if not self._is_under_primary_key(record) or self._is_lineage_revoked(record):
             return replace(key, status="revoked")
         if key.status == "active" and key.expires_at and key.expires_at <= self._clock():
             return replace(key, status="expired")
@@ -88,6 +88,12 @@ class KeyIndex:
         if (record := self._get_records(owner).get(name)) is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"no named key has {name=}")
         return record
+
+    def is_active(self, owner: Identity, name: str) -> bool:
+        """Return whether `name` is the primary key, or a named key that has not ended."""
+        if (record := self._get_records(owner).get(name)) is None:
+            return name == PRIMARY_KEY_NAME
+        return self.describe_key(record).status == "active"
 
     def require_active_identity(self, caller: Identity, name: str) -> Identity:
         """Return the identity of the key `name` of the same owner, or raise `forbidden`."""
@@ -161,6 +167,15 @@ class KeyIndex:
         if len(self.list_current_keys(owner)) >= MAX_KEY_COUNT:
             message = f"a primary key has at most {MAX_KEY_COUNT:,} keys, revoked ones included"
             raise LatticeError(ErrorCode.LIMIT_EXCEEDED, message)
+
+    def _is_lineage_revoked(self, record: KeyRecord) -> bool:
+        """A key that a restore has revived can create keys before its revocation is restored."""
+        records = self._records[record.role, record.party_id]
+        while not self.is_hash_revoked(record.key_hash):
+            if record.key.created_by == PRIMARY_KEY_NAME:
+                return False
+            record = records[record.key.created_by]
+        return True
 
     def _is_under_primary_key(self, record: KeyRecord) -> bool:
         return record.primary_key_hash == self._get_primary_key_hash(record.role, record.party_id)

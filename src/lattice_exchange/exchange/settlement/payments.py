@@ -23,12 +23,14 @@ from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.parties.callers import Caller
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.ledger.authorization import Authorization
 from lattice_exchange.ledger.credit_rules import FreeDeliveryQuotaError
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import (
@@ -37,7 +39,7 @@ from lattice_exchange.ledger.types import (
     PaymentStatus,
     derive_payment_id,
 )
-from lattice_exchange.protocol.api import PRIMARY_KEY_NAME, Identity
+from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION, Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -95,9 +97,11 @@ class PaymentService:
         )
 
     async def create_payment(
-        self, buyer_id: str, request: PaymentRequest, key_name: str = PRIMARY_KEY_NAME
+        self, buyer_id: str, request: PaymentRequest, caller: Caller | None = None
     ) -> Payment:
         """Hold the price of a quote and start its settlement, or return its existing payment.
+
+        `caller` is by default the buyer's primary key.
 
         Raises:
             LatticeError: A refusal, or `outcome_unknown`: repeat the request with the same key.
@@ -105,9 +109,12 @@ class PaymentService:
         quote = await self._verify_quote(buyer_id, request.quote)
         if await self.ledger.get_payment(derive_payment_id(quote.quote_id)) is None:
             await self._prepare_purchase(quote, request.quote)
-        lineage = self.directory.keys.list_lineage(Identity("buyer", buyer_id, key_name))
-        try:
-            payment = await self.ledger.hold_payment(
+        caller = caller or Caller(self.directory, Identity("buyer", buyer_id))
+        key_name = caller.identity.key_name
+        lineage = self.directory.keys.list_lineage(caller.identity)
+
+        async def hold_payment(authorization: Authorization) -> Payment:
+            return await self.ledger.hold_payment(
                 buyer_id=buyer_id,
                 idempotency_key=request.idempotency_key,
                 quote_id=quote.quote_id,
@@ -123,7 +130,11 @@ class PaymentService:
                 free_deliveries_per_day=self.directory.get_quota(buyer_id).free_deliveries_per_day,
                 key_name=key_name,
                 monthly_limits={key.name: key.monthly_limit_cents for key in lineage},
+                authorization=authorization,
             )
+
+        try:
+            payment = await caller.commit_command(hold_payment)
         except FreeDeliveryQuotaError as error:
             raise RateLimitError(error.message, error.retry_after_seconds) from None
         if payment.status is PaymentStatus.HELD:

@@ -11,6 +11,7 @@ from lattice_exchange.exchange.parties.accounts import build_account_id
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.errors import ErrorCode
 
 RECONCILE_INTERVAL_SECONDS = 2.0
@@ -51,6 +52,13 @@ class SuspensionService:
         await self.ledger.set_settlement_paused(
             self.directory.settings.settlement_paused, version=self.directory.version
         )
+
+    async def apply_revocation(self, owner: Identity) -> None:
+        """Make the ledger refuse the commands of `owner` that predate this directory version."""
+        if owner.role == "operator":
+            await self.apply_settlement_pause()
+        elif owner.role == "buyer":
+            await self.apply_party_status(owner.party_id)
 
     async def reconcile_suspensions(self) -> None:
         """Apply the pause, and each party's status, if the ledger disagrees with the directory."""

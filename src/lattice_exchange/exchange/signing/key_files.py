@@ -31,18 +31,20 @@ class KeyFiles:
     """A node's `signing_key_file`, and beside it the part of the key ring that the node has seen.
 
     That copy has the key's certificate, and keeps a restore of the store from undoing a revocation.
+    A copy of the provisioned directory overwrites it, so `data_directory` has a second one.
     """
 
     signing_key_file: Path
     root_public_key: bytes
+    data_directory: Path | None = None
 
     @classmethod
     def locate_files(cls, config: ExchangeConfig) -> Self:
         """Return the files of the node that `config` describes."""
-        key_file = Path(config.signing_key_file)
+        key_file, data_directory = Path(config.signing_key_file), Path(config.data_directory)
         if config.root_public_key is None:
-            return cls(key_file, load_signer(key_file).public_key)
-        return cls(key_file, bytes.fromhex(config.root_public_key))
+            return cls(key_file, load_signer(key_file).public_key, data_directory)
+        return cls(key_file, bytes.fromhex(config.root_public_key), data_directory)
 
     def load_signer(self) -> DocumentSigner:
         """Read the node's key and its certificate."""
@@ -64,13 +66,20 @@ class KeyFiles:
 
     def read_ring(self) -> KeyRing:
         """Return the node's copy of the key ring."""
-        return read_key_ring(self._ring_file) if self._ring_file.exists() else KeyRing({}, {})
+        key_ring = read_key_ring(self._ring_file) if self._ring_file.exists() else KeyRing({}, {})
+        for path in self._ring_files[1:]:
+            with suppress(LatticeError):  # The store replaces an absent or damaged second copy.
+                key_ring = key_ring.merge_with(read_key_ring(path))
+        return key_ring
 
     def extend_ring(self, key_ring: KeyRing) -> None:
-        """Add the entries of `key_ring` to the node's copy."""
-        write_private_file(
-            self._ring_file, msgspec.json.encode(self.read_ring().merge_with(key_ring))
-        )
+        """Add the entries of `key_ring` to the node's copies."""
+        content = msgspec.json.encode(self.read_ring().merge_with(key_ring))
+        try:
+            for path in self._ring_files[1:]:
+                write_private_file(path, content)
+        finally:  # Either directory may be the only writable one.
+            write_private_file(self._ring_file, content)
 
     def read_former_root_keys(self) -> tuple[bytes, ...]:
         """Return the replaced roots' public keys, among digests that verify no signature."""
@@ -84,7 +93,8 @@ class KeyFiles:
     def read_former_certificates(self) -> tuple[KeyCertificate, ...]:
         """Return the certificates in the node's readable copies of the replaced roots' rings."""
         certificates: list[KeyCertificate] = []
-        for path in set(self._ring_file.parent.glob("key-ring-*.json")) - {self._ring_file}:
+        paths = {x for path in self._ring_files for x in path.parent.glob("key-ring-*.json")}
+        for path in paths.difference(self._ring_files):
             with suppress(LatticeError):
                 certificates += read_key_ring(path).certificates.values()
         return tuple(certificates)
@@ -93,6 +103,11 @@ class KeyFiles:
     def _ring_file(self) -> Path:
         name = f"key-ring-{compute_key_id(self.root_public_key)}.json"
         return self.signing_key_file.with_name(name)
+
+    @property
+    def _ring_files(self) -> list[Path]:
+        directories = filter(None, (self.signing_key_file.parent, self.data_directory))
+        return [directory / self._ring_file.name for directory in directories]
 
 
 def load_derivation_secret(config: ExchangeConfig) -> DerivationSecret:

@@ -47,6 +47,7 @@ class NodeSigner:
         self._signer = files.load_signer()
         self._candidate_key = Ed25519PrivateKey.generate()
         self._is_published = False
+        self._copied_ring: KeyRing | None = None
         self._file_lock = asyncio.Lock()
 
     @property
@@ -176,8 +177,9 @@ class NodeSigner:
         return False
 
     async def _adopt_ring(self, key_ring: KeyRing) -> None:
-        previous, self.key_ring = self.key_ring, self.key_ring.merge_with(key_ring)
-        if self.key_ring != previous:
+        self.key_ring = self.key_ring.merge_with(key_ring)
+        if self.key_ring != self._copied_ring:
+            self._copied_ring = self.key_ring
             async with self._file_lock:
                 try:
                     await asyncio.to_thread(self._files.extend_ring, self.key_ring)

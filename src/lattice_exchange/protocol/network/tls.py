@@ -49,9 +49,17 @@ def create_client_context(files: TlsFiles) -> ssl.SSLContext:
 
 
 def get_peer_identity(connection: ssl.SSLObject | ssl.SSLSocket) -> PeerIdentity | None:
-    """Return the identity in the peer's verified certificate, or None if it presented none."""
+    """Return the identity in the peer's verified certificate, or None if it has none.
+
+    A name constraint limits only the start of a subject. The role is therefore read from that
+    part, and only a subject of exactly the market's form has one.
+    """
     certificate = connection.getpeercert()
-    if not certificate:
-        return None
-    subject = {pair[0]: pair[1] for attribute in certificate["subject"] for pair in attribute}
-    return PeerIdentity(subject["organizationalUnitName"], subject["commonName"])
+    match certificate and certificate["subject"]:
+        case (
+            (("organizationName", "Lattice Exchange"),),
+            (("organizationalUnitName", str(role)),),
+            (("commonName", str(name)),),
+        ):
+            return PeerIdentity(role, name)
+    return None

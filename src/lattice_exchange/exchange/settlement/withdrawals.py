@@ -1,0 +1,137 @@
+"""Withdrawals, and the end of their approvals.
+
+The ledger stores one outcome for a withdrawal's idempotency key, and that outcome decides how its
+approval ends. An approved withdrawal is therefore stopped by storing a refusal for its key.
+"""
+
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from lattice_exchange.exchange.parties.accounts import build_account_id
+from lattice_exchange.exchange.parties.approvals import build_failure, is_final_refusal
+from lattice_exchange.exchange.parties.callers import Caller
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.transfer_log import log_transfer
+from lattice_exchange.exchange.settlement.confirmations import Confirmations, report_unknown_outcome
+from lattice_exchange.ledger.authorization import Authorization
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.ledger.types import Transfer
+from lattice_exchange.protocol.api_access import Approval
+from lattice_exchange.protocol.api_operator import TransferRequest
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
+
+
+@dataclass(kw_only=True)
+class WithdrawalService:
+    """A request is `completed` only once a restore would keep its withdrawal."""
+
+    directory: Directory
+    ledger: Ledger
+    confirmations: Confirmations
+
+    async def record_withdrawal(self, caller: Caller, request: TransferRequest) -> Transfer:
+        """Debit a party, or store a request for a second key and raise `approval_required`."""
+        directory, key_name = self.directory, caller.identity.key_name
+        plan_approval = partial(
+            directory.approvals.plan_approval, "record_withdrawal", request, key_name
+        )
+        approval = plan_approval()
+
+        async def submit(authorization: Authorization) -> Transfer:
+            nonlocal approval
+            if (approval := plan_approval()).status == "approved":
+                expires_at = min(authorization.expires_at, approval.expires_at)
+                authorization = replace(authorization, expires_at=expires_at)
+            party = directory.require_party(request.party_id)
+            return await self.ledger.record_withdrawal(
+                build_account_id(party),
+                request.amount_cents,
+                idempotency_key=request.idempotency_key,
+                # A revocation is permanent, so the block on withdrawals would strand the balance.
+                allow_suspended=party.status == "revoked",
+                key_name=key_name,
+                approved_by=approval.decided_by,
+                threshold_cents=directory.settings.approval_threshold_cents,
+                authorization=authorization,
+            )
+
+        try:
+            transfer = await caller.commit_command(submit)
+        except LatticeError as refusal:
+            if refusal.code is ErrorCode.APPROVAL_REQUIRED:
+                with prefix_errors(refusal.message):
+                    await directory.append_entry(
+                        lambda: directory.build_request_entry(plan_approval()),
+                        precondition=caller.require_access,
+                    )
+            elif approval.status == "approved" and is_final_refusal(refusal):
+                await self._end_approval(build_failure(approval, refusal))
+            raise
+        if approval.status == "approved":
+            await directory.end_approval(await self._describe_outcome(approval, transfer))
+        return transfer
+
+    async def reject_withdrawal(self, caller: Caller, approval: Approval) -> None:
+        """End an approved withdrawal as rejected, unless the ledger has decided it."""
+        rejected = replace(approval, status="rejected", decided_by=caller.identity.key_name)
+        await caller.commit_command(partial(self._end_approval, rejected))
+
+    async def reconcile_approvals(self) -> None:
+        """End each approved withdrawal that the ledger has decided, or that has expired."""
+        await self.directory.refresh_state()
+        for approval in self.directory.approvals.list_approved_withdrawals():
+            request = decode_request(approval)
+            if not self.directory.approvals.is_usable(approval) or (
+                await self.ledger.has_transfer_outcome(
+                    self._get_account_id(request), request.idempotency_key
+                )
+            ):
+                await self._end_approval(replace(approval, status="expired"))
+
+    async def _end_approval(
+        self, ended: Approval, authorization: Authorization | None = None
+    ) -> None:
+        """Log `ended` once its withdrawal is impossible, or else what the ledger has decided."""
+        request = decode_request(ended)
+        approval = self.directory.approvals.require_approval(ended.approval_id)
+        message = ended.failure_reason or f"the request {ended.approval_id} is {ended.status}"
+        refusal = LatticeError(ErrorCode.INVALID_REQUEST, message)
+        try:
+            transfer = await self.ledger.record_withdrawal(
+                self._get_account_id(request),
+                request.amount_cents,
+                idempotency_key=request.idempotency_key,
+                authorization=authorization,
+                refusal=refusal,
+            )
+        except LatticeError as error:
+            if not is_final_refusal(error):
+                raise
+            if ended.status != "failed" and not error.message.startswith(message):
+                ended = build_failure(approval, error)
+        else:
+            ended = await self._describe_outcome(approval, transfer)
+        await self.directory.end_approval(ended)
+
+    async def _describe_outcome(self, approval: Approval, transfer: Transfer) -> Approval:
+        """The transfer that has the request's idempotency key may be another request's."""
+        with report_unknown_outcome():
+            ((entry, _),) = await self.ledger.get_entries([transfer.receipt.journal_sequence])
+            await self.confirmations.confirm_transfer(entry)
+        await log_transfer(self.directory, entry)
+        is_same_key = entry.details.get("key_name") == approval.requested_by
+        if is_same_key and entry.timestamp <= approval.expires_at:
+            return replace(approval, status="completed")
+        message = f"another request has already withdrawn with idempotency_key={entry.reference!r}"
+        return build_failure(approval, LatticeError(ErrorCode.IDEMPOTENCY_CONFLICT, message))
+
+    def _get_account_id(self, request: TransferRequest) -> str:
+        return build_account_id(self.directory.require_party(request.party_id))
+
+
+def decode_request(approval: Approval) -> TransferRequest:
+    """Return the body of a withdrawal's request."""
+    return msgspec.convert(approval.request, TransferRequest)

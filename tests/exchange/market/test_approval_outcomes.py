@@ -1,0 +1,166 @@
+"""An approval ends in a true state, and applies only to the state that was approved."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from lattice_exchange.exchange.http import access_routes, operator_routes
+from lattice_exchange.exchange.parties.approvals import APPROVAL_LIFETIME_SECONDS
+from lattice_exchange.exchange.parties.directory import LOG_PREFIX, LogEntry
+from lattice_exchange.ledger.types import build_buyer_account_id
+from lattice_exchange.protocol.api_operator import AdmissionRequest, SettingsUpdate, TransferRequest
+from lattice_exchange.protocol.errors import LatticeError
+from tests.exchange.market.access_harness import (
+    call_route,
+    create_key,
+    hold_first_call,
+    hold_ledger_command,
+)
+from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, run_with_market
+
+THRESHOLD_CENTS, AMOUNT_CENTS = 100, 500
+
+
+class Staff:
+    """Two keys that can approve. Calls go to the first node."""
+
+    def __init__(self, market):
+        self.node, self.keys = market.nodes[0], {"primary": market.keys.operator_api_key}
+
+    async def set_threshold(self):
+        for name in ("alice", "bob"):
+            scopes = "transfer administer approve"
+            self.keys[name] = await create_key(self.node, self.keys["primary"], name, scopes)
+        await self.update_settings(approval_threshold_cents=THRESHOLD_CENTS)
+        return self
+
+    def call_route(self, key_name, endpoint, **arguments):
+        return call_route(self.node, self.keys[key_name], endpoint, **arguments)
+
+    def update_settings(self, **changes):
+        data = SettingsUpdate(**changes)
+        return self.call_route("primary", operator_routes.update_settings, data=data)
+
+    async def create_request(self, key_name, endpoint, data):
+        with pytest.raises(LatticeError, match="approval_required"):
+            await self.call_route(key_name, endpoint, data=data)
+        return self.node.directory.approvals.list_approvals()[0].approval_id
+
+    def request_withdrawal(self, key_name="alice", amount_cents=AMOUNT_CENTS):
+        data = TransferRequest(party_id=BUYER_ID, amount_cents=amount_cents, idempotency_key="wire")
+        return self.create_request(key_name, operator_routes.record_withdrawal, data)
+
+    def approve_request(self, approval_id):
+        return self.call_route("bob", access_routes.approve_request, approval_id=approval_id)
+
+    def get_approval(self, approval_id):
+        return self.node.directory.approvals.require_approval(approval_id)
+
+    async def get_debit_cents(self):
+        account = await self.node.ledger.get_account(build_buyer_account_id(BUYER_ID))
+        return DEPOSIT_CENTS - account.available_cents
+
+
+@run_with_market()
+async def test_withdrawal_is_completed_after_a_crash_that_follows_its_debit(market):
+    staff = await Staff(market).set_threshold()
+    approval_id = await staff.request_withdrawal()
+    with hold_first_call(market.ledger, "get_entries") as (arrived, _):
+        call = asyncio.create_task(staff.approve_request(approval_id))
+        await arrived.wait()
+        call.cancel()
+    await staff.call_route("primary", access_routes.revoke_api_key, name="alice")
+
+    await staff.node.withdrawals.reconcile_approvals()
+
+    assert await staff.get_debit_cents() == AMOUNT_CENTS
+    assert staff.get_approval(approval_id).status == "completed"
+    assert (await staff.approve_request(approval_id)).status == "completed"
+
+
+@pytest.mark.parametrize("status", ["rejected", "expired"])
+@run_with_market()
+async def test_approved_withdrawal_that_has_ended_moves_no_funds(market, status):
+    staff = await Staff(market).set_threshold()
+    approval_id = await staff.request_withdrawal()
+
+    with hold_ledger_command(staff.node) as (arrived, released):
+        call = asyncio.create_task(staff.approve_request(approval_id))
+        await arrived.wait()
+        if status == "rejected":
+            await staff.call_route("primary", access_routes.reject_request, approval_id=approval_id)
+        else:
+            now = staff.node.clock() + APPROVAL_LIFETIME_SECONDS
+            with patch.object(staff.node.directory.approvals, "_clock", lambda: now):
+                await staff.node.withdrawals.reconcile_approvals()
+        released.set()
+        with pytest.raises(LatticeError, match=f"is {status}"):
+            await call
+
+    assert staff.get_approval(approval_id).status in (status, "failed")  # The sweep may log it.
+    assert await staff.get_debit_cents() == 0
+
+
+@run_with_market()
+async def test_refused_withdrawal_fails_with_its_reason(market):
+    staff = await Staff(market).set_threshold()
+    approval_id = await staff.request_withdrawal(amount_cents=DEPOSIT_CENTS + 1)
+
+    for _ in range(2):
+        with pytest.raises(LatticeError, match="insufficient_funds"):
+            await staff.approve_request(approval_id)
+
+    approval = staff.get_approval(approval_id)
+    assert approval.status == "failed"
+    assert approval.failure_reason.startswith("insufficient_funds")
+    last_entry = (await staff.node.store.scan_documents(LOG_PREFIX))[-1].decode(LogEntry)
+    assert last_entry.approval.status == "rejected"  # Release 0.4.0 decodes it.
+
+
+@run_with_market()
+async def test_only_one_of_two_requests_with_one_reference_is_completed(market):
+    staff = await Staff(market).set_threshold()
+    approval_ids = [await staff.request_withdrawal(name) for name in ("alice", "primary")]
+
+    await staff.approve_request(approval_ids[0])
+    with pytest.raises(LatticeError, match="another request has already withdrawn"):
+        await staff.approve_request(approval_ids[1])
+
+    assert [staff.get_approval(x).status for x in approval_ids] == ["completed", "failed"]
+    assert await staff.get_debit_cents() == AMOUNT_CENTS
+
+
+@pytest.mark.parametrize("change", [{"settlement_paused": True}, {"approval_threshold_cents": 0}])
+@run_with_market()
+async def test_approved_settings_do_not_undo_a_later_change(market, change):
+    staff = await Staff(market).set_threshold()
+    data = SettingsUpdate(approval_threshold_cents=AMOUNT_CENTS, settlement_paused=False)
+    approval_id = await staff.create_request("alice", operator_routes.update_settings, data)
+    settings = await staff.update_settings(**change)
+
+    with pytest.raises(LatticeError, match="version_conflict"):
+        await staff.approve_request(approval_id)
+
+    assert staff.node.directory.settings == settings
+    assert staff.get_approval(approval_id).status == "failed"
+    approval_id = await staff.create_request("alice", operator_routes.update_settings, data)
+    assert (await staff.approve_request(approval_id)).status == "completed"
+
+
+@pytest.mark.parametrize("is_rejected", [False, True])
+@run_with_market()
+async def test_approved_admission_ends_with_a_rejection_or_a_later_admission(market, is_rejected):
+    staff, data = await Staff(market).set_threshold(), AdmissionRequest(BUYER_ID, "buyer")
+    approval_id = await staff.create_request("alice", operator_routes.admit_party, data)
+    await staff.approve_request(approval_id)
+    if is_rejected:
+        await staff.call_route("primary", access_routes.reject_request, approval_id=approval_id)
+    else:
+        await staff.node.directory.admit_party(data)
+
+    expected_code = "approval_required" if is_rejected else "version_conflict"
+    with pytest.raises(LatticeError, match=expected_code):
+        await staff.call_route("alice", operator_routes.admit_party, data=data)
+
+    assert staff.get_approval(approval_id).status == ("rejected" if is_rejected else "failed")

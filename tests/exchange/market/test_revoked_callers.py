@@ -1,0 +1,124 @@
+"""A change that was authorized before a revocation, and commits after it, has no effect."""
+
+import asyncio
+
+import pytest
+
+from lattice_exchange.exchange.http import access_routes, operator_routes, payment_routes
+from lattice_exchange.ledger.types import build_buyer_account_id
+from lattice_exchange.protocol.api_access import ApiKeyRequest
+from lattice_exchange.protocol.api_operator import (
+    AdmissionRequest,
+    PartyUpdate,
+    SettingsUpdate,
+    TransferRequest,
+)
+from lattice_exchange.protocol.errors import LatticeError
+from tests.exchange.market.access_harness import (
+    call_route,
+    create_key,
+    hold_first_call,
+    hold_ledger_command,
+)
+from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, run_with_market
+
+TRANSFER = TransferRequest(party_id=BUYER_ID, amount_cents=1, idempotency_key="wire")
+
+
+async def get_available_cents(market):
+    return (await market.ledger.get_account(build_buyer_account_id(BUYER_ID))).available_cents
+
+
+async def admit_buyer_again(market):
+    data, api_key = AdmissionRequest(BUYER_ID, "buyer"), market.keys.operator_api_key
+    admission = await call_route(market.nodes[1], api_key, operator_routes.admit_party, data=data)
+    return admission.api_key
+
+
+@pytest.mark.parametrize("revoked_name", ["lead", "other"])
+@pytest.mark.parametrize("name", ["record_deposit", "record_withdrawal"])
+@run_with_market(node_count=2)
+async def test_transfer_commits_only_with_a_valid_key(market, name, revoked_name):
+    held_node, node, primary_key = *market.nodes, market.keys.operator_api_key
+    lead_key = await create_key(node, primary_key, "lead", "transfer manage_keys")
+    await create_key(node, primary_key, "other", "transfer")
+    api_key = await create_key(node, lead_key, "clerk", "transfer")
+
+    with hold_ledger_command(held_node) as (arrived, released):
+        endpoint = getattr(operator_routes, name)
+        call = asyncio.create_task(call_route(held_node, api_key, endpoint, data=TRANSFER))
+        await arrived.wait()
+        await call_route(node, primary_key, access_routes.revoke_api_key, name=revoked_name)
+        released.set()
+        (result,) = await asyncio.gather(call, return_exceptions=True)
+
+    assert str(result).startswith("unauthenticated") == (revoked_name == "lead")
+    assert abs(await get_available_cents(market) - DEPOSIT_CENTS) == (revoked_name == "other")
+
+
+@pytest.mark.parametrize("is_primary", [False, True])
+@run_with_market(node_count=2)
+async def test_payment_commits_only_with_a_valid_key(market, is_primary):
+    held_node, node = market.nodes
+    request = market.build_payment_request([await market.add_listed_seller()])
+    primary_key = await admit_buyer_again(market)
+    api_key = primary_key if is_primary else await create_key(node, primary_key, "clerk", "pay")
+
+    with hold_ledger_command(held_node) as (arrived, released):
+        endpoint = payment_routes.create_payment
+        call = asyncio.create_task(call_route(held_node, api_key, endpoint, data=request))
+        await arrived.wait()
+        if is_primary:
+            await admit_buyer_again(market)
+        else:
+            await call_route(node, primary_key, access_routes.revoke_api_key, name="clerk")
+        released.set()
+        with pytest.raises(LatticeError, match="unauthenticated"):
+            await call
+
+    assert await get_available_cents(market) == DEPOSIT_CENTS
+
+
+@run_with_market(node_count=2)
+async def test_directory_changes_only_with_a_valid_key(market):
+    held_node, node, primary_key = *market.nodes, market.keys.operator_api_key
+    await create_key(node, primary_key, "other", "administer")
+    suspension = {"party_id": BUYER_ID, "data": PartyUpdate(status="suspended")}
+    calls = [
+        (operator_routes.admit_party, {"data": AdmissionRequest(BUYER_ID, "buyer")}),
+        (operator_routes.update_party, suspension),
+        (operator_routes.update_settings, {"data": SettingsUpdate(settlement_paused=True)}),
+        (access_routes.create_api_key, {"data": ApiKeyRequest("child", ["administer"])}),
+        (access_routes.revoke_api_key, {"name": "other"}),
+    ]
+
+    for index, (endpoint, arguments) in enumerate(calls):
+        api_key = await create_key(node, primary_key, f"key-{index}", "administer manage_keys")
+        with hold_first_call(held_node.directory._batcher, "submit_request") as (arrived, released):
+            call = asyncio.create_task(call_route(held_node, api_key, endpoint, **arguments))
+            await arrived.wait()
+            await call_route(node, primary_key, access_routes.revoke_api_key, name=f"key-{index}")
+            version = node.directory.version
+            released.set()
+            with pytest.raises(LatticeError, match="unauthenticated"):
+                await call
+        assert held_node.directory.version == version
+
+
+@run_with_market()
+async def test_revocation_is_on_the_nodes_disk_when_it_returns(market):
+    (node,), primary_key = market.nodes, market.keys.operator_api_key
+    path = market.directory / "node-0" / "data" / "revoked-api-keys.json"
+    await create_key(node, primary_key, "clerk", "read")
+    suspension = {"party_id": BUYER_ID, "data": PartyUpdate(status="suspended")}
+    contents = set()
+
+    for endpoint, arguments in [
+        (access_routes.revoke_api_key, {"name": "clerk"}),
+        (operator_routes.admit_party, {"data": AdmissionRequest(BUYER_ID, "buyer")}),
+        (operator_routes.update_party, suspension),
+    ]:
+        await call_route(node, primary_key, endpoint, **arguments)
+        contents.add(path.read_bytes())
+
+    assert len(contents) == 3
