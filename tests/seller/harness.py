@@ -244,6 +244,7 @@ class ScriptedGateway:
         self.delisted_id = self.offered_receipt = None
         self.channel = self.heartbeat = self.checkpoint = self.commitment_id = None
         self.versions, self.segments, self.stored_counts = {}, (), None
+        self.revision, self.supports_revisions = None, True
         self.stores_checkpoints, self.is_locked = True, False
         self.is_rate_limited = self.rejects_updates = False
         self.schema, self.redirect_url = SCHEMA, None
@@ -355,7 +356,12 @@ class ScriptedGateway:
             self.commitment_id = os.urandom(32).hex() if request.segments else None
             self.segments = request.segments
             self.stored_counts = request.stored_counts if request.segments else None
-        return messages.ListingState(self.commitment_id, self.segments, self.stored_counts)
+            self.revision = request.revision or self.revision
+        assert self.supports_revisions or not request.revision
+        revision_id = request.revision and self.revision and self.revision.revision_id
+        return messages.ListingState(
+            self.commitment_id, self.segments, self.stored_counts, revision_id
+        )
 
     def _run_coroutine(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
@@ -401,6 +407,8 @@ class ScriptedGateway:
                     heartbeat_interval_seconds=0.1,
                     delisted_id=self.delisted_id,
                     stored_counts=self.stored_counts,
+                    supports_revisions=self.supports_revisions,
+                    revision_id=self.revision and self.revision.revision_id,
                 )
             case messages.Checkpoint():
                 if not self.stores_checkpoints:

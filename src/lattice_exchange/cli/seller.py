@@ -203,6 +203,8 @@ def link_listed_ids(
         report = link_ids(
             clinic.state, file, distinct_ids_file=distinct_ids_file, is_dry_run=is_dry_run
         )
+        if not is_dry_run:
+            _wait_for_update(clinic, UPDATE_TIMEOUT_SECONDS)
         _print_report(report, as_json)
 
 
@@ -351,6 +353,8 @@ def assign_missing_ids(
         with show_progress("Reading") as update_progress:
             source = SourceFile(file, columns, update_progress)
             report = assign_ids(clinic.state, source, options, is_dry_run=is_dry_run)
+        if not is_dry_run:
+            _wait_for_update(clinic, UPDATE_TIMEOUT_SECONDS)
         _print_report(report, as_json)
 
 

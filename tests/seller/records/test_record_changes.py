@@ -153,6 +153,7 @@ def test_only_whole_released_units_regain_their_budgets(state, patients):
     add_selection(state, np.arange(4), patients=list("AABB"))
     release_counts(state)
     link_patients(state, ["A"], ["B"])
+    release_counts(state)
 
     correct_by_sheet(state, record_id=range(4), patient_id=list(patients))
 
@@ -352,3 +353,21 @@ def test_assigned_ids_name_the_stored_records_and_their_patients(state):
     assert "data row 2, are stored records of erased patients" in report.warnings[0]
     assert list_budget_numbers(state) == [1, 1, 1]
     assert erase_selection(state, patient_ids=["A"], record_ids=["1"]).remaining_count == 0
+
+
+@pytest.mark.parametrize(("is_released", "expected_number"), [(False, 1), (True, 0)])
+def test_move_that_is_undone_before_a_release_withholds_no_patient(
+    state, is_released, expected_number
+):
+    add_selection(state, np.arange(4), patients=list("AABB"))
+    release_counts(state)
+    correct_by_sheet(state, record_id=[0], patient_id=["mistyped"])
+    correct_by_sheet(state, record_id=[0], patient_id=["B"])
+    if is_released:
+        correct_by_sheet(state, record_id=[0], patient_id=["mistyped"])
+        release_counts(state)
+
+    report = correct_by_sheet(state, record_id=[0], patient_id=["A"])
+
+    assert list_budget_numbers(state) == [expected_number] * 2 + [1, 1]
+    assert bool(report.warnings) == is_released

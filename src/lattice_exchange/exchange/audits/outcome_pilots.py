@@ -170,6 +170,7 @@ class OutcomePilots:
         )
         # An append's pilots spend the budget before the log has them.
         is_piloting = evidence.get_row_count(table_id) >= GENERATION_GROWTH * piloted_row_count
+        is_piloting |= evidence.is_pilot_outgrown(solo.pilot_id, line.commitment_id)
         generation_count = evidence.count_generations(solo.pilot_id) + is_piloting
         return generation_count > solo.auditable_generation_count
 
@@ -213,6 +214,12 @@ class OutcomePilots:
         if not self._are_pilots_approved(line):
             await self.record_state(line, solo, is_due=True)
             return MissingPilot.NOT_APPROVED
+        heartbeat = self.presence.find_heartbeat(line.seller_id)
+        listed_id = heartbeat.commitment_id if heartbeat else line.commitment_id
+        if listed_id is None or self.evidence.is_pilot_outdated(solo.pilot_id, listed_id):
+            # A change has replaced the audited table, so the next pilots are not withheld.
+            await self.record_state(line, solo, is_due=True)
+            return MissingPilot.DECLINED
         # The seller has not declined a budget that it raised after `candidate` was built.
         declined_rho = min(candidate.remaining_rho, self._build_candidate(line).remaining_rho)
         await self.record_state(line, solo, is_due=True, declined_rho=declined_rho)

@@ -30,6 +30,7 @@ from lattice_exchange.protocol.gateway.seller_messages import (
     RefusalCode,
     SegmentReference,
     Segments,
+    TrainingRevision,
     derive_table_id,
 )
 from lattice_exchange.store.base import MarketClock, Store
@@ -64,7 +65,10 @@ class ListingService:
         if listing is None:
             return ListingState()
         commitment = await self.evidence.get_commitment(listing.commitment_id)
-        return ListingState(listing.commitment_id, commitment.segments, commitment.stored_counts)
+        revision_id = commitment.revision.revision_id if commitment.revision else None
+        return ListingState(
+            listing.commitment_id, commitment.segments, commitment.stored_counts, revision_id
+        )
 
     async def accept_update(self, seller_id: str, encoded_update: bytes) -> None:
         """Verify and store a segment's new version. It is not listed until it is published."""
@@ -89,7 +93,8 @@ class ListingService:
                 await self._replace_commitment(seller_id, previous, request)
             elif listed_id is not None:
                 await self.ledger.delist_commitment(seller_id, listed_id, "retired")
-        return await self.get_listing_state(seller_id)
+        state = await self.get_listing_state(seller_id)
+        return state if request.revision else msgspec.structs.replace(state, revision_id=None)
 
     async def _replace_commitment(
         self, seller_id: str, previous: Listing | None, request: PublishListing
@@ -98,7 +103,14 @@ class ListingService:
             await self._check_relisting(previous)
         version = previous.version if previous else 0
         commitment = await self._build_commitment(seller_id, request.segments)
-        commitment = msgspec.structs.replace(commitment, stored_counts=request.stored_counts)
+        commitment = msgspec.structs.replace(
+            commitment,
+            stored_counts=request.stored_counts,
+            revision=request.revision or msgspec.UNSET,
+        )
+        if previous is not None:
+            await self.evidence.refresh_index()
+            commitment = self._inherit_history(commitment, previous.commitment_id)
         await self.evidence.record_commitment(commitment)
         try:
             await self.ledger.publish_commitment(seller_id, commitment.commitment_id, version + 1)
@@ -107,6 +119,27 @@ class ListingService:
             if error.code is not ErrorCode.COMMITMENT_REPLACED:
                 raise
         await delist_if_locked(self.config, self.store, self.ledger, seller_id)
+
+    def _inherit_history(self, commitment: CommitmentEntry, previous_id: str) -> CommitmentEntry:
+        """Keep outdated pilots outdated, even if the seller's disk was restored."""
+        evidence, revision = self.evidence, commitment.revision
+        if earlier := evidence.find_revision(previous_id):
+            revision = revision or earlier
+            retained_ids = tuple(
+                key for key in revision.retained_pilot_ids if not self._is_revised(key, previous_id)
+            )
+            revision = TrainingRevision(revision.revision_id, retained_ids)
+        piloted_ids = evidence.list_piloted_segment_ids(previous_id)
+        ended_ids = tuple(key for key in piloted_ids if key not in commitment.segment_ids)
+        return msgspec.structs.replace(
+            commitment, revision=revision, ended_segment_ids=ended_ids or msgspec.UNSET
+        )
+
+    def _is_revised(self, pilot_id: str, commitment_id: str) -> bool:
+        if (entry := self.evidence.get_pilot_entry(pilot_id)) is None:
+            return False
+        planned_ids = entry.job_commitment_ids or (entry.listed_commitment_id or "",)
+        return all(self.evidence.is_revised(pilot_id, key, commitment_id) for key in planned_ids)
 
     async def _check_relisting(self, delisted: Listing) -> None:
         failure_kinds = await reports.list_failure_kinds(self.store, delisted.seller_id)

@@ -105,6 +105,8 @@ class SellerRequestHandler:
             reference_class_counts=await self.schemas.count_reference_classes(schema.version),
             stored_counts=listing.stored_counts,
             schema_version=encode_schema_version(schema.version),
+            supports_revisions=True,
+            revision_id=listing.revision_id,
         )
 
     async def _get_delisted_id(self, seller_id: str) -> str:

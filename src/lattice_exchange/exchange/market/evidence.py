@@ -3,7 +3,7 @@
 Each is stored once, never changes, and is then announced in a numbered log, so one scan past the
 last known record tells a node what is new. Sketches are keyed by segment. A pilot names the table
 ID of the segments that it trained on, and is evidence for each commitment that has all of them
-and has made no large erasure from them since.
+and has neither made a large erasure from them since, nor outdated it by a `TrainingRevision`.
 """
 
 import asyncio
@@ -27,6 +27,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.gateway.seller_messages import (
     SegmentReference,
     StoredCounts,
+    TrainingRevision,
     derive_table_id,
 )
 from lattice_exchange.protocol.schema_versions import (
@@ -122,6 +123,8 @@ class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
         segment_classes: Those of each credited segment, if there are `erased_counts`. Release 0.2.0
             stored none.
         stored_counts: The seller's own, if its records have patients. No price may read them.
+        revision: The seller's latest, if it has published one.
+        ended_segment_ids: The first segment of each piloted table that the seller listed earlier.
     """
 
     commitment_id: str
@@ -132,6 +135,8 @@ class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
     format_version: int = 2
     segment_classes: tuple[SegmentClasses, ...] = ()
     stored_counts: StoredCounts | None = None
+    revision: TrainingRevision | msgspec.UnsetType = msgspec.UNSET
+    ended_segment_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def segment_ids(self) -> list[str]:
@@ -288,11 +293,40 @@ class EvidenceStore:
         )
 
     def is_pilot_outdated(self, pilot_id: str, commitment_id: str) -> bool:
-        """Return whether `commitment_id` has erased too many of the rows of an ended pilot."""
+        """Return whether `commitment_id` has withdrawn or changed many rows of an ended pilot."""
         if (entry := self._pilots.get(pilot_id)) is None or not entry.commitment_ids:
             return False
         earlier_id = entry.listed_commitment_id or entry.commitment_ids[0]
-        return self.has_large_erasure(earlier_id, commitment_id)
+        return self._has_lost_rows(pilot_id, earlier_id, commitment_id)
+
+    def find_revision(self, commitment_id: str) -> TrainingRevision | None:
+        """Return the revision of a commitment, if it is known and has one."""
+        commitment = self.find_commitment(commitment_id)
+        return (commitment.revision or None) if commitment else None
+
+    def is_revised(self, pilot_id: str, planned_id: str, commitment_id: str) -> bool:
+        """Return whether the revision of `commitment_id` outdates a pilot for `planned_id`."""
+        revision, planned = self.find_revision(commitment_id), self.find_revision(planned_id)
+        if revision is None or pilot_id in revision.retained_pilot_ids:
+            return False
+        return planned is None or planned.revision_id != revision.revision_id
+
+    def list_piloted_segment_ids(self, commitment_id: str) -> list[str]:
+        """Return the first segment of each table of this seller that has had a solo pilot."""
+        commitment = self.find_commitment(commitment_id)
+        keys = (
+            [*(commitment.ended_segment_ids or ()), *commitment.segment_ids] if commitment else []
+        )
+        return [key for key in keys if self._table_pilots.get(("solo", key))]
+
+    def count_earlier_generations(self, commitment_id: str) -> int:
+        """Count the generations of pilots that its seller has run for other commitments."""
+        planned_ids = {
+            self._pilots[pilot_id].listed_commitment_id or table_id
+            for segment_id in self.list_piloted_segment_ids(commitment_id)
+            for pilot_id, table_id in self._table_pilots["solo", segment_id]
+        }
+        return len(planned_ids - {commitment_id})
 
     def is_pilot_outgrown(self, pilot_id: str, commitment_id: str) -> bool:
         """Return whether the seller stores many more records than an ended solo pilot read."""
@@ -312,10 +346,10 @@ class EvidenceStore:
         )
 
     def is_job_outdated(self, job: PilotEntry, commitment_ids: Sequence[str]) -> bool:
-        """Return whether one of `commitment_ids` has erased too many of a training job's rows."""
+        """Return whether one of `commitment_ids` has withdrawn or changed many of a job's rows."""
         planned_ids = {self.get_table_id(key): key for key in job.job_commitment_ids}
         return any(
-            self.has_large_erasure(planned_ids.get(table_id, table_id), commitment_id)
+            self._has_lost_rows(job.pilot_id, planned_ids.get(table_id, table_id), commitment_id)
             for table_id in job.commitment_ids
             for commitment_id in commitment_ids
             if self.is_evidence_for(table_id, commitment_id)
@@ -515,6 +549,10 @@ class EvidenceStore:
     async def record_outcome_audit(self, entry: OutcomeAuditEntry) -> None:
         """Store `entry`, unless it changes nothing."""
         await self._appends.submit_request(entry)
+
+    def _has_lost_rows(self, pilot_id: str, planned_id: str, commitment_id: str) -> bool:
+        is_revised = self.is_revised(pilot_id, planned_id, commitment_id)
+        return is_revised or self.has_large_erasure(planned_id, commitment_id)
 
     def _estimate_erased_rows(self, commitment_id: str) -> dict[str, float]:
         """Divide the erased credited rows among the segments, by their erased counts."""

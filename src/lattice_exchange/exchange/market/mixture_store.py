@@ -4,7 +4,7 @@ A mixture belongs to the linear pilot of its generation, and is evidence for as 
 """
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -51,9 +51,17 @@ class MixtureStore:
             if key in documents
         }
 
-    async def list_content_hashes(self, commitment_ids: Sequence[str]) -> list[list[str]]:
-        """Return the hashes of the usable mixtures of each commitment, oldest first."""
+    async def list_content_hashes(
+        self, commitment_ids: Sequence[str], sold_pilot_ids: Collection[str] | None = None
+    ) -> list[list[str]]:
+        """Return the hashes of the usable mixtures of each commitment, oldest first.
+
+        Args:
+            sold_pilot_ids: If given, the mixtures of all other pilots are omitted.
+        """
         pilot_ids = [[x.pilot_id for x in self.select_pilots(key)] for key in commitment_ids]
+        if sold_pilot_ids is not None:
+            pilot_ids = [[key for key in keys if key in sold_pilot_ids] for keys in pilot_ids]
         records = await self.get_records([key for keys in pilot_ids for key in keys])
         hashes = {key: x.content_hash for key, x in records.items() if x.content_hash}
         return [[hashes[key] for key in keys if key in hashes] for keys in pilot_ids]

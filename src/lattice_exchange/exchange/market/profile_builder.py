@@ -100,9 +100,12 @@ class ProfileBuilder:
         commitment = await self._evidence.select_segments(listing.commitment_id, segment_ids)
         if pilot_ids is None:
             pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
+        content = msgspec.structs.replace(
+            commitment, commitment_id="", revision=msgspec.UNSET, ended_segment_ids=msgspec.UNSET
+        )
         inputs = ProfileInputs(
             listing.seller_id,
-            _hash_value(msgspec.structs.replace(commitment, commitment_id="")),
+            _hash_value(content),
             pilot_ids,
             self._evidence.compute_enrollment_sequence(listing.commitment_id),
             prior_sample_id,

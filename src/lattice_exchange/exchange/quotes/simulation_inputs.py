@@ -33,9 +33,10 @@ class SimulationInputs:
     async def load_releases(
         self, seller_ids: Sequence[str], snapshot: MarketSnapshot
     ) -> dict[str, ReleaseFiles]:
-        """Return, by seller ID, the files of its commitment in `snapshot`."""
+        """Return, by seller ID, the files of what its profile in `snapshot` sells."""
         commitment_ids = [snapshot.listings[key].commitment_id for key in seller_ids]
-        mixture_hashes = await self._mixtures.list_content_hashes(commitment_ids)
+        pilot_ids = {x for key in seller_ids for x in snapshot.profiles[key].inputs.solo_pilot_ids}
+        mixture_hashes = await self._mixtures.list_content_hashes(commitment_ids, pilot_ids)
         files = await gather_or_cancel(
             map(self._load_release_files, commitment_ids, mixture_hashes)
         )

@@ -32,13 +32,21 @@ _UNPLANNED_MIXTURE_SHARE = 0.12
 
 
 def credit_pilot(
-    result: PilotResult, round_count: int, sketch: ListingSketch, remainder: PilotCandidate | None
+    result: PilotResult,
+    round_count: int,
+    sketch: ListingSketch,
+    remainder: PilotCandidate | None,
+    *,
+    earlier_generation_count: int = 0,
+    is_revised: bool = False,
 ) -> PilotResult:
     """Return the solo pilot `result` with its credited sizes, and how long it must be auditable.
 
     Args:
         round_count: The rounds of training that it has completed.
         remainder: The seller's budget after this generation of pilots, as the exchange planned it.
+        earlier_generation_count: The generations that the seller has paid for, on any segments.
+        is_revised: The seller has published a revision, so it may have fewer units than sketched.
     """
     row_count = sketch.credited_row_count
     sketch_rho = max(segment.header.rho for segment in sketch.segments)
@@ -52,10 +60,11 @@ def credit_pilot(
         if plan.architecture == result.architecture
     ]
     remainders = [] if remainder is None else [remainder]
-    if len(sketch.segments) == 1 and not sketch.erased_counts:
+    if len(sketch.segments) == 1 and not sketch.erased_counts and not is_revised:
         # A clinic that could pay for this sketch had at least this budget, whatever it reports.
         # With k records a patient, it has k times fewer units and k**2 times that budget.
         min_rho = sketch_rho * SHARES["pilot"] / (MAX_SKETCH_SHARE * SHARES["sketch"])
+        min_rho *= MIN_GENERATION_REMAINDER**earlier_generation_count
         least = replace(audited, remaining_rho=min_rho)
         remainders.append(subtract_costs(least, plan_solo_pilots(least, linear)))
     return msgspec.structs.replace(

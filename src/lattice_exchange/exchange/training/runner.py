@@ -6,6 +6,7 @@ from its stored update at no further privacy cost.
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -237,8 +238,15 @@ class PilotRunner:
             if job.kind == "solo" and result.checkpoints:
                 sketch = await self._get_sketch(job)
                 round_count = min(state.round_index, plan.round_count)
+                listed_id = job.listed_commitment_id or ""
                 result = await asyncio.to_thread(
-                    credit_pilot, result, round_count, sketch, job.remainder
+                    credit_pilot,
+                    result,
+                    round_count,
+                    sketch,
+                    job.remainder,
+                    earlier_generation_count=evidence.count_earlier_generations(listed_id),
+                    is_revised=evidence.find_revision(listed_id) is not None,
                 )
                 result = msgspec.structs.replace(result, mixture_rho=job.mixture_rho)
             elif job.kind == "solo":
@@ -276,11 +284,12 @@ class PilotRunner:
         state = await store.get_object(state_key, pilots.PilotState) or pilots.start_pilot(plan)
         timeout_seconds = plan.total_round_count * self.config.round_timeout_seconds
         deadline = asyncio.get_running_loop().time() + timeout_seconds
+        is_revised = partial(self._is_revised, job)
         while state.round_index < plan.total_round_count:
             next_state = None
             with suppress(TimeoutError):
                 async with asyncio.timeout_at(deadline):
-                    next_state = await _run_round(job, state, federation)
+                    next_state = await _run_round(job, state, federation, is_revised)
             if next_state is None:
                 break
             if _should_store_state(plan, state, next_state):
@@ -288,13 +297,23 @@ class PilotRunner:
             state = next_state
         return state
 
+    def _is_revised(self, job: PilotJob) -> bool:
+        """Return whether the seller has outdated the solo pilot `job`, which would not be sold."""
+        heartbeat = self.presence.find_heartbeat(job.plan.participants[0].seller_id)
+        if job.kind != "solo" or heartbeat is None or heartbeat.commitment_id is None:
+            return False
+        planned_id = job.listed_commitment_id or ""
+        return self.evidence.is_revised(job.plan.pilot_id, planned_id, heartbeat.commitment_id)
+
 
 async def _run_round(
-    job: PilotJob, state: pilots.PilotState, federation: Federation
+    job: PilotJob, state: pilots.PilotState, federation: Federation, is_revised: Callable[[], bool]
 ) -> pilots.PilotState | None:
     """Return the state after the next round, or None if its quorum cannot be reached."""
     request = pilots.build_round(job.plan, state)
     for _ in range(_MAX_ROUND_ATTEMPT_COUNTS[job.kind]):
+        if is_revised():
+            break
         updates = await federation.collect_updates(request)
         try:
             return pilots.apply_round(job.plan, state, updates)

@@ -14,7 +14,7 @@ from lattice_exchange.seller.records.keys import (
     rank_within_groups,
 )
 from lattice_exchange.seller.records.matching import FileMatch, describe_selection, refuse_rows
-from lattice_exchange.seller.records.patient_budgets import commit_patients, merge_budgets
+from lattice_exchange.seller.records.patient_budgets import PatientChange
 from lattice_exchange.seller.records.record_index import NO_PATIENT
 from lattice_exchange.seller.records.record_store import FULL_WIDTH_FILE
 from lattice_exchange.seller.records.recovery import open_store_for_writing
@@ -57,7 +57,8 @@ def assign_ids(
     """
     with open_store_for_writing(state) as store:
         index = store.map_index()
-        records, old_patients = read_records(source, store, index), index.metadata["patient"].copy()
+        records, change = read_records(source, store, index), PatientChange(store, index)
+        old_patients = change.old_patients
         match = FileMatch(store, index, records)
         match.require_consistent_repeats()
         match.require_stored_features()
@@ -81,7 +82,7 @@ def assign_ids(
         )
         index.metadata["patient"][match.row_indices[is_moved]] = match.patient_keys[is_moved]
         index.add_ids("patient_id", records.ids["patient_id"][is_moved])
-        warnings = merge_budgets(state, index, old_patients)
+        warnings = change.merge_budgets()
         if is_blocked.any():
             warnings.append(
                 f"{describe_selection(is_blocked)} are stored records of erased patients: "
@@ -89,7 +90,7 @@ def assign_ids(
             )
         if not is_dry_run:
             _complete_features(match, source)
-            commit_patients(store, index, old_patients, "decision")
+            change.commit_index("decision")
     is_unnamed = index.find_unnamed_records(index.identities["record"][index.is_stored])
     return AssignmentReport(
         record_id_count=int(is_assigned.sum()),

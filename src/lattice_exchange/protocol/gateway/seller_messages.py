@@ -47,6 +47,7 @@ MAX_BATCH_COUNT = 1_000
 MAX_CHECKPOINT_BATCH_COUNT = 2 * MAX_BATCH_COUNT
 MAX_STATEMENT_ENTRY_COUNT = 1_000
 MAX_STORED_COUNT = 2**21
+MAX_RETAINED_PILOT_COUNT = 1_024
 # The largest counter that a seller takes over from the exchange. It is far enough below the limit
 # of `Count` that the following values always decode.
 MAX_ADOPTED_VALUE = 2**48
@@ -196,6 +197,18 @@ class StoredCounts(Part, frozen=True):
     deviations: _ClassCounts
 
 
+class TrainingRevision(Part, frozen=True):
+    """Outdates each pilot and job that was planned under another revision, or under none.
+
+    Attributes:
+        revision_id: A random value that the node replaces to outdate any.
+        retained_pilot_ids: The exceptions.
+    """
+
+    revision_id: Identifier
+    retained_pilot_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_RETAINED_PILOT_COUNT)]
+
+
 # Requests from the seller
 
 
@@ -249,6 +262,8 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
         sequence_number: That of the newest `Heartbeat` from the seller's key.
         reference_class_counts: The public reference set's rows of each class.
         stored_counts: Those of `commitment_id`.
+        supports_revisions: The gateway decodes a `TrainingRevision`, unlike release 0.4.0.
+        revision_id: That of `commitment_id`.
     """
 
     schema_hash: Identifier
@@ -262,6 +277,8 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     reference_class_counts: Annotated[tuple[Count, ...], Meta(max_length=4_096)] = ()
     stored_counts: StoredCounts | None = None
     schema_version: OptionalSchemaVersion = UNSET
+    supports_revisions: bool = False
+    revision_id: Identifier | None = None
 
 
 class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
@@ -323,19 +340,26 @@ class PublishListing(Message, frozen=True, omit_defaults=True):
 
     This appends, updates or withdraws segments. The same segments reissue the listing, and none
     retire it. If `previous_id` is stale, nothing changes and the reply has the current state.
+    Without a `revision`, the previous commitment's remains.
     """
 
     previous_id: Identifier | None
     segments: Segments
     stored_counts: StoredCounts | None = None
+    revision: TrainingRevision | None = None
 
 
 class ListingState(Message, frozen=True, omit_defaults=True):
-    """The seller's listed commitment, if any, and its segments, oldest first."""
+    """The seller's listed commitment, if any, and its segments, oldest first.
+
+    Attributes:
+        revision_id: Only in the reply to a request with a revision. Release 0.4.0 would refuse it.
+    """
 
     commitment_id: Identifier | None = None
     segments: Segments = ()
     stored_counts: StoredCounts | None = None
+    revision_id: Identifier | None = None
 
 
 class StatementRequest(Message, frozen=True):

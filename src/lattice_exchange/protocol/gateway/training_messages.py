@@ -1,5 +1,6 @@
 """The messages of pilots and training jobs. `seller_messages` describes the channel."""
 
+import hashlib
 from typing import Annotated
 
 from msgspec import Meta, field
@@ -207,3 +208,16 @@ AnyTrainingMessage = (
     | MixtureRequest
     | MixtureAnswer
 )
+
+
+def derive_pilot_id(name: str, hidden_units: int) -> str:
+    """Return the ID of the first attempt at the plan `name`, which is "kind/subject"."""
+    digest = hashlib.sha256(f"{name}/{hidden_units}".encode()).hexdigest()
+    return f"{name.partition('/')[0]}-{digest[:24]}"
+
+
+def name_outcome_pilot(solo_pilot_id: str, table_id: str) -> str:
+    """Return the `derive_pilot_id` name of a solo pilot's audit. A node finds the pilot by it."""
+    # A solo pilot that replaces an outdated one of the same table has a suffix.
+    _, separator, suffix = solo_pilot_id.partition(".")
+    return f"outcome/{table_id}{separator}{suffix}"

@@ -3,6 +3,8 @@
 import logging
 import zlib
 
+from msgspec.structs import replace
+
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.gateway.seller_messages import (
@@ -25,7 +27,7 @@ from lattice_exchange.seller.node.retransmission import (
     SegmentRetransmitter,
 )
 from lattice_exchange.seller.node.worker import Worker
-from lattice_exchange.seller.state import segments
+from lattice_exchange.seller.state import revisions, segments
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Segment
 from lattice_exchange.seller.state.segment_files import SegmentFiles
@@ -65,6 +67,12 @@ class ListingService:
             self.record_listing(
                 ListingState(welcome.commitment_id, welcome.segments, welcome.stored_counts)
             )
+            revisions.record_published_revision(
+                self._state, welcome.revision_id, is_supported=welcome.supports_revisions
+            )
+            # Release 0.4.0 withdrew a batch without the pilots that had no segment of it.
+            if pilot_ids := revisions.list_withdrawn_pilot_ids(self._state):
+                revisions.start_revision(self._state, pilot_ids)
 
     def has_unpublished_segment(self) -> bool:
         """Return whether the exchange may lack a segment that the next manifest must follow."""
@@ -76,6 +84,9 @@ class ListingService:
         """Store what the exchange lists. If it has delisted the node, only the clinic relists."""
         with self._state.open_transaction():
             listing = self._state.get_listing()
+            if published.revision_id is not None:
+                revisions.record_published_revision(self._state, published.revision_id)
+                published = replace(published, revision_id=None)
             if published == listing.published:
                 return
             _logger.info("listed commitment_id=%s", published.commitment_id)
@@ -94,7 +105,9 @@ class ListingService:
         """Send the queued updates, and then the list of segments, until the exchange agrees."""
         while self._is_ready_to_publish():
             segment = self._find_unsent_segment()
-            if segment is None and segments.find_due_count_inputs(self._state):
+            if segment is None and self._is_table_test_due():
+                await self._worker.run_job("outdate_changed_sessions")
+            elif segment is None and segments.find_due_count_inputs(self._state):
                 await self._worker.run_job("update_stored_counts")
             elif segment is None:
                 await self._send_segment_list(channel)
@@ -137,6 +150,9 @@ class ListingService:
         is_blocked = is_outdated and state.get_listing().is_offered
         is_blocked |= segments.is_publication_deferred(state)
         return segments.is_publication_pending(state) and not is_blocked
+
+    def _is_table_test_due(self) -> bool:
+        return self._state.get_listing().is_offered and revisions.is_table_test_due(self._state)
 
     def _find_unsent_segment(self) -> Segment | None:
         offered = (
@@ -192,18 +208,23 @@ class ListingService:
         with self._state.open_transaction():
             if self._find_unsent_segment() or not self._is_ready_to_publish():
                 return
+            # A revision that a test has started is a release too.
+            if self._is_table_test_due() or not self._replicator.is_spending_confirmed():
+                return
             counts = segments.get_offered_counts(self._state)
+            revision = revisions.build_revision(self._state)
+            is_revised = revision is not None and revisions.is_revision_unlisted(self._state)
             listing, references = (
                 self._state.get_listing(),
                 segments.list_offered_references(self._state),
             )
         previous_id = listing.published.commitment_id
         is_unchanged = listing.published == ListingState(previous_id, references, counts)
-        if is_unchanged and listing.reissued_id != previous_id:
+        if is_unchanged and not is_revised and listing.reissued_id != previous_id:
             previous_id = None  # This changes nothing, unless the exchange has delisted the node.
         try:
             published = await channel.send_request(
-                PublishListing(previous_id, references, counts),
+                PublishListing(previous_id, references, counts, revision),
                 ListingState,
                 timeout_seconds=REQUEST_TIMEOUT_SECONDS,
             )
@@ -220,7 +241,8 @@ class ListingService:
             if published.segments == segments.list_offered_references(self._state):
                 with self._state.edit_listing() as current:
                     current.is_confirmed, current.deferred_ids = True, set()
-        if published == listing.published and published.commitment_id == previous_id and references:
+        is_ignored = replace(published, revision_id=None) == listing.published
+        if is_ignored and published.commitment_id == previous_id and references:
             raise RefusedError(RefusalCode.UNAVAILABLE)  # The exchange ignored a valid request.
 
     async def _recover_lost_segments(
@@ -288,9 +310,11 @@ class ListingService:
             if not (is_withdrawn or (is_paused and is_outdated)):
                 return
             listing.is_confirmed = False  # So that the node does not take it for a delisting.
+        await self._replicator.confirm_checkpoint(channel)
+        revision = revisions.build_revision(self._state)
         self.record_listing(
             await channel.send_request(
-                PublishListing(published.commitment_id, references),
+                PublishListing(published.commitment_id, references, revision=revision),
                 ListingState,
                 timeout_seconds=REQUEST_TIMEOUT_SECONDS,
             )

@@ -15,6 +15,7 @@ from lattice_exchange.protocol.gateway.training_messages import (
     MAX_STEP_COUNT,
     OUTCOME_PILOT_PREFIX,
     RESERVATION_SECONDS,
+    SOLO_PILOT_PREFIX,
     CloseTraining,
     OpenTraining,
     TrainingOpened,
@@ -25,6 +26,7 @@ from lattice_exchange.seller.failures import WorkerError
 from lattice_exchange.seller.node.consent import require_consent
 from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.worker import Worker
+from lattice_exchange.seller.state import revisions
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Reservation, TrainingSession
@@ -176,6 +178,9 @@ class TrainingService:
         unit_counts = find_table_batches(self._state, request.commitment_id)
         if unit_counts is None:
             raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
+        is_solo = request.pilot_id.startswith(SOLO_PILOT_PREFIX)
+        if is_solo and revisions.is_revision_pending(self._state):
+            raise RefusedError(RefusalCode.UNAVAILABLE)  # It may start from an outdated model.
         step_count = request.step_count
         expected_batch_size = request.sampling_rate * sum(unit_counts.values())
         if step_count > MAX_STEP_COUNT or expected_batch_size > MAX_EXPECTED_BATCH_SIZE:
@@ -191,6 +196,9 @@ class TrainingService:
             Reservation(request.pilot_id, batch_ids, request.purpose, cost, expires_at, shares),
             request.pilot_id,
         )
+        later_ids = [key for key in list_source_batch_ids(self._state) if key not in batch_ids]
+        if _is_audit(request) and (solo := revisions.find_audited_session(self._state, request)):
+            later_ids = [key for key in later_ids if key in solo.later_batch_ids]
         return TrainingSession(
             request,
             batch_ids=batch_ids,
@@ -199,9 +207,9 @@ class TrainingService:
             cost_shares=shares,
             mean_row_weight=division.mean_row_weight,
             class_ids=combine_segments(self._state.list_segments("verified")).class_ids,
-            later_batch_ids=tuple(
-                key for key in list_source_batch_ids(self._state) if key not in batch_ids
-            ),
+            later_batch_ids=tuple(later_ids),
+            continued_batch_ids=revisions.list_continued_batch_ids(self._state, request),
+            erasure_count=self._state.get_settings().erasure_count,
         )
 
 

@@ -27,6 +27,7 @@ from lattice_exchange.seller.records.random_stream import RandomStream
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.recovery import recover_store
+from lattice_exchange.seller.records.releases.baselines import outdate_changed_sessions
 from lattice_exchange.seller.records.releases.mixture import compute_mixture
 from lattice_exchange.seller.records.releases.stored_counts import update_stored_counts
 from lattice_exchange.seller.records.releases.trainer import Trainer
@@ -76,6 +77,10 @@ class Engine:
     def update_stored_counts(self) -> None:
         """Count the stored records by class, if that is due."""
         update_stored_counts(self.store)
+
+    def outdate_changed_sessions(self) -> None:
+        """Test whether the records still resemble those of each pilot and job, if that is due."""
+        outdate_changed_sessions(self.store)
 
     def commit_records(
         self, seller_id: str, sequence_number: int, duplicate_allowance: float

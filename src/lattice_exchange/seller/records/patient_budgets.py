@@ -6,7 +6,8 @@ import numpy as np
 
 from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.privacy.budget import PURPOSES, PrivacyBudget
-from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.protocol.arrays import BoolArray, IntArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.identifiers import generate_keys
 from lattice_exchange.seller.records.keys import (
     Keys,
@@ -16,7 +17,9 @@ from lattice_exchange.seller.records.keys import (
     find_members,
 )
 from lattice_exchange.seller.records.record_index import (
+    METADATA_DTYPE,
     NO_BUDGET,
+    NO_LABEL,
     NO_PATIENT,
     WITHHELD_ROW_DTYPE,
     Entries,
@@ -27,7 +30,7 @@ from lattice_exchange.seller.records.recovery import ChangeKind, commit_index
 from lattice_exchange.seller.records.unit_counts import recount_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.documents import Batch, UnreleasedMoves
 from lattice_exchange.seller.state.segments import abandon_enrollment
 
 DEFAULT_MAX_RECORDS_PER_PATIENT = 2
@@ -63,10 +66,11 @@ def merge_budgets(
     batches = state.get_all(Batch)
     patients, units = np.unique(metadata["patient"][rows], return_inverse=True)
     positions = np.searchsorted([batch.stop_index for batch in batches], rows, side="right")
-    was_released = np.array([batch.buffered_delta > 0 for batch in batches])[positions]
-    was_released &= ~was_withheld[rows] | np.isin(rows, index.withheld_rows["row_index"])
     history = _list_release_history(index, rows, old_patients[rows])
     source_ids = np.array([batch.batch_id for batch in batches])[positions]
+    was_released = np.array([batch.buffered_delta > 0 for batch in batches])[positions]
+    was_released |= _find_trained_rows(state, source_ids, history["budget_batch_id"])
+    was_released &= ~was_withheld[rows] | np.isin(rows, index.withheld_rows["row_index"])
     old_ids = np.where(was_released, history["budget_batch_id"], source_ids)
     budget_ids = np.full(len(patients), source_ids.max())
     np.minimum.at(budget_ids, units, np.where(is_orphaned[rows], source_ids, old_ids))
@@ -103,22 +107,93 @@ def merge_budgets(
     return warnings
 
 
-def commit_patients(
-    store: RecordStore, index: RecordIndex, old_patients: Keys, kind: ChangeKind
-) -> None:
-    """Commit `index`, in which rows may have other patients than `old_patients`."""
-    state, is_moved = store.state, index.metadata["patient"] != old_patients
-    with commit_index(store, index, kind):
-        if not is_moved.any():
+class PatientChange:
+    """A command's change of the patients in `index`. Create it before the change.
+
+    Budgets are merged from the state at the latest release, so a change that is undone before the
+    next one leaves no trace.
+    """
+
+    def __init__(self, store: RecordStore, index: RecordIndex) -> None:
+        self._store, self._index = store, index
+        self.old_patients: Keys = index.metadata["patient"].copy()
+        self._versions = self._read_versions()
+        self._released, self._withheld_rows = index.metadata.copy(), index.withheld_rows.copy()
+        moves = store.state.get_document(UnreleasedMoves)
+        self._has_earlier_moves = moves is not None and moves.versions == self._versions
+        if moves is not None and self._has_earlier_moves:
+            rows = np.frombuffer(moves.row_indices, "<i8")
+            self._released[rows] = np.frombuffer(moves.metadata, METADATA_DTYPE)
+            self._withheld_rows = np.frombuffer(moves.withheld_rows, WITHHELD_ROW_DTYPE)
+
+    def merge_budgets(self) -> list[str]:
+        """Give the changed patients their budgets, and return the warnings for the clinic."""
+        index = self._index
+        if not self._find_moved_rows().any():
+            return []
+        index.metadata["budget_batch_id"] = self._released["budget_batch_id"]
+        index.withheld_rows = self._withheld_rows.copy()
+        return merge_budgets(self._store.state, index, self._released["patient"])
+
+    def commit_index(self, kind: ChangeKind) -> None:
+        """Make the index current, after `merge_budgets`.
+
+        Raises:
+            LatticeError: The node may have released an earlier move that this one undoes.
+        """
+        state, metadata = self._store.state, self._index.metadata
+        with commit_index(self._store, self._index, kind):
+            if self._has_earlier_moves and self._read_versions() != self._versions:
+                raise LatticeError(
+                    ErrorCode.UNAVAILABLE, "the node sent a release meanwhile; retry"
+                )
+            if (is_moved := self._find_moved_rows()).any():
+                _record_moved_rows(state, metadata, is_moved)
+            self._store_moves()
+
+    def _find_moved_rows(self) -> BoolArray:
+        is_moved: BoolArray = self._index.metadata["patient"] != self.old_patients
+        return is_moved
+
+    def _read_versions(self) -> tuple[int, int]:
+        """A connected node advances its checkpoint for each decision before it sends anything."""
+        state = self._store.state
+        return state.get_store_version().generation, Accountant(state).get_checkpoint().counter
+
+    def _store_moves(self) -> None:
+        columns, state = ["patient", "budget_batch_id"], self._store.state
+        rows = np.flatnonzero(self._index.metadata[columns] != self._released[columns])
+        if not len(rows):
+            state.delete_document(UnreleasedMoves, "")
             return
-        abandon_enrollment(state)  # Its table may have too many records of a linked patient.
-        charged_ids = Accountant(state).list_charged_batch_ids()
-        for batch in state.get_all(Batch):
-            is_unused = not (batch.max_records_per_patient or batch.batch_id in charged_ids)
-            if is_unused and is_moved[batch.row_range].any():
-                batch.max_records_per_patient = DEFAULT_MAX_RECORDS_PER_PATIENT
-                state.put_document(batch, batch.batch_id)
-        recount_units(state, index.metadata)
+        entries, (generation, counter) = self._released[rows], self._read_versions()
+        entries["label"] = NO_LABEL
+        arrays = rows.astype("<i8"), entries, self._withheld_rows
+        state.put_document(
+            UnreleasedMoves((generation + 1, counter), *(x.tobytes() for x in arrays))
+        )
+
+
+def _record_moved_rows(state: SellerState, metadata: Entries, is_moved: BoolArray) -> None:
+    abandon_enrollment(state)  # Its table may have too many records of a linked patient.
+    charged_ids = Accountant(state).list_charged_batch_ids()
+    for batch in state.get_all(Batch):
+        is_unused = not (batch.max_records_per_patient or batch.batch_id in charged_ids)
+        if is_unused and is_moved[batch.row_range].any():
+            batch.max_records_per_patient = DEFAULT_MAX_RECORDS_PER_PATIENT
+            state.put_document(batch, batch.batch_id)
+    recount_units(state, metadata)
+
+
+def _find_trained_rows(state: SellerState, source_ids: IntArray, budget_ids: IntArray) -> BoolArray:
+    """Return which rows training or the stored counts may have read, even without a sketch.
+
+    It reads the checkpoint and not the sessions, because a restore can lose those.
+    """
+    accountant = Accountant(state)
+    paying_ids = [x.batch_id for x in accountant.get_checkpoint().spending if x.purpose != "sketch"]
+    is_committed = np.isin(source_ids, list(accountant.list_released_batch_ids()))
+    return is_committed & np.isin(budget_ids, paying_ids)
 
 
 def _list_release_history(index: RecordIndex, rows: IntArray, old_patients: Keys) -> Entries:

@@ -103,3 +103,9 @@ class RecordIndex:
         """Return the identities of the stored records, and then those of all other features."""
         erased = self.identities[~self.is_stored & (self.identities["record"] != 0)]
         return np.concatenate([self.identities[self.is_stored], erased, self.former_identities])
+
+
+def number_units(patients: Keys) -> IntArray:
+    """Return a number for each row's patient, or for the row itself if it has none."""
+    keys, units = np.unique(patients, return_inverse=True)
+    return np.where(patients == NO_PATIENT, len(keys) + np.arange(len(patients)), units)

@@ -14,6 +14,7 @@ import numpy as np
 
 from lattice_exchange.seller.records.record_index import NO_LABEL, RecordIndex
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
+from lattice_exchange.seller.records.releases.baselines import record_row_changes
 from lattice_exchange.seller.records.segment_updates import update_segments
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch, StoreStep, StoreVersion
@@ -58,6 +59,8 @@ def commit_index(store: RecordStore, index: RecordIndex, kind: ChangeKind) -> It
         if kind == "update":
             abandon_enrollment(state, includes_paid_answer=True)
         yield
+        if kind != "append":
+            record_row_changes(store, store.map_metadata(), index.metadata)
         next_steps: dict[ChangeKind, StoreStep] = {"decision": "overwrite", "update": "prove"}
         state.put_document(StoreVersion(generation, next_steps.get(kind)))
         for batch in state.get_all(Batch):

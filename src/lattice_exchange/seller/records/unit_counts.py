@@ -18,6 +18,7 @@ from lattice_exchange.seller.records.unit_sampler import count_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
+from lattice_exchange.seller.state.revisions import start_revision
 from lattice_exchange.seller.state.sessions import close_sessions
 from lattice_exchange.seller.state.sketch_costs import compute_size_cost
 
@@ -51,6 +52,7 @@ def recount_units(state: SellerState, metadata: Entries) -> None:
             if abs(count - old_count) > _MAX_IGNORED_SHARE * old_count + _NOISE_MARGIN:
                 segment.unit_counts[batch_id] = count
                 close_sessions(state, {batch_id})
+                start_revision(state)  # The sketch no longer implies the number of units.
         state.put_document(segment, segment.sequence_number)
     if costs:
         accountant.charge_batches(costs, "pilot")

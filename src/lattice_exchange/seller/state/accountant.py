@@ -38,6 +38,7 @@ from lattice_exchange.seller.state.documents import (
     UnreportedBatches,
     generate_batch_id,
 )
+from lattice_exchange.seller.state.revisions import discard_threshold_noise
 from lattice_exchange.seller.state.segments import abandon_enrollment, cancel_commit
 from lattice_exchange.seller.state.sessions import close_sessions
 from lattice_exchange.seller.state.sketch_costs import compute_size_cost
@@ -158,7 +159,11 @@ class Accountant:
 
     def find_count_purposes(self, batch_ids: Iterable[int]) -> dict[int, Purpose]:
         """Return the paying purpose of each batch that can afford a noisy count of its units."""
-        budget, cost = self.get_unreserved_budget(), compute_size_cost(records_per_unit=1)
+        return self.find_paying_purposes(batch_ids, compute_size_cost(records_per_unit=1))
+
+    def find_paying_purposes(self, batch_ids: Iterable[int], cost: Curve) -> dict[int, Purpose]:
+        """Return "pilot" or else "training" for each batch that has `cost` left for it."""
+        budget = self.get_unreserved_budget()
         purposes: dict[int, Purpose] = {}
         for batch_id, purpose in itertools.product(batch_ids, _COUNT_PURPOSES):
             if budget.can_afford(batch_id, purpose, cost):
@@ -167,7 +172,11 @@ class Accountant:
 
     def charge_unit_counts(self, batch_ids: Collection[int]) -> None:
         """Charge each batch for one noisy count of its units. See `charge_batches`."""
-        purposes, cost = self.find_count_purposes(batch_ids), compute_size_cost(records_per_unit=1)
+        self.charge_paying_purposes(batch_ids, compute_size_cost(records_per_unit=1))
+
+    def charge_paying_purposes(self, batch_ids: Collection[int], cost: Curve) -> None:
+        """Charge `cost` to the purposes of `find_paying_purposes`. See `charge_batches`."""
+        purposes = self.find_paying_purposes(batch_ids, cost)
         for purpose in _COUNT_PURPOSES:
             if costs := {key: cost for key in batch_ids if purposes.get(key, "pilot") == purpose}:
                 self.charge_batches(costs, purpose)
@@ -265,6 +274,7 @@ class Accountant:
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
             self._state.delete_document(CountedRows, "")
+            discard_threshold_noise(self._state)
             self._discard_enrollment(local.spending, spending, paid_ids)
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)

@@ -1,4 +1,4 @@
-"""What a node stores in its database. None of it is a record or derived from a single record."""
+"""What a node stores in its database. None of it is the features or an ID of a record."""
 
 import secrets
 from typing import Literal
@@ -229,6 +229,21 @@ class Listing(msgspec.Struct):
     is_retired: bool = False
 
 
+class UnreleasedMoves(msgspec.Struct):
+    """The rows that have changed patients since the latest release, as they were before. Secret.
+
+    Attributes:
+        versions: The index generation and the checkpoint's counter, with which it is valid.
+        row_indices: As "<i8". `metadata` has their entries of `RecordIndex.metadata`.
+        withheld_rows: All of `RecordIndex.withheld_rows`.
+    """
+
+    versions: tuple[int, int]
+    row_indices: bytes
+    metadata: bytes
+    withheld_rows: bytes
+
+
 class CountInputs(msgspec.Struct, frozen=True):
     """Identifies a state of the counted table, by values that depend on no record."""
 
@@ -276,6 +291,9 @@ class TrainingSession(msgspec.Struct):
         unsent_erasure_count: The `erasure_count` of `latest_update`, until that is first sent.
         later_batch_ids: Other batches, in which it reads those units' further records.
         class_ids: The sketched classes, which alone enter its label counts. Empty for all.
+        continued_batch_ids: Those of the earlier pilots from whose models it may start.
+        erasure_count: That of `Settings` when it was opened.
+        is_outdated: A withdrawal or a large change has ended the sale of its result.
     """
 
     request: OpenTraining
@@ -290,6 +308,48 @@ class TrainingSession(msgspec.Struct):
     unsent_erasure_count: int | None = None
     later_batch_ids: tuple[int, ...] = ()
     class_ids: tuple[int, ...] = ()
+    continued_batch_ids: tuple[int, ...] = ()
+    erasure_count: int = 0
+    is_outdated: bool = False
+
+
+class TrainingBaseline(msgspec.Struct):
+    """How the records differ from those that the sessions `pilot_ids` have read. Secret.
+
+    Attributes:
+        batch_ids: See `TrainingSession`, also for `later_batch_ids`.
+        paying_ids: The batches that pay for the comparison, which reads only their units.
+        unit_weights: See `draw_unit_weights`.
+        changed_rows: Each changed row's index and, unless it is erased or replaced, earlier label.
+        threshold_noise: See `is_change_large`. None until the comparison is paid for.
+    """
+
+    pilot_ids: tuple[str, ...]
+    batch_ids: tuple[int, ...]
+    later_batch_ids: tuple[int, ...]
+    paying_ids: tuple[int, ...]
+    unit_weights: tuple[int, ...] = ()
+    changed_rows: bytes = b""
+    threshold_noise: int | None = None
+
+    @property
+    def key(self) -> str:
+        """Its key in the database."""
+        return self.pilot_ids[0]
+
+
+class RevisionStatus(msgspec.Struct):
+    """The ID of the node's `TrainingRevision`, and the one that the exchange lists.
+
+    Attributes:
+        is_supported: The latest gateway decodes a revision.
+        is_test_due: The records have changed since each `TrainingBaseline` was compared with them.
+    """
+
+    revision_id: str | None = None
+    published_id: str | None = None
+    is_supported: bool = False
+    is_test_due: bool = False
 
 
 class MixtureRelease(msgspec.Struct):

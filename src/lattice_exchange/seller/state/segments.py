@@ -10,6 +10,7 @@ from lattice_exchange.protocol.gateway.seller_messages import (
     StoredCounts,
     derive_table_id,
 )
+from lattice_exchange.seller.state import revisions
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     LIVE_STATES,
@@ -134,6 +135,7 @@ def is_publication_pending(state: SellerState) -> bool:
         or published.segments != list_offered_references(state)
         or published.stored_counts != get_offered_counts(state)
         or find_due_count_inputs(state) is not None
+        or (listing.is_offered and revisions.is_revision_pending(state))
         or (listing.reissued_id is not None and listing.reissued_id == published.commitment_id)
     )
 
@@ -144,7 +146,8 @@ def acknowledge_erasure(state: SellerState, decision_count: int) -> None:
         settings = state.get_settings()
         if not settings.is_erasure_pending or settings.decision_count != decision_count:
             return
-        if not (state.get_store_version().pending_step or is_publication_pending(state)):
+        is_pending = is_publication_pending(state) or revisions.is_revision_unlisted(state)
+        if not (state.get_store_version().pending_step or is_pending):
             settings.is_erasure_pending = False
             state.put_document(settings)
 
@@ -186,6 +189,8 @@ def find_quotable_id(state: SellerState) -> str | None:
     """Return the listed commitment ID, unless the node has superseded it or a segment of it."""
     listing = state.get_listing()
     if (published := listing.published).commitment_id in listing.replaced_ids:
+        return None
+    if revisions.is_revision_pending(state):
         return None
     return published.commitment_id if find_auditable_segments(state, published.segments) else None
 
@@ -233,7 +238,7 @@ def end_segment(state: SellerState, sequence_number: int, problem: str | None = 
 
 
 def withdraw_batches(state: SellerState, batch_ids: Collection[int]) -> None:
-    """End every segment that covers one of `batch_ids`, and exclude them from later releases."""
+    """End the sale of each segment, pilot and job that read `batch_ids`, and read them no more."""
     live_segments = state.list_segments(*LIVE_STATES)
     for batch_id in batch_ids:
         for segment in list_segments_of_batch(live_segments, batch_id):
@@ -242,6 +247,8 @@ def withdraw_batches(state: SellerState, batch_ids: Collection[int]) -> None:
         if batch.batch_id in batch_ids:
             batch.is_erased = batch.is_withdrawn = True
             state.put_document(batch, batch.batch_id)
+    if batch_ids and state.list_segments("verified"):  # Even if no known session has read them.
+        revisions.start_revision(state, revisions.list_withdrawn_pilot_ids(state))
 
 
 def cancel_commit(state: SellerState, batch_ids: list[int], problem: str | None) -> None:

@@ -6,7 +6,6 @@ share of what each patient has left, so the budget never ends. Each generation c
 one, so their `n**2 * rho` add up (journal/pilot-schedule.md, journal/pilot-continuation.md).
 """
 
-import hashlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -25,6 +24,8 @@ from lattice_exchange.privacy.cost_division import divide_generation_budget
 from lattice_exchange.protocol.gateway.training_messages import (
     MAX_EXPECTED_BATCH_SIZE,
     MAX_ROUND_WORK,
+    derive_pilot_id,
+    name_outcome_pilot,
 )
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.pilots.coordinator import (
@@ -142,10 +143,8 @@ def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[Pi
 
 def plan_outcome_pilot(candidate: PilotCandidate, solo: PilotResult) -> PilotPlan | None:
     """Plan a smaller repetition of `solo`; None if it is not affordable."""
-    # A solo pilot that replaces an outdated one of the same table has a suffix.
-    _, separator, suffix = solo.pilot_id.partition(".")
     return _plan_training(
-        f"outcome/{solo.commitment_ids[0]}{separator}{suffix}",
+        name_outcome_pilot(solo.pilot_id, solo.commitment_ids[0]),
         "pilot",
         solo.architecture,
         [candidate],
@@ -222,9 +221,8 @@ def _plan_training(
     signal = max(signals) if architecture.hidden_units else math.hypot(*signals)
     signal *= math.sqrt(step_count / (2 * architecture.parameter_count))
     step_length, clip_factor, total_decay = _tune_optimizer(architecture, signal, steps_per_round)
-    digest = hashlib.sha256(f"{name}/{architecture.hidden_units}".encode()).hexdigest()
     return PilotPlan(
-        pilot_id=f"{name.partition('/')[0]}-{digest[:24]}",
+        pilot_id=derive_pilot_id(name, architecture.hidden_units),
         purpose=purpose,
         architecture=architecture,
         participants=participants,

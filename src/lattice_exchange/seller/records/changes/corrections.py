@@ -11,7 +11,7 @@ from lattice_exchange.seller.records.changes.delisting import DelistingReporter
 from lattice_exchange.seller.records.identifiers import generate_keys, hash_ids
 from lattice_exchange.seller.records.keys import Keys, find_members, rank_within_groups
 from lattice_exchange.seller.records.matching import FileMatch, describe_selection, refuse_rows
-from lattice_exchange.seller.records.patient_budgets import commit_patients, merge_budgets
+from lattice_exchange.seller.records.patient_budgets import PatientChange
 from lattice_exchange.seller.records.record_index import (
     ID_ROLES,
     IDENTITY_DTYPE,
@@ -64,7 +64,7 @@ def correct_records(
     """
     with open_store_for_writing(state) as store:
         index, hash_key = store.map_index(), state.get_settings().fingerprint_key
-        metadata, old_patients = index.metadata, index.metadata["patient"].copy()
+        metadata, change = index.metadata, PatientChange(store, index)
         records, read_ids = _read_corrections(source, store, index)
         is_export = records.rows.size > 0
         distinct_ids = options.read_distinct_ids("patient_id", hash_key)
@@ -95,10 +95,10 @@ def correct_records(
         metadata["label"][match.row_indices[is_relabelled]] = records.labels[is_relabelled]
         metadata["patient"][match.row_indices[is_moved]] = match.patient_keys[is_moved]
         index.add_ids("patient_id", records.ids["patient_id"][is_moved])
-        warnings = merge_budgets(state, index, old_patients)
+        warnings = change.merge_budgets()
         reporter = DelistingReporter(store, metadata["label"])
         if not is_dry_run:
-            commit_patients(store, index, old_patients, "update")
+            change.commit_index("update")
     return CorrectionReport(
         known_count=int(match.is_stored.sum()),
         relabelled_count=int(is_relabelled.sum()),

@@ -13,8 +13,9 @@ from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
-from lattice_exchange.seller.state import segments
-from lattice_exchange.seller.state.documents import LIVE_STATES
+from lattice_exchange.seller.state import revisions, segments
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import LIVE_STATES, TrainingSession
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,7 @@ class DelistingReporter:
             for batch_id in batch_ids
             for segment in segments.list_segments_of_batch(live, batch_id)
         }
+        self._pilot_warnings = _describe_withdrawn_pilots(store.state, batch_ids)
         self.remaining_rows = {
             segment.sequence_number: _list_remaining_rows(store, segment.sequence_number, labels)
             for segment in live
@@ -64,7 +66,7 @@ class DelistingReporter:
             if number in self._causes or state.get_segment(number).state == "ended"
         }
         if not causes:
-            return Delisting()
+            return Delisting(warnings=self._pilot_warnings)
         with state.open_dry_run():
             segments.withdraw_batches(state, self._batch_ids)
             for number in causes:
@@ -83,7 +85,26 @@ class DelistingReporter:
         if not plan.headers:
             warnings.append("no segment remains, so the clinic is not quoted")
         rho = plan.scope.rho if plan.scope and relistable_count else None
-        return Delisting(tuple(causes), len(rows), relistable_count, rho, tuple(warnings))
+        return Delisting(
+            tuple(causes), len(rows), relistable_count, rho, (*warnings, *self._pilot_warnings)
+        )
+
+
+def _describe_withdrawn_pilots(state: SellerState, batch_ids: Sequence[int]) -> tuple[str, ...]:
+    if not batch_ids:
+        return ()
+    with state.open_dry_run():
+        earlier_sessions = revisions.list_current_sessions(state)
+        segments.withdraw_batches(state, batch_ids)
+        sessions = (
+            state.get_document(TrainingSession, x.request.pilot_id) for x in earlier_sessions
+        )
+        count = sum(session.is_outdated for session in sessions if session)
+    warning = (
+        f"{count} pilots and training jobs may have read the withdrawn records, and are no longer "
+        "sold. New pilots are charged to the remaining budget"
+    )
+    return (warning,) if count else ()
 
 
 def _list_remaining_rows(

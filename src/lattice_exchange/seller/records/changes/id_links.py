@@ -15,7 +15,7 @@ from lattice_exchange.seller.records.keys import (
     rank_within_groups,
 )
 from lattice_exchange.seller.records.matching import describe_selection, refuse_rows
-from lattice_exchange.seller.records.patient_budgets import commit_patients, merge_budgets
+from lattice_exchange.seller.records.patient_budgets import PatientChange
 from lattice_exchange.seller.records.record_index import ID_ROLES, Entries, IdRole, RecordIndex
 from lattice_exchange.seller.records.recovery import open_store_for_writing
 from lattice_exchange.seller.records.similarity import SimilarityOptions
@@ -63,17 +63,17 @@ def link_ids(
     )
     with open_store_for_writing(state) as store:
         index = store.map_index()
-        old_patients = index.metadata["patient"].copy()
+        change = PatientChange(store, index)
         is_unknown = np.zeros(sheet.row_count, bool)
         for role in ID_ROLES:
             distinct_ids = SimilarityOptions(distinct_ids_file).read_distinct_ids(role, hash_key)
             is_unknown |= _link_role(index, role, ids[role], targets, distinct_ids)
-        warnings = merge_budgets(state, index, old_patients)
+        warnings = change.merge_budgets()
         if is_unknown.any():
             warnings.append(f"{describe_selection(is_unknown)} link IDs that have no record yet")
         if not is_dry_run:
-            commit_patients(store, index, old_patients, "decision")
-    is_moved = index.is_stored & (index.metadata["patient"] != old_patients)
+            change.commit_index("decision")
+    is_moved = index.is_stored & (index.metadata["patient"] != change.old_patients)
     return LinkReport(int(is_record.sum()), int(is_patient.sum()), int(is_moved.sum()), warnings)
 
 

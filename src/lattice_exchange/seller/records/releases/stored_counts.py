@@ -15,8 +15,7 @@ from lattice_exchange.privacy.class_counts import (
 )
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.gateway.seller_messages import MAX_STORED_COUNT, StoredCounts
-from lattice_exchange.seller.records.keys import Keys
-from lattice_exchange.seller.records.record_index import NO_LABEL, NO_PATIENT
+from lattice_exchange.seller.records.record_index import NO_LABEL, number_units
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
 from lattice_exchange.seller.state.accountant import Accountant
@@ -54,7 +53,7 @@ def _refresh_counts(
     sent_counts: StoredCounts | None,
 ) -> StoredCounts:
     state, is_counted = store.state, labels != NO_LABEL
-    units, erased_counts = _number_units(store.map_metadata()["patient"]), _sum_erased_counts(store)
+    units, erased_counts = number_units(store.map_metadata()["patient"]), _sum_erased_counts(store)
     previous = state.get_document(CountedRows)
     if (
         sent_counts is not None
@@ -81,12 +80,6 @@ def _refresh_counts(
     )
     rounded = np.rint([noisy.counts, noisy.deviations]).clip(0, MAX_STORED_COUNT).astype(int)
     return StoredCounts(*map(tuple, rounded.tolist()))
-
-
-def _number_units(patients: Keys) -> IntArray:
-    """Return a number for each row's patient, or for the row itself if it has none."""
-    keys, units = np.unique(patients, return_inverse=True)
-    return np.where(patients == NO_PATIENT, len(keys) + np.arange(len(patients)), units)
 
 
 def _sum_erased_counts(store: RecordStore) -> dict[int, int]:

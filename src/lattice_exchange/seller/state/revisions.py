@@ -1,0 +1,140 @@
+"""Which pilots and training jobs still describe the node's table, and telling the exchange so.
+
+They read records that no segment covers, and group them by patient, so the exchange cannot see
+from the segments that they are outdated. A new revision ends the sale of all that it does not
+name, and so also of those whose sessions a restore of the node has lost.
+"""
+
+import secrets
+from collections.abc import Collection
+
+from lattice_exchange.protocol.gateway.seller_messages import (
+    MAX_RETAINED_PILOT_COUNT,
+    TrainingRevision,
+    derive_table_id,
+)
+from lattice_exchange.protocol.gateway.training_messages import (
+    OUTCOME_PILOT_PREFIX,
+    SOLO_PILOT_PREFIX,
+    OpenTraining,
+    derive_pilot_id,
+    name_outcome_pilot,
+)
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import (
+    Batch,
+    RevisionStatus,
+    TrainingBaseline,
+    TrainingSession,
+)
+
+
+def get_revision_status(state: SellerState) -> RevisionStatus:
+    """Return the node's revision, and the one that the exchange lists."""
+    return state.get_document(RevisionStatus) or RevisionStatus()
+
+
+def list_current_sessions(state: SellerState) -> list[TrainingSession]:
+    """Return the pilots and jobs whose results the exchange may sell, now or after a `commit`."""
+    segment_ids = [segment.segment_id or "" for segment in state.list_segments("verified")]
+    table_ids = {derive_table_id(segment_ids[: index + 1]) for index in range(len(segment_ids))}
+    return [
+        session
+        for session in state.get_all(TrainingSession)
+        if session.request.commitment_id in table_ids and not session.is_outdated
+        if session.next_round_index or not session.is_closed
+        if not session.request.pilot_id.startswith(OUTCOME_PILOT_PREFIX)
+    ]
+
+
+def list_continued_batch_ids(state: SellerState, request: OpenTraining) -> tuple[int, ...]:
+    """Return the batches of the earlier solo pilots, from whose models a later one starts."""
+    if not request.pilot_id.startswith(SOLO_PILOT_PREFIX):
+        return ()
+    solos = (x for x in list_current_sessions(state) if x.request.purpose == "pilot")
+    return tuple(sorted({key for x in solos for key in _list_influencing_batch_ids(x)}))
+
+
+def find_audited_session(state: SellerState, audit: OpenTraining) -> TrainingSession | None:
+    """Return the solo pilot that the outcome audit `audit` repeats on the same table."""
+    for session in state.get_all(TrainingSession):
+        solo = session.request
+        if (
+            solo.pilot_id.startswith(SOLO_PILOT_PREFIX)
+            and solo.commitment_id == audit.commitment_id
+        ):
+            name = name_outcome_pilot(solo.pilot_id, solo.commitment_id)
+            if derive_pilot_id(name, solo.hidden_units) == audit.pilot_id.partition(".")[0]:
+                return session
+    return None
+
+
+def start_revision(state: SellerState, outdated_pilot_ids: Collection[str] = ()) -> None:
+    """Mark the sessions `outdated_pilot_ids`, and have the node publish a new revision."""
+    with state.open_transaction():
+        for session in state.get_all(TrainingSession):
+            if session.request.pilot_id in outdated_pilot_ids:
+                session.is_outdated = True
+                state.put_document(session, session.request.pilot_id)
+        status = get_revision_status(state)
+        status.revision_id = secrets.token_hex(16)  # A restored disk must not repeat a lost one.
+        state.put_document(status)
+
+
+def list_withdrawn_pilot_ids(state: SellerState) -> list[str]:
+    """Return the current sessions that a withdrawn batch has influenced."""
+    withdrawn_ids = {batch.batch_id for batch in state.get_all(Batch) if batch.is_withdrawn}
+    return [
+        session.request.pilot_id
+        for session in list_current_sessions(state)
+        if not withdrawn_ids.isdisjoint(_list_influencing_batch_ids(session))
+    ]
+
+
+def is_table_test_due(state: SellerState) -> bool:
+    """Return whether the records have changed since a baseline was last compared with them."""
+    return get_revision_status(state).is_test_due
+
+
+def is_revision_unlisted(state: SellerState) -> bool:
+    """Return whether the exchange lists the node without its revision."""
+    status, is_listed = get_revision_status(state), state.get_listing().published.segments
+    return bool(is_listed) and status.revision_id not in (None, status.published_id)
+
+
+def is_revision_pending(state: SellerState) -> bool:
+    """Return whether the node has yet to test for a revision, or to send one."""
+    status = get_revision_status(state)
+    return status.is_test_due or (status.is_supported and is_revision_unlisted(state))
+
+
+def build_revision(state: SellerState) -> TrainingRevision | None:
+    """Return the revision to publish, if there is one and the gateway decodes it."""
+    status = get_revision_status(state)
+    if status.revision_id is None or not status.is_supported:
+        return None
+    sessions = sorted(list_current_sessions(state), key=lambda x: x.request.purpose != "pilot")
+    pilot_ids = tuple(session.request.pilot_id for session in sessions)
+    return TrainingRevision(status.revision_id, pilot_ids[:MAX_RETAINED_PILOT_COUNT])
+
+
+def record_published_revision(
+    state: SellerState, published_id: str | None, *, is_supported: bool = True
+) -> None:
+    """Store the revision that the exchange lists."""
+    with state.open_transaction():
+        status = get_revision_status(state)
+        if (status.published_id, status.is_supported) != (published_id, is_supported):
+            status.published_id, status.is_supported = published_id, is_supported
+            state.put_document(status)
+
+
+def discard_threshold_noise(state: SellerState) -> None:
+    """Have each baseline's test paid for again, because a lost history may have completed it."""
+    for baseline in state.get_all(TrainingBaseline):
+        baseline.threshold_noise = None
+        state.put_document(baseline, baseline.key)
+
+
+def _list_influencing_batch_ids(session: TrainingSession) -> tuple[int, ...]:
+    return (*session.batch_ids, *session.later_batch_ids, *session.continued_batch_ids)

@@ -1,0 +1,121 @@
+"""The node tells the exchange which pilots and jobs a withdrawal or a large change has outdated."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.privacy.table_changes import TABLE_TEST_RHO
+from lattice_exchange.protocol.gateway.training_messages import (
+    TrainingUpdate,
+    derive_pilot_id,
+    name_outcome_pilot,
+)
+from lattice_exchange.seller.state.documents import TrainingSession
+from tests.seller.harness import (
+    add_new_records,
+    build_open_request,
+    build_round_request,
+    correct_by_sheet,
+    erase_selection,
+    list_batch_ids,
+    list_budget_numbers,
+    list_record_ids,
+    sample_records,
+)
+
+PATIENTS = np.arange(3_000)
+LATER_IDS, LATER_LABELS = list_record_ids(6_000, seed=2), sample_records(6_000, seed=2)[1]
+
+
+@pytest.fixture
+def clinic(node, gateway):
+    """The pilot "solo-first" has read a listed batch, and another a training-only one too."""
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 3_000, 1, {"max_records_per_patient": 1}, patients=PATIENTS)
+        clinic.request_commit()
+        gateway.enroll_node()
+        run_pilot(gateway, "solo-first")
+        add_new_records(clinic.state, 6_000, seed=2, patients=np.tile(PATIENTS, 2))
+        clinic.request_commit()
+        clinic.wait_for_listing(300)
+        run_pilot(gateway, "solo-both.1")
+        yield clinic
+
+
+def run_pilot(gateway, pilot_id, **changes):
+    table_id = gateway.list_segment_ids()[0]
+    gateway.send_request(build_open_request(table_id, pilot_id, noise_multiplier=8.0, **changes))
+    assert isinstance(gateway.send_request(build_round_request(0, pilot_id)), TrainingUpdate)
+
+
+def list_retained_ids(clinic, gateway):
+    """Return the pilots that the listing's revision retains, or None if it has none."""
+    clinic.wait_for_listing(300)
+    return gateway.revision and sorted(gateway.revision.retained_pilot_ids)
+
+
+def test_withdrawal_outdates_what_read_the_batch_once_the_gateway_can_be_told(
+    clinic, node, gateway
+):
+    run_pilot(gateway, "job", purpose="training", buyer_id="buyer")
+    gateway.supports_revisions = False
+    node.kill()
+
+    report = erase_selection(clinic.state, batch_numbers=[2], withdraws_evidence=True)
+
+    assert report.warnings[0].startswith("2 pilots and training jobs")
+    node.start()
+    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id)
+    assert list_retained_ids(clinic, gateway) is None
+    assert clinic.get_status().is_erasure_pending
+    gateway.supports_revisions = True
+    node.restart()
+    gateway.wait_for_heartbeat(lambda heartbeat: gateway.revision)
+    assert list_retained_ids(clinic, gateway) == ["solo-first"]
+    assert clinic.wait_for_erasure(300)
+
+
+def test_audit_reads_the_batches_of_its_solo_pilot(clinic, gateway):
+    (table_id,), later_ids = gateway.list_segment_ids(), tuple(list_batch_ids(clinic.state)[1:])
+
+    for solo_id, expected_ids in (("solo-first", ()), ("solo-both.1", later_ids)):
+        audit_id = derive_pilot_id(name_outcome_pilot(solo_id, table_id), 0) + ".1"
+        run_pilot(gateway, audit_id)
+
+        assert clinic.state.get_document(TrainingSession, audit_id).later_batch_ids == expected_ids
+
+
+def test_small_changes_cost_one_test_and_large_ones_outdate_their_pilots(clinic, node, gateway):
+    initial_rho = clinic.list_budgets()[0].pilot_rho
+    erase_selection(clinic.state, record_ids=[str(LATER_IDS[0])])
+    assert list_retained_ids(clinic, gateway) is None
+    node.kill()
+    for labels in (1 - LATER_LABELS, LATER_LABELS):
+        correct_by_sheet(clinic.state, record_id=LATER_IDS[1:], label=labels[1:])
+    node.start()
+    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id)
+    assert list_retained_ids(clinic, gateway) is None
+    spent_rho = initial_rho - clinic.list_budgets()[0].pilot_rho
+    assert spent_rho == pytest.approx(2 * TABLE_TEST_RHO)
+
+    correct_by_sheet(clinic.state, record_id=LATER_IDS[1:], label=1 - LATER_LABELS[1:])
+    assert list_retained_ids(clinic, gateway) == ["solo-first"]
+
+    run_pilot(gateway, "solo-relabelled")
+    erase_selection(clinic.state, batch_numbers=[2])
+    assert list_retained_ids(clinic, gateway) == ["solo-first"]
+
+
+def test_merged_patients_outdate_the_pilots(clinic, gateway):
+    record_ids = np.append(PATIENTS, LATER_IDS)[np.tile(PATIENTS, 3) < 1_800]
+
+    correct_by_sheet(clinic.state, record_id=record_ids, patient_id=0 * record_ids)
+
+    assert list_retained_ids(clinic, gateway) == []
+
+
+def test_training_only_records_keep_their_budget_under_new_patients(clinic):
+    correct_by_sheet(clinic.state, record_id=LATER_IDS[:9], patient_id=10_000 + np.arange(9))
+
+    assert set(list_budget_numbers(clinic.state)) == {1}
