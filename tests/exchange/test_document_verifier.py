@@ -6,12 +6,15 @@ from dataclasses import replace
 import pytest
 
 from lattice_exchange.exchange.market_keys import MarketKeys
-from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
+from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies, read_receipt_copies
 from lattice_exchange.exchange.signing.key_files import REPLACED_KEYS_NAME, KeyFiles
+from lattice_exchange.exchange.signing.ring_store import RingStore
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.protocol.api_payments import Receipt
-from lattice_exchange.protocol.key_ring import AcceptedDocuments
+from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation, KeyRing
 from lattice_exchange.protocol.signatures import hash_payload
+from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.config import SqliteConfig
 
 
 def provision_key(directory):
@@ -39,10 +42,10 @@ def test_node_reads_its_receipt_copies_after_two_root_replacements(tmp_path, del
     for path in (tmp_path / "node").glob(deleted_pattern):
         path.unlink()
 
-    copies = ReceiptCopies(str(tmp_path), DocumentVerifier.read_files(files))
+    receipts, paths = read_receipt_copies(copies.directory, DocumentVerifier.read_files(files))
 
-    assert [receipt.payment_id for receipt in copies.list_receipts()] == ["own"]
-    assert [path.stem for path in copies.list_unverified_files()] == ["foreign"]
+    assert [receipt.payment_id for receipt in receipts] == ["own"]
+    assert [path.stem for path in paths] == ["foreign"]
 
 
 def test_former_key_of_an_untrusted_document_needs_a_list_of_the_current_root(tmp_path):
@@ -59,3 +62,25 @@ def test_former_key_of_an_untrusted_document_needs_a_list_of_the_current_root(tm
     verifier = replace(verifier, accepted_lists=accepted_lists)
 
     assert [verifier.is_valid(x, Receipt) for x in receipts] == [True, True, False, False]
+
+
+def test_import_accepts_a_receipt_that_only_the_saved_ring_lists(tmp_path):
+    keys, files = provision_key(tmp_path)
+    receipts = [sign_receipt(files.load_signer(), name) for name in ("stored", "saved", "forged")]
+    sign_document, key_id = keys.root_signer.sign_document, receipts[0].key_id
+    stored_list, saved_list = (
+        sign_document(AcceptedDocuments([key_id], hash_payload(Receipt, receipt.payload)))
+        for receipt in receipts[:2]
+    )
+    saved_ring = KeyRing({}, {key_id: sign_document(KeyRevocation(key_id))}, saved_list)
+
+    async def load_verifier():
+        async with open_stores(
+            {"": SqliteConfig(str(tmp_path / "store"))}, may_create=True
+        ) as stores:
+            await RingStore(stores[""], files.root_public_key).put_accepted_documents(stored_list)
+            return await DocumentVerifier.load_keys(stores[""], files, saved_ring)
+
+    verifier = asyncio.run(load_verifier())
+
+    assert [verifier.is_valid(x, Receipt) for x in receipts] == [True, True, False]

@@ -6,7 +6,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lattice_exchange.exchange.settlement.issued_documents import build_receipt
-from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
+from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies, read_receipt_copies
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_payments import Receipt
@@ -24,7 +24,7 @@ def test_copy_of_a_settlement_replaces_that_of_a_void(tmp_path):
     for status in ("voided", "settled", "voided"):
         receipt = signer.sign_document(Receipt(**fields, status=status))
         asyncio.run(copies.save_receipt("p", receipt, updated_at=50.0))
-        statuses += [copy.status for copy in copies.list_receipts()]
+        statuses += [copy.status for copy in read_receipt_copies(copies.directory, verifier)[0]]
 
     assert statuses == ["voided", "settled", "settled"]
     assert (copies.directory / "p.json").stat().st_mtime == 50.0

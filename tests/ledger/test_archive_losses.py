@@ -95,7 +95,7 @@ async def test_backup_is_not_restored_while_the_archive_is_unmounted(store, tmp_
     assert (await invoke_command(*arguments, "--ignore-archive")).exit_code == 0
 
 
-@pytest.mark.parametrize("step", ["migrate_stores", "find_lost_receipts", "verify_saved_market"])
+@pytest.mark.parametrize("step", ["migrate_stores", "import_writes", "verify_saved_market"])
 async def test_restore_resumes_after_its_load(store, tmp_path, monkeypatch, step):
     await write_backup(store, path := tmp_path / "archive")
     until = datetime.fromtimestamp(open_backup(path).archived_at + 1e-5, UTC).isoformat()

@@ -11,6 +11,7 @@ from prometheus_client import CollectorRegistry
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.confirmations import Confirmations
+from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.ledger.recovery import archiver, daemon, store_calls
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive.commits import CommitConflictError
@@ -178,6 +179,7 @@ async def test_provenance_waits_for_the_release_and_not_for_later_entries(ledger
         archive=monitor,
         directory=Directory(store, ""),
         receipt_copies=Mock(directory=tmp_path),
+        derivation_secret=DerivationSecret(b"secret"),
     )
 
     async def publish_progress():

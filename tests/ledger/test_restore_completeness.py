@@ -184,7 +184,7 @@ async def test_node_starts_only_after_the_last_step_of_a_restore(open_store, tmp
     await write_backup(store, tmp_path / "archive")
     config = write_config(tmp_path, "new", archive="archive")
     with monkeypatch.context() as patch:
-        patch.setattr(ledger_cli, "find_lost_receipts", Mock(side_effect=OSError("disk full")))
+        patch.setattr(ledger_cli, "import_writes", Mock(side_effect=OSError("disk full")))
         assert "disk full" in str((await invoke_command("restore", *config)).exception)
     restored_store = await open_store("new")
 

@@ -21,6 +21,8 @@ def test_lost_payments_are_never_denied_and_are_imported_once(tmp_path):
 
     def restore_backup(*options):
         cluster.kill_process("exchange-0")
+        for path in [*copies_directory.glob("*.purchase"), *copies_directory.glob("*.delivery")]:
+            path.unlink()  # Release 0.4.0 kept only the receipts.
         shutil.rmtree(cluster.state_directory / "store")
         assert run_command("restore", tmp_path / "backup", *options).returncode == 0
         cluster.start()

@@ -19,13 +19,14 @@ from lattice_exchange.exchange.recovery.market_verification import (
     verify_market,
     verify_saved_market,
 )
-from lattice_exchange.exchange.recovery.receipt_import import (
-    ImportResult,
-    ReceiptImporter,
-    find_lost_receipts,
-    iterate_receipts,
-    read_node_receipts,
+from lattice_exchange.exchange.recovery.node_import import (
+    ConfirmedWrites,
+    describe_lost_writes,
+    import_writes,
+    read_given_writes,
+    read_own_writes,
 )
+from lattice_exchange.exchange.recovery.receipt_import import ImportResult
 from lattice_exchange.exchange.settlement.sold_documents import (
     repair_buyer_store,
 )
@@ -48,7 +49,6 @@ from lattice_exchange.ledger.verification import (
 )
 from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.migrations.store.runner import migrate_restored_buyer_store, migrate_stores
-from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.text.formatting import format_time
@@ -103,9 +103,7 @@ def verify_ledger(
             if not ignores_archive:
                 archive_location = location or load_archive_location(config_file)
                 losses += await compare_with_archive(stores, archive_location)
-            receipts = await find_lost_receipts(stores[""], read_node_receipts(config_file))
-            template = "the store lacks payment {}, whose receipt this node has"
-            losses += [template.format(receipt.payment_id) for receipt in receipts]
+            losses += await describe_lost_writes(stores[""], read_own_writes(config_file))
         return add_problems(await verify_market(stores), losses)
 
     _print_report(_run_on_stores(config_file, verify_stores), as_json)
@@ -190,8 +188,8 @@ def restore_backup(
 
     async def load_stores(stores: Stores) -> VerificationReport:
         if (name := buyer_store_name) is None:
-            receipts = read_node_receipts(config_file) if restores_latest else []
-            return await _restore_market(stores, saved, receipts)
+            writes = read_own_writes(config_file) if restores_latest else ConfirmedWrites()
+            return await _restore_market(stores, saved, writes)
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
         repair_store = partial(_repair_and_report_losses, stores[""], name, stores[name])
@@ -216,24 +214,25 @@ def restore_backup(
 def import_receipts(
     paths: Annotated[
         list[Path],
-        typer.Argument(exists=True, help="JSON files of payments, or their directories."),
+        typer.Argument(exists=True, help="Nodes' receipts/, or JSON files of payments."),
     ],
     config_file: Annotated[Path, typer.Option("--config", help="A node's configuration.")],
     key_ring_file: KeyRingOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Add each lost payment that a signed receipt proves, once. Exits with 1 on a refusal."""
-    files = KeyFiles.locate_files(load_config(config_file))
+    files = KeyFiles.locate_files(config := load_config(config_file))
     saved_ring = read_key_ring(key_ring_file) if key_ring_file else None
 
-    async def import_files(stores: Stores) -> list[ImportResult]:
+    async def import_files(stores: Stores) -> tuple[list[ImportResult], list[str]]:
         verifier = await DocumentVerifier.load_keys(stores[""], files, saved_ring)
-        receipts = list(iterate_receipts(paths, verifier))
-        return await ReceiptImporter(stores).import_receipts(receipts)
+        return await import_writes(stores, read_given_writes(paths, config, verifier))
 
-    results = _run_on_stores(config_file, import_files)
+    results, problems = _run_on_stores(config_file, import_files)
     print_result(results, as_json=as_json)
-    if any(result.outcome == "refused" for result in results):
+    for problem in problems:
+        print(f"error: {problem}", file=sys.stderr)
+    if problems or any(result.outcome == "refused" for result in results):
         raise typer.Exit(1)
 
 
@@ -256,11 +255,11 @@ async def _update_archive(
 
 
 async def _restore_market(
-    stores: Stores, saved: SavedStores, receipts: list[Receipt]
+    stores: Stores, saved: SavedStores, writes: ConfirmedWrites
 ) -> VerificationReport:
     async def finish_restore(report: VerificationReport) -> VerificationReport:
         await migrate_stores(stores[""], [stores[key] for key in stores if key])
-        refusals = await _import_lost_receipts(stores, receipts)
+        refusals = await _import_lost_writes(stores, writes)
         for store in stores.values():
             await postpone_purges(store)
         report = await asyncio.to_thread(verify_saved_market, saved, ledger_report=report)
@@ -269,13 +268,13 @@ async def _restore_market(
     return await restore_stores(stores, saved, finish_restore)
 
 
-async def _import_lost_receipts(stores: Stores, receipts: list[Receipt]) -> list[str]:
-    """Return a problem for each refusal."""
-    lost_receipts = await find_lost_receipts(stores[""], receipts)
-    results = await ReceiptImporter(stores).import_receipts(lost_receipts)
+async def _import_lost_writes(stores: Stores, writes: ConfirmedWrites) -> list[str]:
+    """Return a problem for each refusal and each unreadable file."""
+    results, problems = await import_writes(stores, writes)
     if imported_count := sum(result.outcome == "imported" for result in results):
         print(f"imported {imported_count} later payments from their receipts", file=sys.stderr)
-    return [f"payment {x.payment_id} is not imported: {x.message}" for x in results if x.message]
+    template = "payment {} is not imported: {}"
+    return problems + [template.format(x.payment_id, x.message) for x in results if x.message]
 
 
 def _open_saved_stores(location: str, until: str | None) -> SavedStores:

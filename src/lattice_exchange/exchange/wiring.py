@@ -464,6 +464,7 @@ class ExchangeNode:
             delivery_reader=self.delivery_reader,
         )
         self.confirmations = Confirmations(
+            derivation_secret=self.derivation_secret,
             store=self.store,
             archive=self.archive,
             directory=self.directory,

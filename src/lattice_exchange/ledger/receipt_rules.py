@@ -89,3 +89,21 @@ class ImportReceipt(msgspec.Struct, frozen=True):
         limits: dict[str, int | None] = dict.fromkeys(charge.charged_key_names)
         hold = replace(hold, key_name=charge.key_name, monthly_limits=limits)
         return hold.create_payment(state, escrow_cents, charge.month_index)
+
+
+class AbandonDelivery(msgspec.Struct, frozen=True):
+    """Release an imported payment like one without a task, because its model cannot be rebuilt.
+
+    Its buyer may have had the model before the loss, and its sellers their funds.
+    """
+
+    payment_id: str
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        return ReleaseCredits(self.payment_id, {}).list_required_keys(rows)
+
+    def apply_to_state(self, state: LedgerState) -> None:
+        payment = state.get_row(key := keys.PAYMENT_PREFIX + self.payment_id, Payment)
+        if payment is not None and not payment.is_released:
+            released = ReleaseCredits(self.payment_id, {}).apply_to_state(state)
+            state.put_row(key, replace(released, task_id=None))

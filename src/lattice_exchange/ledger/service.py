@@ -22,6 +22,7 @@ from lattice_exchange.ledger.payment_rules import (
 )
 from lattice_exchange.ledger.policy_rules import RecordPolicy, SellerPolicy
 from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.ledger.receipt_rules import AbandonDelivery
 from lattice_exchange.ledger.types import (
     Account,
     Catalogue,
@@ -211,6 +212,10 @@ class Ledger(LedgerReader):
         Only the first call for a payment has an effect.
         """
         return await self._committer.submit_command(ReleaseCredits(payment_id, dict(refunds or {})))
+
+    async def abandon_delivery(self, payment_id: str) -> None:
+        """Release an imported payment without a refund, and record that its model is lost."""
+        await self._committer.submit_command(AbandonDelivery(payment_id))
 
     async def publish_commitment(
         self, seller_id: str, commitment_id: str, version: int | None = None

@@ -1,33 +1,39 @@
 """Imports signed receipts of payments that the store has lost."""
 
+import asyncio
 import json
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.settlement.purchase_copies import (
+    import_purchase_copy,
+    read_final_purchase,
+)
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
-from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies, is_receipt_lost
+from lattice_exchange.exchange.settlement.receipt_copies import is_receipt_lost
+from lattice_exchange.exchange.settlement.refunds import compute_final_refunds
 from lattice_exchange.exchange.settlement.sold_documents import build_quote_key
-from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
-from lattice_exchange.exchange.tasks.task_store import TaskStore
+from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, TaskStore, build_task_key
 from lattice_exchange.ledger.committer import Committer
 from lattice_exchange.ledger.keys import PAYMENT_PREFIX
-from lattice_exchange.ledger.payment_rules import HoldPayment
+from lattice_exchange.ledger.payment_rules import HoldPayment, ReleaseCredits
 from lattice_exchange.ledger.reader import MAX_PAGE_SIZE, LedgerReader
 from lattice_exchange.ledger.receipt_rules import ImportReceipt
 from lattice_exchange.ledger.types import JournalPosition, Payment, PaymentLine, PaymentStatus
 from lattice_exchange.protocol.api_payments import Receipt
-from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store.base import Store
+
+_Outcome = Literal["imported", "already_present", "refused"]
 
 
 class ImportResult(msgspec.Struct, frozen=True):
@@ -37,7 +43,7 @@ class ImportResult(msgspec.Struct, frozen=True):
     buyer_id: str
     status: str
     amount_cents: int
-    outcome: Literal["imported", "already_present", "refused"]
+    outcome: _Outcome
     message: str | None = None
 
 
@@ -56,24 +62,26 @@ def iterate_receipts(paths: Iterable[Path], verifier: DocumentVerifier) -> Itera
                 raise LatticeError(ErrorCode.INVALID_FILE, message) from error
 
 
-def read_node_receipts(config_file: Path) -> list[Receipt]:
-    """Return the receipts that the node of `config_file` has kept, if it is on this machine."""
-    if "data_directory" not in read_config_file(config_file, dict[str, object]):
-        return []
-    if not Path((config := load_config(config_file)).data_directory).exists():
-        return []
-    verifier = DocumentVerifier.read_files(KeyFiles.locate_files(config))
-    return ReceiptCopies(config.data_directory, verifier).list_receipts()
-
-
 async def find_lost_receipts(store: Store, receipts: Sequence[Receipt]) -> list[Receipt]:
     """Return those of `receipts` whose final states the ledger in `store` lacks."""
-    lost = []
+    pairs = _iterate_payments(store, receipts)
+    return [receipt async for receipt, payment in pairs if is_receipt_lost(receipt, payment)]
+
+
+async def _iterate_payments(
+    store: Store, receipts: Sequence[Receipt]
+) -> AsyncIterator[tuple[Receipt, Payment | None]]:
     for start in range(0, len(receipts), MAX_PAGE_SIZE):
-        page = {PAYMENT_PREFIX + x.payment_id: x for x in receipts[start : start + MAX_PAGE_SIZE]}
-        payments = {key: item.decode(Payment) for key, item in (await store.get_many(page)).items()}
-        lost += [item for key, item in page.items() if is_receipt_lost(item, payments.get(key))]
-    return lost
+        page = receipts[start : start + MAX_PAGE_SIZE]
+        documents = await store.get_many({PAYMENT_PREFIX + x.payment_id for x in page})
+        for receipt in page:
+            document = documents.get(PAYMENT_PREFIX + receipt.payment_id)
+            yield receipt, None if document is None else document.decode(Payment)
+
+
+def _build_result(receipt: Receipt, outcome: _Outcome, message: str | None = None) -> ImportResult:
+    fields = (receipt.payment_id, receipt.buyer_id, receipt.status, receipt.amount_cents)
+    return ImportResult(*fields, outcome, message)
 
 
 def _select_signed_documents(content: object) -> list[SignedDocument]:
@@ -84,10 +92,16 @@ def _select_signed_documents(content: object) -> list[SignedDocument]:
 
 
 class ReceiptImporter:
-    """Writes to `stores` by name, of which the ledger's has an empty one."""
+    """Writes to `stores` by name, of which the ledger's has an empty one.
 
-    def __init__(self, stores: Mapping[str, Store]) -> None:
-        store = stores[""]
+    Attributes:
+        problems: One for each purchase in `node_directories` that could not be imported.
+    """
+
+    def __init__(self, stores: Mapping[str, Store], node_directories: Sequence[Path] = ()) -> None:
+        self.problems: list[str] = []
+        self._node_directories = node_directories
+        self._store = store = stores[""]
         self._committer = Committer(store, store.read_time)
         self._reader = LedgerReader(store)
         self._purchases = PurchaseStore(store)
@@ -97,14 +111,23 @@ class ReceiptImporter:
     async def import_receipts(self, receipts: Iterable[Receipt]) -> list[ImportResult]:
         """Apply verified `receipts` in their original order. A refusal affects no other one."""
         ordered = sorted(receipts, key=lambda receipt: receipt.journal_sequence)
-        return [await self._import_receipt(receipt) for receipt in ordered]
+        results = []
+        async for receipt, payment in _iterate_payments(self._store, ordered):
+            if payment is not None and payment.is_released:
+                await self._report_late_delivery(payment)
+            elif payment is None or not payment.status == receipt.status == "voided":
+                results.append(await self._import_receipt(receipt))
+                continue
+            results.append(_build_result(receipt, "already_present"))
+        return results
 
     async def _import_receipt(self, receipt: Receipt) -> ImportResult:
-        fields = (receipt.payment_id, receipt.buyer_id, receipt.status, receipt.amount_cents)
         payment = await self._reader.get_payment(receipt.payment_id)
         is_settled = payment is not None and payment.status is PaymentStatus.SETTLED
-        needs_delivery = receipt.status == "settled" and not is_settled
-        task_id = await self._prepare_delivery(receipt) if needs_delivery else None
+        needs_release = receipt.status == "settled" and not (payment and payment.is_released)
+        copy = await self._import_purchase(receipt) if needs_release else None
+        needs_delivery = needs_release and not is_settled
+        task_id = await self._prepare_delivery(receipt, copy) if needs_delivery else None
         command = _build_command(receipt, task_id, await self._get_quoted_credits(receipt))
         try:
             is_new = await self._committer.submit_command(command)
@@ -112,8 +135,43 @@ class ReceiptImporter:
             if error.code is not ErrorCode.INSUFFICIENT_FUNDS:
                 raise
             remedy = "repeat the lost deposit, or deposit the difference if none was lost"
-            return ImportResult(*fields, "refused", f"{error.message}; {remedy}")
-        return ImportResult(*fields, "imported" if is_new else "already_present")
+            return _build_result(receipt, "refused", f"{error.message}; {remedy}")
+        if copy is not None and copy.is_final:  # Later receipts and withdrawals may spend this.
+            release = ReleaseCredits(receipt.payment_id, compute_final_refunds(copy))
+            await self._committer.submit_command(release)
+            is_new = True
+        return _build_result(receipt, "imported" if is_new else "already_present")
+
+    async def _import_purchase(self, receipt: Receipt) -> Purchase | None:
+        """Return the stored purchase if a node has a copy of it. A final one is never replaced."""
+        purchase = None
+        for directory in self._node_directories:
+            with self._report_damaged_copy():
+                copy = await import_purchase_copy(self._store, directory, receipt.payment_id)
+                purchase = copy or purchase
+        return purchase
+
+    async def _report_late_delivery(self, payment: Payment) -> None:
+        """A payment that was imported without its delivery has been released without it."""
+        for directory in self._node_directories if payment.imported_receipt else ():
+            with self._report_damaged_copy():
+                copy = await asyncio.to_thread(read_final_purchase, directory, payment.payment_id)
+                refund_cents = sum(compute_final_refunds(copy).values()) if copy else 0
+                if copy and (payment.is_purchase_lost or refund_cents > payment.refunded_cents):
+                    self.problems.append(
+                        f"payment {payment.payment_id} was released without its delivery in "
+                        f"{directory}, which has {refund_cents=}; restore again, and import that "
+                        "directory first"
+                    )
+
+    @contextmanager
+    def _report_damaged_copy(self) -> Iterator[None]:
+        try:
+            yield
+        except LatticeError as error:
+            if error.code is not ErrorCode.INVALID_FILE:
+                raise
+            self.problems.append(error.message)
 
     async def _get_quoted_credits(self, receipt: Receipt) -> dict[str, int]:
         """A receipt without `credits` adds to the payments of releases before 0.4.0 alone."""
@@ -131,8 +189,11 @@ class ReceiptImporter:
             if (cursor := page.next_cursor) is None:
                 return {line.seller_id: credits[line.seller_id] for line in receipt.lines}
 
-    async def _prepare_delivery(self, receipt: Receipt) -> str | None:
-        """Retain what a delivery needs and return its task ID, or None if some of it is lost."""
+    async def _prepare_delivery(self, receipt: Receipt, copy: Purchase | None) -> str | None:
+        """Retain what a delivery needs and return its task ID, or None if some of it is lost.
+
+        With a node's `copy` the task may be lost, because some node may have the model.
+        """
         buyer_store = await self._get_buyer_store(receipt.buyer_id)
         quote_key = build_quote_key(receipt.buyer_id, receipt.quote_id)
         if (purchase := await self._purchases.find_purchase(receipt.payment_id)) is None:
@@ -145,7 +206,10 @@ class ReceiptImporter:
         except LatticeError as error:
             if error.code is not ErrorCode.NOT_FOUND:
                 raise
-            return None
+            if copy is None:
+                return None
+            task_key = build_task_key(quote.buyer_id, quote.task_id)
+            await buyer_store.put_document(LOST_PREFIX + task_key, b"")
         await buyer_store.put_object(quote_key, purchase.signed_quote)
         await self._purchases.create_purchase(receipt.payment_id, purchase, quote)
         await self._purchases.confirm_purchase(receipt.payment_id, audit_ids={})

@@ -4,6 +4,7 @@ The archive has it, or else this node has a copy that `restore` imports. A withd
 taken back and a provenance cannot be signed again, so those need the archive.
 """
 
+import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -12,9 +13,11 @@ import structlog
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.settlement.copy_files import write_origin_proof
 from lattice_exchange.exchange.settlement.purchase_copies import PurchaseCopies
 from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.transfer_copies import TransferCopies, has_transfer
+from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.ledger.types import EntryKind, JournalEntry, Payment
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -31,6 +34,7 @@ class Confirmations:
     archive: ArchiveMonitor
     directory: Directory
     receipt_copies: ReceiptCopies
+    derivation_secret: DerivationSecret
 
     def __post_init__(self) -> None:
         self._purchase_copies = PurchaseCopies(self.store, self.receipt_copies.directory)
@@ -50,12 +54,14 @@ class Confirmations:
         if entry.kind is EntryKind.WITHDRAWAL and self.archive.is_required:
             raise _build_stall_error(f"the confirmation of withdrawal {entry.reference!r}")
         with self._convert_disk_error():
+            await self._write_origin_proof()
             await self._transfer_copies.save_transfer(entry)
 
     async def confirm_payment(self, payment: Payment, receipt: SignedDocument) -> None:
         """Confirm a final payment, with its refund and its model, or raise `unavailable`."""
         if not await self._wait_for_payment(payment):
             with self._convert_disk_error():
+                await self._write_origin_proof()
                 await self._purchase_copies.save_purchase(payment)
             with self._convert_disk_error():
                 await self.receipt_copies.save_receipt(
@@ -67,6 +73,10 @@ class Confirmations:
         is_signable = payment.is_released and not payment.is_purchase_lost
         if is_signable and self.archive.is_required and not await self._wait_for_payment(payment):
             raise _build_stall_error(f"the provenance of {payment.payment_id}")
+
+    async def _write_origin_proof(self) -> None:
+        directory = self.receipt_copies.directory
+        await asyncio.to_thread(write_origin_proof, directory, self.derivation_secret)
 
     async def _wait_for_payment(self, payment: Payment) -> bool:
         if self.directory.get_party(payment.buyer_id) is None:

@@ -1,6 +1,7 @@
 """Checksummed files in a node's `receipts/`, which hold what it confirmed without the archive."""
 
 import hashlib
+import hmac
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -8,12 +9,18 @@ from typing import TypeVar
 
 import msgspec
 
+from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import decode_record
 
 T = TypeVar("T")
 
+SETTLED_SUFFIX = ".purchase"
+RELEASED_SUFFIX = ".delivery"
+TRANSFER_SUFFIX = ".transfer"
+
+_PROOF_NAME = "origin-proof"
 _DIGEST_BYTES = 32
 _MAX_FILE_COUNT = 100_000
 _MAX_TOTAL_BYTES = 4 * 1024**3
@@ -67,3 +74,23 @@ def read_copy(path: Path, record_type: type[T]) -> T:
     if hashlib.sha256(content := stored[_DIGEST_BYTES:]).digest() != stored[:_DIGEST_BYTES]:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{path} does not match its hash")
     return decode_record(content, record_type)
+
+
+def has_node_copies(directory: Path) -> bool:
+    """Return whether `directory` has a file that `CopyFiles` writes."""
+    suffixes = (SETTLED_SUFFIX, RELEASED_SUFFIX, TRANSFER_SUFFIX)
+    return any(path.suffix in suffixes for path in directory.glob("*"))
+
+
+def write_origin_proof(directory: Path, secret: DerivationSecret) -> None:
+    """Mark `directory` as a node's. Its copies are not signed, so a buyer could forge them."""
+    if not has_origin_proof(directory, secret):
+        write_private_file(directory / _PROOF_NAME, secret.derive_secret(_PROOF_NAME))
+
+
+def has_origin_proof(directory: Path, secret: DerivationSecret) -> bool:
+    """Return whether a node with `secret` has called `write_origin_proof` on `directory`."""
+    with suppress(OSError):
+        proof = (directory / _PROOF_NAME).read_bytes()
+        return hmac.compare_digest(proof, secret.derive_secret(_PROOF_NAME))
+    return False

@@ -19,8 +19,12 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery_queue import DeliveryQueue
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
-from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
-from lattice_exchange.exchange.settlement.refunds import compute_full_refunds
+from lattice_exchange.exchange.settlement.purchases import (
+    MAX_BUILD_FAILURE_COUNT,
+    Purchase,
+    PurchaseStore,
+)
+from lattice_exchange.exchange.settlement.refunds import compute_final_refunds
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.exchange.settlement.training_jobs import (
     TrainingJobService,
@@ -158,9 +162,7 @@ class DeliveryService:
             purchase = await self._purchases.get_purchase(payment_id)
         if (job := purchase.job) and self.evidence.get_pilot_entry(job.plan.pilot_id) is None:
             await self.runner.cancel_job(job)  # It was not needed, so its budget is free again.
-        full_refunds = compute_full_refunds(purchase.decode_quote())
-        refunds = full_refunds if purchase.result is None else purchase.result.refunds
-        await self.ledger.release_credits(payment_id, refunds)
+        await self.ledger.release_credits(payment_id, compute_final_refunds(purchase))
 
     @asynccontextmanager
     async def _count_failure(self, payment: Payment) -> AsyncIterator[None]:
@@ -170,9 +172,18 @@ class DeliveryService:
         except Exception as error:
             if _is_outage(error, self.clock() - payment.updated_at):
                 raise
+            await self._abandon_lost_import(payment, error)
             if not (await self._purchases.record_build_failure(payment.payment_id)).is_final:
                 raise
             _logger.exception("final_model_build_failed", payment_id=payment.payment_id)
+
+    async def _abandon_lost_import(self, payment: Payment, error: Exception) -> None:
+        """Inputs that a restore has lost are no cause for a refund of an imported `payment`."""
+        is_input_lost = isinstance(error, LatticeError) and error.code is ErrorCode.NOT_FOUND
+        if is_input_lost and payment.imported_receipt is not None:
+            purchase = await self._purchases.get_purchase(payment.payment_id)
+            if purchase.build_failure_count + 1 >= MAX_BUILD_FAILURE_COUNT:
+                await self.ledger.abandon_delivery(payment.payment_id)
 
 
 def _is_outage(error: Exception, payment_age_seconds: float) -> bool:

@@ -5,14 +5,15 @@ from pathlib import Path
 
 import msgspec
 
-from lattice_exchange.exchange.settlement.copy_files import CopyFiles, read_copy
+from lattice_exchange.exchange.settlement.copy_files import (
+    RELEASED_SUFFIX,
+    SETTLED_SUFFIX,
+    CopyFiles,
+    read_copy,
+)
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.ledger.types import Payment, PaymentStatus
 from lattice_exchange.store.base import Store
-
-# Separate files, so that a slow write of the earlier state cannot replace the later one.
-_SETTLED_SUFFIX = ".purchase"
-_RELEASED_SUFFIX = ".delivery"
 
 
 class _PurchaseCopy(msgspec.Struct, frozen=True):
@@ -26,8 +27,9 @@ class PurchaseCopies:
 
     def __init__(self, store: Store, directory: Path) -> None:
         self._purchases = PurchaseStore(store)
-        self._settled_files = CopyFiles(directory, _SETTLED_SUFFIX)
-        self._released_files = CopyFiles(directory, _RELEASED_SUFFIX)
+        # Separate files, so that a slow write of the earlier state cannot replace the later one.
+        self._settled_files = CopyFiles(directory, SETTLED_SUFFIX)
+        self._released_files = CopyFiles(directory, RELEASED_SUFFIX)
 
     async def save_purchase(self, payment: Payment) -> None:
         """Keep what a settled `payment` has bought so far, or raise `OSError`."""
@@ -43,6 +45,12 @@ class PurchaseCopies:
             await asyncio.to_thread(files.write_copy, payment_id, copy, payment.updated_at)
 
 
+def read_final_purchase(directory: Path, payment_id: str) -> Purchase | None:
+    """Return the copy of a released payment's purchase, or raise `invalid_file`. It blocks."""
+    path = directory / f"{payment_id}{RELEASED_SUFFIX}"
+    return read_copy(path, _PurchaseCopy).purchase if path.exists() else None
+
+
 async def import_purchase_copy(store: Store, directory: Path, payment_id: str) -> Purchase | None:
     """Add the copy in `directory` to the ledger's `store`, unless that has a final purchase.
 
@@ -52,7 +60,7 @@ async def import_purchase_copy(store: Store, directory: Path, payment_id: str) -
     Raises:
         LatticeError: `invalid_file` if the copy is damaged.
     """
-    for suffix in (_RELEASED_SUFFIX, _SETTLED_SUFFIX):
+    for suffix in (RELEASED_SUFFIX, SETTLED_SUFFIX):
         if (path := directory / f"{payment_id}{suffix}").exists():
             copy = await asyncio.to_thread(read_copy, path, _PurchaseCopy)
             purchases = PurchaseStore(store)

@@ -28,7 +28,7 @@ class ReceiptCopies:
     """The newest `_MAX_COPY_COUNT` copies, as one JSON file each in `directory`."""
 
     def __init__(self, data_directory: str, verifier: DocumentVerifier) -> None:
-        self.directory = Path(data_directory) / "receipts"
+        self.directory = get_receipt_directory(data_directory)
         self._verifier = verifier
         self._saved_count = 0
 
@@ -44,21 +44,8 @@ class ReceiptCopies:
         is_valid_id = re.fullmatch(r"\w{1,64}", payment_id, re.ASCII)  # A client chooses it.
         return await asyncio.to_thread(self._read_copy, payment_id) if is_valid_id else None
 
-    def list_receipts(self) -> list[Receipt]:
-        """Return every readable copy. It blocks."""
-        copies = (self._read_copy(path.stem) for path in self.directory.glob("*.json"))
-        return [receipt for receipt in copies if receipt is not None]
-
-    def list_unverified_files(self) -> list[Path]:
-        """Return the copies that are damaged or that no known key has signed. It blocks."""
-        return sorted(x for x in self.directory.glob("*.json") if self._read_copy(x.stem) is None)
-
     def _read_copy(self, payment_id: str) -> Receipt | None:
-        with suppress(OSError, ValueError, LatticeError):  # A node's own disk may be damaged.
-            content = (self.directory / f"{payment_id}.json").read_bytes()
-            signed = decode_record(content, SignedDocument, msgspec.json.decode)
-            return self._verifier.verify_stored(signed, Receipt)
-        return None
+        return _read_receipt(self.directory / f"{payment_id}.json", self._verifier)
 
     def _write_copy(self, payment_id: str, content: bytes, updated_at: float) -> None:
         path, copy = self.directory / f"{payment_id}.json", self._read_copy(payment_id)
@@ -72,6 +59,26 @@ class ReceiptCopies:
             paths = sorted(self.directory.glob("*.json"), key=os.path.getmtime)
             for path in paths[:-_MAX_COPY_COUNT]:
                 path.unlink()
+
+
+def get_receipt_directory(data_directory: str) -> Path:
+    """Return the directory of a node's copies."""
+    return Path(data_directory) / "receipts"
+
+
+def read_receipt_copies(
+    directory: Path, verifier: DocumentVerifier
+) -> tuple[list[Receipt], list[Path]]:
+    """Return a node's receipts, and the files that are damaged or signed by no known key."""
+    copies = {path: _read_receipt(path, verifier) for path in sorted(directory.glob("*.json"))}
+    return [*filter(None, copies.values())], [path for path in copies if copies[path] is None]
+
+
+def _read_receipt(path: Path, verifier: DocumentVerifier) -> Receipt | None:
+    with suppress(OSError, ValueError, LatticeError):  # A node's own disk may be damaged.
+        signed = decode_record(path.read_bytes(), SignedDocument, msgspec.json.decode)
+        return verifier.verify_stored(signed, Receipt)
+    return None
 
 
 def is_receipt_lost(receipt: Receipt, payment: Payment | None) -> bool:

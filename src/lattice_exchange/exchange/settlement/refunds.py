@@ -1,5 +1,6 @@
 """The refund for gain that was priced and not delivered."""
 
+from lattice_exchange.exchange.settlement.purchases import Purchase
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.valuation.pricing.prices import GAIN_TOLERANCE_POINTS
 
@@ -30,3 +31,10 @@ def compute_refunds(quote: Quote, marginal_gain: float) -> dict[str, int]:
 def compute_full_refunds(quote: Quote) -> dict[str, int]:
     """Return every line's amount, for a buyer that received nothing from the sellers."""
     return {line.seller_id: line.amount_cents for line in quote.lines}
+
+
+def compute_final_refunds(purchase: Purchase) -> dict[str, int]:
+    """Return the refunds of a `purchase` that was delivered or has failed."""
+    if purchase.result is None:
+        return compute_full_refunds(purchase.decode_quote())
+    return purchase.result.refunds

@@ -5,7 +5,7 @@ import hashlib
 from collections.abc import Iterable
 from pathlib import Path
 
-from lattice_exchange.exchange.settlement.copy_files import CopyFiles, read_copy
+from lattice_exchange.exchange.settlement.copy_files import TRANSFER_SUFFIX, CopyFiles, read_copy
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.service import Ledger
@@ -13,14 +13,12 @@ from lattice_exchange.ledger.types import EntryKind, JournalEntry
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.base import Store, StoreError
 
-_SUFFIX = ".transfer"
-
 
 class TransferCopies:
     """Writes each transfer's journal entry to `directory`, which also has the receipts."""
 
     def __init__(self, directory: Path) -> None:
-        self._files = CopyFiles(directory, _SUFFIX)
+        self._files = CopyFiles(directory, TRANSFER_SUFFIX)
 
     async def save_transfer(self, entry: JournalEntry) -> None:
         """Keep `entry`, or raise `OSError`."""
@@ -31,7 +29,7 @@ class TransferCopies:
 def read_transfer_copies(directory: Path) -> tuple[list[JournalEntry], list[str]]:
     """Return the transfers in `directory`, and a problem for each unreadable file. It blocks."""
     entries, problems = [], []
-    for path in sorted(directory.glob(f"*{_SUFFIX}")):
+    for path in sorted(directory.glob(f"*{TRANSFER_SUFFIX}")):
         try:
             entries.append(read_copy(path, JournalEntry))
         except LatticeError as error:

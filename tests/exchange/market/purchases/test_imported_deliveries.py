@@ -1,0 +1,170 @@
+"""A restore imports all that a node confirmed after the backup: funds, refunds and models."""
+
+import asyncio
+import shutil
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from lattice_exchange.exchange.settlement import purchases
+from lattice_exchange.exchange.settlement.issued_documents import build_receipt
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.sqlite import SqliteStore
+from testing.archives import write_backup
+from tests.exchange.market.harness import BUYER_ID, LINE_CENTS, run_with_market
+from tests.exchange.market.purchases import test_delivery
+from tests.exchange.market.purchases.test_delivery import (
+    NOTHING_AT_RISK,
+    block_deliveries,
+    create_task,
+    wait_for_release,
+)
+from tests.ledger.test_archive_losses import invoke_command
+
+build_errors = test_delivery.build_errors
+
+BUYER_ACCOUNT_ID = build_buyer_account_id(BUYER_ID)
+
+
+def get_receipt_directory(market):
+    return Path(market.nodes[0].config.data_directory) / "receipts"
+
+
+def write_restore_config(market, *, is_other_node=False):
+    """Return the options of the first node, or of one without its disk, with an empty store."""
+    (config_file,) = (market.directory / "node-0").glob("*.toml")
+    table = msgspec.toml.decode(config_file.read_bytes())
+    table["store"]["path"] = str(market.directory / "restored.db")
+    if is_other_node:
+        table["data_directory"] = str(market.directory / "other-data")
+    (path := config_file.with_name("restored.config")).write_bytes(msgspec.toml.encode(table))
+    return "--config", path
+
+
+@asynccontextmanager
+async def open_restored_store(market):
+    store = await SqliteStore.open(market.directory / "restored.db")
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+async def confirm_payment(market, payment):
+    node = market.nodes[0]
+    receipt = node.signer.sign_document(build_receipt(payment))
+    await node.build_api_services().confirmations.confirm_payment(payment, receipt)
+
+
+async def confirm_transfer(market, record_transfer, amount_cents):
+    transfer = await record_transfer(
+        BUYER_ACCOUNT_ID, amount_cents, idempotency_key=f"transfer-{amount_cents}"
+    )
+    ((entry, _),) = await market.ledger.get_entries([transfer.receipt.journal_sequence])
+    await market.nodes[0].build_api_services().confirmations.confirm_transfer(entry)
+
+
+async def purchase_after_backup(market):
+    """Return a confirmed and released payment, of which the backup lacks even the task."""
+    seller = await market.add_listed_seller()
+    await write_backup(market.nodes[0].store, market.directory / "backup")
+    task_id = await create_task(market)
+    payment = await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
+    await confirm_payment(market, payment := await wait_for_release(market, payment))
+    return payment
+
+
+async def read_state(store, payment):
+    account_ids = (BUYER_ACCOUNT_ID, build_seller_account_id(payment.lines[0].seller_id))
+    purchase_store = purchases.PurchaseStore(store)
+    purchase = await purchase_store.find_purchase(payment.payment_id)
+    return (
+        [await Ledger(store).get_account(account_id) for account_id in account_ids],
+        purchase and await purchase_store.find_model_file(payment.payment_id, purchase),
+    )
+
+
+@pytest.mark.parametrize(("is_refunded", "is_other_node"), [(True, False), (False, True)])
+@run_with_market()
+async def test_import_restores_transfers_refunds_and_models(
+    market, build_errors, is_refunded, is_other_node
+):
+    build_errors += [ErrorCode.NUMERICAL_FAILURE] * purchases.MAX_BUILD_FAILURE_COUNT * is_refunded
+    payment = await purchase_after_backup(market)
+    await confirm_transfer(market, market.ledger.record_deposit, 7)
+    available_cents = (await market.ledger.get_account(BUYER_ACCOUNT_ID)).available_cents
+    await confirm_transfer(market, market.ledger.record_withdrawal, available_cents - 1)
+    expected_state = await read_state(market.nodes[0].store, payment)
+    config = write_restore_config(market, is_other_node=is_other_node)
+
+    results = [await invoke_command("restore", market.directory / "backup", *config)]
+    for _ in range(2 * is_other_node):
+        directory = get_receipt_directory(market)
+        results.append(await invoke_command("import-receipts", directory, *config))
+    results.append(await invoke_command("verify", *config))
+
+    assert [result.output for result in results if result.exit_code] == []
+    assert (expected_state[1] is None) == is_refunded
+    async with open_restored_store(market) as store:
+        assert await read_state(store, payment) == expected_state
+
+
+@run_with_market()
+async def test_import_names_each_copy_that_it_cannot_apply(market):
+    payment = await purchase_after_backup(market)
+    await confirm_transfer(market, market.ledger.record_deposit, 7)
+    directory, config = get_receipt_directory(market), write_restore_config(market)
+    sent_directory = await asyncio.to_thread(shutil.copytree, directory, market.directory / "sent")
+    (sent_directory / "origin-proof").write_bytes(bytes(32))
+    (directory / "damaged.json").write_bytes(b"{")
+    delivery_file = directory / f"{payment.payment_id}.delivery"
+    delivery_content = delivery_file.read_bytes()
+    damaged_files = [directory / "damaged.json", delivery_file, *directory.glob("*.transfer")]
+    for file in damaged_files:
+        file.write_bytes(file.read_bytes()[:-1])
+
+    restore = await invoke_command("restore", market.directory / "backup", *config, "--json")
+    verification = await invoke_command("verify", *config, "--json")
+    forgery = await invoke_command("import-receipts", sent_directory, *config)
+    delivery_file.write_bytes(delivery_content)
+    late_import = await invoke_command("import-receipts", directory, *config)
+
+    assert [result.exit_code for result in (restore, verification, late_import)] == [1, 1, 1]
+    assert [file.name in restore.stdout for file in damaged_files] == [True] * 3
+    assert "damaged.json" in verification.stdout
+    assert "no proof that a node" in str(forgery.exception)
+    assert "was released without its delivery" in late_import.stderr
+
+
+@pytest.mark.parametrize(
+    ("error_code", "expected_cents"),
+    [(ErrorCode.NOT_FOUND, 0), (ErrorCode.NUMERICAL_FAILURE, LINE_CENTS)],
+)
+@run_with_market()
+async def test_lost_rows_of_an_imported_payment_cause_no_refund(
+    market, build_errors, error_code, expected_cents
+):
+    build_errors += [error_code] * purchases.MAX_BUILD_FAILURE_COUNT
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    await write_backup(market.nodes[0].store, market.directory / "backup")
+    block_deliveries(market)
+    payment = await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
+    await confirm_payment(market, payment)
+    await market.crash_node(0)
+    for path in market.directory.glob("store.db*"):
+        path.unlink()
+    (config_file,) = (market.directory / "node-0").glob("*.toml")
+    restore = await invoke_command("restore", market.directory / "backup", "--config", config_file)
+
+    await market.start_node("node-0")
+    payment = await wait_for_release(market, payment)
+
+    assert (restore.exit_code, payment.refunded_cents) == (0, expected_cents)
+    cause = "could not be built" if expected_cents else "its model is lost"
+    with pytest.raises(LatticeError, match=cause):
+        await market.nodes[1].delivery_reader.export_model(payment)
+    assert (await invoke_command("verify", "--config", config_file)).exit_code == 0
