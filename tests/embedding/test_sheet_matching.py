@@ -1,0 +1,64 @@
+"""A row of a label sheet gets its own cells, its own file, and that file's pixels."""
+
+import io
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from lattice_exchange import LatticeError
+from lattice_exchange.datasets.table import ColumnNames
+from lattice_exchange.embedding.image_directory import ImageDirectory
+from lattice_exchange.embedding.label_sheets import ImageRecord, match_rows, read_label_sheet
+from lattice_exchange.embedding.pixels import decode_pixels
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="Any file with the cell's path suffix matches"
+)
+@pytest.mark.parametrize(
+    ("other_files", "cell"),
+    [
+        (["train/images/#recycle/p2/b.png"], "p2/b.png"),
+        (["train/images/b.png", "val/images/b.png"], "val/images/b"),
+    ],
+    ids=["deleted", "sibling"],
+)
+def test_row_does_not_match_another_file(tmp_path, other_files, cell):
+    for file in ("train/images/p1/a.png", *other_files):
+        (tmp_path / file).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / file).write_text(file)
+    rows = [ImageRecord(file, label="nevus") for file in ("p1/a.png", cell)]
+
+    records, _ = match_rows(rows, ImageDirectory(tmp_path / "train/images"), lambda _: None)
+
+    assert records == rows[:1]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="The option's value is read as the name of a role"
+)
+def test_group_column_may_be_named_label(tmp_path):
+    (tmp_path / "labels.csv").write_text("path,label,target\na.png,north,nevus\n")
+
+    rows = read_label_sheet(tmp_path / "labels.csv", ColumnNames("target", "label"), None)
+
+    assert rows == [ImageRecord("a.png", label="nevus", group="north")]
+
+
+@pytest.mark.xfail(raises=LatticeError, strict=True, reason="A path has the limit of a label")
+def test_path_may_be_longer_than_a_label(tmp_path):
+    path = f"{'d' * 200}/{'e' * 100}.png"
+    (tmp_path / "labels.csv").write_text(f"path,label\n{path},nevus\n")
+
+    assert read_label_sheet(tmp_path / "labels.csv", ColumnNames(), None)[0].file == path
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="The reduction to 8 bits drops the transparency"
+)
+def test_transparent_16_bit_level_is_white():
+    content = io.BytesIO()
+    Image.fromarray(np.array([[4096, 0]], np.uint16)).save(content, "PNG", transparency=4096)
+
+    assert decode_pixels(content.getvalue())[0, :, 0].tolist() == [255, 0]
