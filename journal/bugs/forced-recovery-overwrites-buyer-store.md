@@ -9,7 +9,7 @@ wrote the ledger's store in their place, and exited with 0.
 empty journal.
 
 **Fix.** The store's own rows decide: ledger rows make it the ledger's store, and otherwise the markers of any archive name it. The command refuses a
-store that they do not name, a `--buyer-store` that contradicts them, and an archive without that store. The second of these had left a stale ledger
+store that they do not name, a `--buyer-store` that contradicts them, and an archive of another market or without that store. The second of these had left a stale ledger
 incomplete, and the third had reported a stale buyer store as complete.
 
 A marker with an empty name is no proof of the ledger's store: a buyer store that was restored from a shared store has one too.

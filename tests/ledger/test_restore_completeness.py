@@ -352,3 +352,16 @@ async def test_buyer_store_restore_uses_the_backup_and_the_archive(open_store, t
 
     assert [x.key for x in await read_data(east)] == ["quote/b/later", "quote/b/sold"]
     assert (restore.exit_code, (await invoke_command("verify", *config)).exit_code) == (0, 0)
+
+
+async def test_forced_recovery_refuses_another_markets_archive(open_store, tmp_path, monkeypatch):
+    for name in ("other", "own"):
+        store, east = await open_store(name), await open_store(f"{name}-east")
+        await record_deposits(store, name)
+        await east.put_document("quote/b/q", name.encode())
+        await write_backup(store, tmp_path / f"{name}-backup", {"east": east})
+
+    with pytest.raises(LatticeError, match="of another market"):
+        await complete_disk(monkeypatch, east, tmp_path / "other-backup")
+
+    assert (await east.get_document("quote/b/q")).value == b"own"

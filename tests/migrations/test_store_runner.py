@@ -117,6 +117,19 @@ def test_latest_cluster_version_counts_the_migrations():
     assert len(runner.MIGRATIONS) == LATEST_CLUSTER_VERSION
 
 
+async def test_upgrade_from_release_0_4_0_is_final_only_without_its_nodes(store):
+    await runner.migrate_stores(store, (), runner.MIGRATIONS[:3])
+    assert (await runner.migrate_stores(store)).cluster_version == 3
+    version, new_node = ClusterVersion(store), describe_node("new", 3, LATEST_CLUSTER_VERSION)
+
+    with pytest.raises(LatticeError, match="old last ran another release"):
+        await version.finalize_upgrade([describe_node("old", 3, 3), new_node], [])
+    await version.finalize_upgrade([new_node], [])
+
+    with pytest.raises(LatticeError, match="unsupported_version"):
+        await runner.migrate_stores(store, (), runner.MIGRATIONS[:3])
+
+
 def describe_node(node_id, cluster_version, latest_version):
     return NodeStatus(
         node_id, "", "", 1, 0, 0.0, cluster_version=cluster_version, latest_version=latest_version

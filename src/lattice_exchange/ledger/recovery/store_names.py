@@ -1,8 +1,12 @@
 """Determines from its own rows which of a market's stores a replica set holds."""
 
-from lattice_exchange.ledger.recovery.history import find_archive_progress
+from lattice_exchange.ledger.recovery.identity import (
+    is_other_market,
+    read_saved_identity,
+    read_store_identity,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.archive.markers import MARKER_PREFIX, build_marker_key
+from lattice_exchange.store.archive.markers import build_marker_key
 from lattice_exchange.store.archive.snapshot import Snapshot, describe_store
 from lattice_exchange.store.base import TRANSACTION_PREFIX, Store
 
@@ -16,14 +20,17 @@ async def identify_store(
     """Return the names of `store` in `snapshot`. The ledger's store has only the empty name.
 
     Raises:
-        LatticeError: The rows contradict `buyer_store_name`, or it is None and they name no store.
+        LatticeError: The rows contradict `snapshot` or `buyer_store_name`, or name no store.
     """
-    is_single_store = not any(next(snapshot.iterate_rows("", x), 0) for x in _LEDGER_STORE_PREFIXES)
-    if is_single_store and await store.get_document(
-        build_marker_key(snapshot.commit.archive_id, "")
-    ):
+    identity = await read_store_identity(store)
+    if is_other_market(identity, read_saved_identity(snapshot)):
+        message = f"{snapshot.location} is an archive of another market"
+        raise LatticeError(ErrorCode.INVALID_REQUEST, message)
+    has_ledger = any(next(snapshot.iterate_rows("", x), None) for x in _LEDGER_STORE_PREFIXES)
+    marker_key = build_marker_key(snapshot.commit.archive_id, "")
+    if not has_ledger and await store.get_document(marker_key):
         return [""]  # A backup with a buyer store's own `store.toml` has it under the empty name.
-    names = await _read_buyer_store_names(store)
+    names = sorted(filter(None, identity.names))
     is_ledger_store = any([await store.export_documents(None, x) for x in _LEDGER_STORE_PREFIXES])
     if buyer_store_name and buyer_store_name not in names and (names or is_ledger_store):
         actual = "the ledger's store" if is_ledger_store else describe_store(names[0])
@@ -42,11 +49,3 @@ async def identify_store(
         "store, repeat the command with --buyer-store NAME. For the ledger's store, erase the disk "
         "and run `lattice ledger restore`",
     )
-
-
-async def _read_buyer_store_names(store: Store) -> list[str]:
-    markers = store.iterate_exported_documents(MARKER_PREFIX)
-    names = {x.key.removeprefix(MARKER_PREFIX).partition("/")[2] async for x in markers}
-    if (progress := await find_archive_progress(store)) is not None:
-        names.add(progress.store_name)
-    return sorted(filter(None, names))
