@@ -386,18 +386,28 @@ class EvidenceStore:
         return [
             job
             for job in self._training_jobs
-            if self._collect_segment_ids(job.commitment_ids) <= segment_ids
+            if job.has_checkpoints
+            and self._collect_segment_ids(job.commitment_ids) <= segment_ids
             and not self.is_job_outdated(job, commitment_ids)
         ]
 
-    def count_job_attempts(self, job: PilotEntry) -> int:
-        """Count a training job and the later ones for its tables and width, usable or not."""
-        table_ids = set(map(self.get_table_id, job.job_commitment_ids))
-        return sum(
-            set(map(self.get_table_id, entry.job_commitment_ids)) == table_ids
-            for entry in dropwhile(lambda x: x.pilot_id != job.pilot_id, self._pilots.values())
-            if (entry.kind, entry.hidden_units) == (job.kind, job.hidden_units)
-        )
+    def list_job_attempts(self, commitment_ids: Sequence[str]) -> list[PilotEntry]:
+        """Return the training jobs that were planned for this mix, whoever answered their rounds.
+
+        They include those without checkpoints, but none that an erasure has outdated.
+        """
+        segment_ids = self._collect_segment_ids(commitment_ids)
+        attempts = []
+        for job in self._training_jobs:
+            table_ids = tuple(map(self.get_table_id, job.job_commitment_ids)) or job.commitment_ids
+            planned_job = msgspec.structs.replace(job, commitment_ids=table_ids)
+            if (
+                len(table_ids) == len(commitment_ids)
+                and self._collect_segment_ids(table_ids) <= segment_ids
+                and not self.is_job_outdated(planned_job, commitment_ids)
+            ):
+                attempts.append(job)
+        return attempts
 
     def has_outcome_pilot(self, commitment_id: str) -> bool:
         """Return whether segments of `commitment_id` have completed an outcome audit's pilot."""
@@ -677,6 +687,8 @@ class EvidenceStore:
 
     def _index_pilot(self, entry: PilotEntry) -> None:
         self._pilots[entry.pilot_id] = entry
+        if entry.kind == "training_job":
+            self._training_jobs.append(entry)
         if not entry.has_checkpoints:
             return
         for table_id in entry.commitment_ids:
@@ -684,8 +696,6 @@ class EvidenceStore:
             self._table_pilots[entry.kind, first_segment_id].append((entry.pilot_id, table_id))
             if entry.kind == "solo":
                 self.piloted_segment_ids.append(first_segment_id)
-        if entry.kind == "training_job":
-            self._training_jobs.append(entry)
 
 
 def _build_log_key(number: int) -> str:

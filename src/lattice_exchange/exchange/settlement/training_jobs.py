@@ -57,8 +57,7 @@ class TrainingJobService:
         hidden_units = await self.get_job_width(quote)
         commitment_ids = tuple(line.commitment_id for line in lines)
         can_repeat = all(self._can_train(line.seller_id, quote.buyer_id) for line in lines)
-        finished = await self._list_final_jobs(commitment_ids, hidden_units, can_repeat=can_repeat)
-        if any(len(job.commitment_ids) == len(lines) for job in finished):
+        if not await self._has_attempt_left(commitment_ids, hidden_units, can_repeat=can_repeat):
             return None  # A mix trains once. After an append, its new pilots cover the new rows.
         for line in lines:
             presence = self.presence.sellers.get(line.seller_id)
@@ -109,38 +108,41 @@ class TrainingJobService:
         return await self.store.get_document(job.key) is not None
 
     async def is_job_pending(self, job: PilotJob) -> bool:
-        """Return whether `job` is under way, or no job has ended on all its reachable sellers."""
-        plan, presences = job.plan, self.presence.sellers
+        """Return whether `job` is under way, or may run and would reach untrained sellers."""
+        plan, hidden_units = job.plan, job.plan.architecture.hidden_units
         commitment_ids = job.job_commitment_ids or [x.commitment_id for x in plan.participants]
         is_started = await self.is_job_started(job)
-        can_repeat = all(self._can_train(x.seller_id, job.buyer_id) for x in plan.participants)
-        hidden_units = plan.architecture.hidden_units
-        finished = await self._list_final_jobs(commitment_ids, hidden_units, can_repeat=can_repeat)
-        if self.evidence.get_pilot_entry(plan.pilot_id) is not None:
-            return False
         reachable_ids = {
-            participant.commitment_id
-            for participant in plan.participants
-            if (presence := presences.get(participant.seller_id)) and presence.is_responsive
+            x.commitment_id for x in plan.participants if self._can_train(x.seller_id, job.buyer_id)
         }
-        return is_started or not any(reachable_ids.issubset(x.commitment_ids) for x in finished)
+        can_repeat = len(reachable_ids) == len(plan.participants)
+        is_due = await self._has_attempt_left(commitment_ids, hidden_units, can_repeat=can_repeat)
+        if is_due and not can_repeat:
+            finished = await self.list_finished_jobs(commitment_ids, hidden_units)
+            is_due = not any(reachable_ids.issubset(x.commitment_ids) for x in finished)
+        return self.evidence.get_pilot_entry(plan.pilot_id) is None and (is_started or is_due)
 
     async def train_mix(self, job: PilotJob) -> bool:
         """Train until `job` is not pending. Return False if another job holds its mix's lease."""
         work = partial(self._train_under_lease, job)
         return await self.leases.run_exclusively(_build_lease_name(job), work, _LEASE_SECONDS)
 
-    async def _list_final_jobs(
+    async def _has_attempt_left(
         self, commitment_ids: Sequence[str], hidden_units: int, *, can_repeat: bool
-    ) -> list[PilotEntry]:
-        """If `can_repeat`, omit the interrupted jobs of a mix that has attempts left."""
-        jobs = await self.list_finished_jobs(commitment_ids, hidden_units)
-        return [
-            job
-            for job in jobs
-            if not (job.is_interrupted and can_repeat)
-            or self.evidence.count_job_attempts(job) >= _MAX_JOB_ATTEMPT_COUNT
-        ]
+    ) -> bool:
+        """Return whether the mix has had no job, or only a few incomplete ones and `can_repeat`."""
+        await self.evidence.refresh_index()
+        attempts = self.evidence.list_job_attempts(commitment_ids)
+        attempts = [job for job in attempts if job.hidden_units == hidden_units]
+        if not attempts:
+            return True
+        is_complete = any(
+            len(job.commitment_ids) == len(commitment_ids)
+            and job.has_checkpoints
+            and not job.is_interrupted
+            for job in attempts
+        )
+        return can_repeat and not is_complete and len(attempts) < _MAX_JOB_ATTEMPT_COUNT
 
     def _can_train(self, seller_id: str, buyer_id: str | None) -> bool:
         """Return whether the seller is responsive, and permits a training job for `buyer_id`."""

@@ -252,9 +252,7 @@ class PilotRunner:
             elif job.kind == "solo":
                 result = msgspec.structs.replace(result, is_interrupted=federation.has_used_id())
             elif job.kind == "training_job":
-                is_final = result.is_complete and set(result.seller_ids).isdisjoint(
-                    federation.refusals
-                )
+                is_final = result.is_complete and not result.missing_seller_ids
                 result = msgspec.structs.replace(result, is_interrupted=not is_final)
             elif job.kind == "outcome" and not result.is_complete:
                 if not federation.refusals or federation.has_withdrawn_approval():

@@ -152,7 +152,7 @@ class PilotResult(msgspec.Struct, frozen=True):
         auditable_generation_count: By the exchange's own record, the seller can afford an outcome
             audit of it after up to this many generations of solo pilots, counted from its own.
         is_interrupted: It ended early because a seller no longer had its session. A training job
-            is also interrupted if it lacks rounds for another reason, or a seller left it midway.
+            is also interrupted if it lacks rounds for another reason, or a seller missed one.
         completed_round_count: Its rounds of training. None in release 0.2.0 and earlier.
         mixture_rho: What a solo pilot's generation has left for its mixture. 0 up to release 0.3.0.
         start: That of an outcome pilot, for its verdict. None up to release 0.4.0.

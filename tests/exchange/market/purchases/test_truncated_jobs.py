@@ -40,6 +40,7 @@ def refuse_rounds(seller, first_round_index, code=RefusalCode.NOT_APPROVED):
         (1, 5, RefusalCode.PAUSED, [5, 16, 0]),
         (1, 5, RefusalCode.NOT_APPROVED, [5, 16, 0]),
         (2, 5, RefusalCode.NOT_APPROVED, [16, 16, 0]),
+        (2, 5, RefusalCode.PAUSED, [16, 16, 0]),
     ],
 )
 @run_with_market()
@@ -99,3 +100,38 @@ async def test_job_is_not_repeated_without_the_consent_of_every_seller(market, c
 
     (job_id,) = list_charged_pilot_ids(remaining)
     assert market.nodes[0].evidence.get_pilot_entry(job_id).is_interrupted
+
+
+@pytest.mark.parametrize("paused_count", [1, 2], ids=["with_quorum", "without_quorum"])
+@run_with_market()
+async def test_job_waits_for_paused_sellers_after_one_attempt(market, monkeypatch, paused_count):
+    monkeypatch.setitem(runner._MAX_ROUND_ATTEMPT_COUNTS, "training_job", 2)
+    running, *paused = [
+        await market.add_listed_seller(policy=TRAINING_ONLY) for _ in range(1 + paused_count)
+    ]
+    task_id, job_counts = await create_task(market, JOB_LABELS), []
+
+    for is_paused in (True, True, False, False):
+        for seller in paused:
+            seller.policy = replace(TRAINING_ONLY, paused=is_paused)
+            refuse_rounds(seller, 0 if is_paused else 16, RefusalCode.PAUSED)
+            await wait_for_heartbeat(market, seller)
+        payment = await market.pay_quote([running, *paused], task_id=task_id, **NEEDS_A_JOB)
+        await wait_for_release(market, payment)
+        job_counts.append(len(list_charged_pilot_ids(running)))
+
+    assert job_counts == [1, 1, 2, 2]
+
+
+@pytest.mark.parametrize(("seller_count", "first_round_index"), [(1, 1), (2, 0)])
+@run_with_market()
+async def test_every_attempt_counts_whatever_its_result(market, seller_count, first_round_index):
+    sellers = [await market.add_listed_seller(policy=TRAINING_ONLY) for _ in range(seller_count)]
+    task_id = await create_task(market, JOB_LABELS)
+    refuse_rounds(sellers[0], first_round_index)
+
+    for _ in range(4):
+        payment = await market.pay_quote(sellers, task_id=task_id, **NEEDS_A_JOB)
+        await wait_for_release(market, payment)
+
+    assert len(list_charged_pilot_ids(sellers[-1])) == 3
