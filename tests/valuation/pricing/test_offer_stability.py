@@ -149,3 +149,16 @@ def test_budget_search_delivers_the_score_of_the_price_curve(market, valuator):
     for point in search.list_price_points():
         quote = request_quote(market, valuator, request.seller_ids, budget_cents=point.price_cents)
         assert add_gain(quote.baseline_score, quote.deliverable_gain) >= point.delivered_score
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only some mixes of 7 are priced")
+@pytest.mark.parametrize("valuator", ["sensitivity"], indirect=True)
+def test_seventh_candidate_does_not_worsen_the_price_curve(market, valuator):
+    few_points, points = (
+        TargetSearch(valuator, market.snapshot, request, Tariff(), {}, {}).list_price_points()
+        for request in map(ValuationRequest, (SELLER_IDS[:6], SELLER_IDS))
+    )
+
+    for point in few_points:
+        scores = [x.delivered_score for x in points if x.price_cents <= point.price_cents]
+        assert max(scores, default=0) >= point.delivered_score

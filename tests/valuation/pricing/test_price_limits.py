@@ -158,3 +158,13 @@ def test_seller_with_a_negative_offered_gain_is_not_sold():
     valuation, margin = purchase_sellers(build_market([(features, noisy_labels)]), data)
 
     assert valuation.offered_gain >= 0, f"{valuation.priced_gain=}, {margin=}"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a coarser estimate decides a sale")
+def test_large_buyer_is_not_sold_a_negative_offered_gain():
+    model = ModelSpec("mlp", hidden_units=32)
+    data = TaskData(*draw_rows(10_000, 22), *draw_rows(1_000, 12), model)
+
+    valuation, _ = purchase_sellers(build_market([draw_rows(40_000, 100)]), data)
+
+    assert valuation.offered_gain >= 0
