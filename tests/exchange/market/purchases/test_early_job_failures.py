@@ -1,7 +1,5 @@
 """A training job that ends before its first checkpoint counts as an attempt."""
 
-import pytest
-
 from lattice_exchange.exchange.training import runner
 from lattice_exchange.valuation.pilots import planning
 from tests.exchange.market.harness import run_with_market
@@ -15,9 +13,6 @@ from tests.exchange.market.purchases.test_delivery import (
 from tests.exchange.market.purchases.test_truncated_jobs import refuse_rounds
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="Only jobs with a checkpoint are indexed"
-)
 @run_with_market()
 async def test_jobs_without_a_checkpoint_are_repeated_at_most_twice(market, monkeypatch):
     monkeypatch.setattr(planning, "_MIN_JOB_SIZE_RATIO", 0.0)
