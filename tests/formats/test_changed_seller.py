@@ -37,4 +37,6 @@ def test_stored_and_erased_records_are_not_added_again(paths):
     [("--patient", "Mrn-002000", 2), ("--record-id", "Image-000100", 1)],
 )
 def test_stored_ids_still_name_their_records(paths, option, identifier, expected_count):
-    assert run_seller_command(paths, "erase", option, identifier)["erased_count"] == expected_count
+    report = run_seller_command(paths, "erase", option, identifier, "--offline")
+
+    assert report["erased_count"] == expected_count

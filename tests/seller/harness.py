@@ -283,6 +283,9 @@ class ScriptedGateway:
         """Return the node's reply, or its `RefusalCode`."""
         return self.start_request(message).result()
 
+    def send_notification(self, message):
+        self._run_coroutine(self.channel.send_notification(message))
+
     def start_request(self, message):
         """Return a future for the result of `send_request`."""
         channel = wait_until(lambda: self.channel, "the node is connected")

@@ -9,7 +9,7 @@ import pytest
 
 from lattice_exchange.cli import seller as commands
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.gateway.seller_messages import Join
+from lattice_exchange.protocol.gateway.seller_messages import GatewayNotice, Join
 from lattice_exchange.seller.config import write_config
 from lattice_exchange.seller.node.outbox import Outbox
 from lattice_exchange.seller.records import recovery
@@ -17,6 +17,7 @@ from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.state import checkpoint_file
 from lattice_exchange.seller.state.documents import NoisySize
 from testing.cli import run_lattice, run_lattice_json
+from testing.waiting import wait_until
 from tests.seller.harness import add_selection, list_batch_ids
 
 FULL_DISK_ERROR = OSError(errno.ENOSPC, "No space left on device")
@@ -103,3 +104,14 @@ def test_negative_noisy_sizes_do_not_inflate_the_unit_count(state):
         result = engine.commit_records("s0", 1, duplicate_allowance=1.25)
 
     assert list(result.unit_counts.values()) == [24, 1, 16, 1]
+
+
+def test_status_shows_the_pause_of_the_operator(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+
+    gateway.send_notification(GatewayNotice(is_paused=True))
+
+    with node.open_clinic() as clinic:
+        wait_until(lambda: clinic.get_status().paused, "the node has the notice")
+        assert "operator" in clinic.get_status().pause_reason

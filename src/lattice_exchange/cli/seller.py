@@ -28,7 +28,12 @@ from lattice_exchange.migrations.seller.id_assignment import assign_ids
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.seller.clinic import Clinic, NodeStatus
-from lattice_exchange.seller.node.joining import CONFIG_FILE_NAME, download_schema, join_market
+from lattice_exchange.seller.node.joining import (
+    CONFIG_FILE_NAME,
+    download_schema,
+    join_market,
+    upload_checkpoint,
+)
 from lattice_exchange.seller.node.node import run_node
 from lattice_exchange.seller.records.changes import ingestion
 from lattice_exchange.seller.records.changes.batch_removal import discard_batch
@@ -43,6 +48,7 @@ from lattice_exchange.seller.records.commit_plan import CommitPlan, require_comp
 from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON
+from lattice_exchange.seller.state.database import RESTORE_ADVICE
 from lattice_exchange.seller.state.locks import is_node_running, lock_data_directory
 from lattice_exchange.seller.state.segments import find_quotable_id, is_publication_deferred
 
@@ -106,6 +112,11 @@ NoWaitOption = Annotated[
 DEFAULT_CONFIG = Path(CONFIG_FILE_NAME)
 DEFAULT_TIMEOUT_SECONDS = 900.0
 UPDATE_TIMEOUT_SECONDS = 120.0
+_CHECKPOINT_TIMEOUT_SECONDS = 30.0
+_UNSTORED_ERASURE_WARNING = (
+    "the exchange has no record of the erasure, so until the node connects, a restore of the whole "
+    "machine undoes it unnoticed"
+)
 _PENDING_POLICY_WARNING = (
     "the change applies to every new payment, but the exchange has not confirmed it: until the "
     "node reaches the exchange, a held payment whose audit the node has answered can still settle"
@@ -142,7 +153,10 @@ def join_exchange(
 @app.command("run")
 def run_seller(config: ConfigOption = DEFAULT_CONFIG) -> None:
     """Run the node until it is interrupted."""
-    run_node(load_migrated_config(config))
+    try:
+        run_node(load_migrated_config(config))
+    except sqlite3.DatabaseError as error:
+        raise _build_storage_error(error) from None
 
 
 @app.command("check", help="Report what `add` would store and skip. Nothing is stored or sent.")
@@ -462,6 +476,14 @@ def erase_selected_records(
     patient_column: PatientOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    is_offline: Annotated[
+        bool,
+        typer.Option(
+            "--offline",
+            help="Succeed without the exchange, although a restore of this machine could then undo "
+            "the erasure unnoticed.",
+        ),
+    ] = False,
     is_dry_run: DryRunOption = False,
     timeout_seconds: TimeoutOption = UPDATE_TIMEOUT_SECONDS,
     config: ConfigOption = DEFAULT_CONFIG,
@@ -487,6 +509,13 @@ def erase_selected_records(
             report = erase_records(clinic.state, request, is_dry_run=is_dry_run)
         if not (is_dry_run or report.unmatched_count):
             _wait_for_erasure(clinic, timeout_seconds)
+        offline_cause = None if is_dry_run or is_offline else _store_decisions(clinic)
+        if not clinic.has_committed():  # No backup of it releases anything before a `commit`.
+            offline_cause = None
+        if not is_dry_run and clinic.acknowledge_restore():
+            _print_warnings([RESTORE_PAUSE_REASON])
+        if not (is_dry_run or offline_cause or clinic.is_decision_stored()):
+            _print_warnings([_UNSTORED_ERASURE_WARNING])
         commitment_id = find_quotable_id(clinic.state)
         is_pending = clinic.state.get_settings().is_erasure_pending
     if report.unmatched_count:
@@ -497,7 +526,17 @@ def erase_selected_records(
             "its file did. An erasure also keeps those patients and records from being added later"
         )
         similar = (f"{record.reference} is {record.origin}" for record in report.similar_records)
-        raise LatticeError(ErrorCode.NOT_FOUND, "; ".join([problem, *report.warnings, *similar]))
+        warnings = [*report.warnings, *([_UNSTORED_ERASURE_WARNING] if offline_cause else [])]
+        raise LatticeError(ErrorCode.NOT_FOUND, "; ".join([problem, *warnings, *similar]))
+    if offline_cause:
+        similar = (f"{record.reference} is {record.origin}" for record in report.similar_records)
+        problem = (
+            f"erased {report.erased_count} records, but {_UNSTORED_ERASURE_WARNING}. Repeat the "
+            f"command once the exchange is reachable, or pass --offline. Cause: {offline_cause}"
+        )
+        raise LatticeError(
+            ErrorCode.OUTCOME_UNKNOWN, "; ".join([problem, *report.warnings, *similar])
+        )
     _print_report(report, as_json, commitment_id=commitment_id, is_erasure_pending=is_pending)
 
 
@@ -510,12 +549,24 @@ def _name_columns(
 def _wait_for_erasure(clinic: Clinic, timeout_seconds: float) -> None:
     status = _wait_for_update(clinic, timeout_seconds)
     if not clinic.wait_for_erasure(0 if status.has_pending_request else timeout_seconds):
-        _print_warnings(
-            [
-                "the erasure is pending until the exchange acknowledges it, which `lattice seller "
-                "status` shows. Until then, a restore of the whole machine undoes it unnoticed"
-            ]
-        )
+        warning = "the erasure is pending until the exchange acknowledges it"
+        _print_warnings([f"{warning}, which `lattice seller status` shows"])
+
+
+def _store_decisions(clinic: Clinic) -> str | None:
+    """Have the exchange store the node's checkpoint, or return why it has not."""
+    if clinic.is_decision_stored():
+        return None
+    if is_node_running(clinic.state.directory):
+        is_stored = clinic.wait_for_stored_decision(_CHECKPOINT_TIMEOUT_SECONDS)
+        return None if is_stored else "the running node has not reached a gateway"
+    try:
+        with ExitStack() as stack:
+            stack.callback(lock_data_directory(clinic.state.directory).release)
+            asyncio.run(upload_checkpoint(clinic.config, clinic.state))
+    except (LatticeError, OSError) as error:
+        return str(error)
+    return None
 
 
 @app.command("approve")
@@ -675,11 +726,13 @@ def _open_clinic(config_file: Path, *, is_resuming: bool = False) -> Iterator[Cl
                 has_decided = clinic.state.get_settings().decision_count != decision_count
     except BrokenPipeError:  # The reader of the output has exited, which is no storage failure.
         raise
-    except (OSError, sqlite3.OperationalError, LatticeError) as error:
-        if not has_decided or (
-            isinstance(error, LatticeError) and error.code is not ErrorCode.INVALID_FILE
+    except (OSError, sqlite3.DatabaseError, LatticeError) as error:
+        if isinstance(error, LatticeError) and not (
+            has_decided and error.code is ErrorCode.INVALID_FILE
         ):
             raise
+        if not has_decided:
+            raise _build_storage_error(error) from None
         if has_finished:  # Only the checkpoint file is behind, until the next command or release.
             _print_warnings([f"the change is in force, but a restore could miss it: {error}"])
             return
@@ -688,6 +741,15 @@ def _open_clinic(config_file: Path, *, is_resuming: bool = False) -> Iterator[Cl
             f"the change may already be in force, but a later write failed: {error}. Free disk "
             "space, and repeat the command",
         ) from None
+
+
+def _build_storage_error(error: Exception) -> LatticeError:
+    message = f"the data directory: {error}"
+    if isinstance(error, OSError) and error.filename:
+        message = f"{error.filename}: {error.strerror}"
+    elif type(error) is sqlite3.DatabaseError:  # Its subclasses are not about the file's content.
+        message += f"; {RESTORE_ADVICE}"
+    return LatticeError(ErrorCode.INVALID_FILE, message)
 
 
 def _wait_for_request(clinic: Clinic, timeout_seconds: float) -> NodeStatus:
@@ -710,7 +772,7 @@ def _wait_for_update(clinic: Clinic, timeout_seconds: float) -> NodeStatus:
     status = clinic.get_status()
     if status.has_pending_request:
         action = "tells the exchange when it connects"
-        if status.pause_reason is not None and status.segment_count:
+        if clinic.state.get_settings().pause_reason is not None and status.segment_count:
             action = "tells the exchange after `lattice seller resume`"
         elif is_publication_deferred(clinic.state):
             action = "lists the segments that the exchange has lost after `lattice seller resume`"

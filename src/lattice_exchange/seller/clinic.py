@@ -22,6 +22,7 @@ from lattice_exchange.seller.state.connection import read_connection_status
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     Batch,
+    ConfirmedDecisions,
     MixtureRelease,
     Segment,
     Settings,
@@ -31,6 +32,7 @@ from lattice_exchange.seller.state.locks import is_node_running
 from lattice_exchange.seller.state.sessions import close_sessions
 
 _POLL_SECONDS = 0.1
+_OPERATOR_PAUSE_REASON = "the operator has paused the clinic, which `resume` does not undo"
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -40,7 +42,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
         has_pending_request: The exchange has not yet acknowledged a change of the listing.
         is_erasure_pending: Nor an erasure, which a restore of the whole machine would undo.
         record_count: The sum of the next three counts, which `classes` gives for each class.
-        pause_reason: Why the node paused itself, if it did.
+        pause_reason: Why it is paused, unless only the clinic has paused it.
     """
 
     seller_id: str
@@ -109,7 +111,13 @@ class Clinic:
         connection = read_connection_status(self.state.directory)
         with self.state.open_transaction():
             settings, batches = self.state.get_settings(), self.state.get_all(Batch)
-            classes = commit_plan.list_class_statuses(self._open_store()) if batches else []
+            classes, problem = [], settings.enrollment_problem
+            try:
+                classes = commit_plan.list_class_statuses(self._open_store()) if batches else []
+            except (LatticeError, FileNotFoundError) as error:
+                if isinstance(error, LatticeError) and error.code is not ErrorCode.AUDIT_FAILED:
+                    raise
+                problem = f"a segment's files are damaged, so its records are not counted: {error}"
             return NodeStatus(
                 seller_id=self.config.seller_id,
                 is_running=is_node_running(self.state.directory),
@@ -117,7 +125,7 @@ class Clinic:
                 connection_problem=connection.problem,
                 commitment_id=segments.find_quotable_id(self.state),
                 is_enrolling=segments.is_enrolling(self.state),
-                enrollment_problem=settings.enrollment_problem,
+                enrollment_problem=problem,
                 has_pending_request=segments.is_publication_pending(self.state),
                 is_erasure_pending=settings.is_erasure_pending,
                 segment_count=len(segments.list_offered_references(self.state)),
@@ -128,8 +136,9 @@ class Clinic:
                 training_only_count=sum(entry.training_only_count for entry in classes),
                 listed_classes=[entry.class_name for entry in classes if entry.listed_count],
                 unlisted_classes=[entry.class_name for entry in classes if not entry.listed_count],
-                paused=settings.policy.paused,
-                pause_reason=settings.pause_reason,
+                paused=settings.policy.paused or connection.is_paused,
+                pause_reason=settings.pause_reason
+                or (_OPERATOR_PAUSE_REASON if connection.is_paused else None),
                 approved_buyer_ids=settings.policy.approved_buyer_ids,
                 approved_purposes=settings.policy.approved_purposes,
                 min_price_cents=settings.policy.min_price_cents,
@@ -194,6 +203,7 @@ class Clinic:
                 # What they have yet to release was admitted under the old ceiling.
                 close_sessions(self.state)
                 segments.abandon_enrollment(self.state, includes_paid_answer=True)
+            accepted_count = len(self._list_queued_omissions())
             with self.state.edit_settings() as settings:
                 settings.ceiling_epsilon = epsilon
                 settings.decision_count += 1
@@ -201,6 +211,12 @@ class Clinic:
                 if not batch.is_committed:  # Its size omits the patients who are over the ceiling.
                     batch.noisy_size = None
                     self.state.put_document(batch, batch.batch_id)
+            if len(omissions := self._list_queued_omissions()) > accepted_count:
+                with self.state.edit_settings() as settings:
+                    settings.is_enrollment_requested = False
+                    settings.enrollment_problem = (
+                        f"the new ceiling has cancelled the queued `commit`: {'; '.join(omissions)}"
+                    )
 
     def plan_commit(self) -> CommitPlan:
         """Return what `request_commit` would list, buffer, leave out and cost."""
@@ -264,6 +280,10 @@ class Clinic:
             )
         return self.get_status()
 
+    def has_committed(self) -> bool:
+        """Return whether any batch has paid for a release."""
+        return bool(Accountant(self.state).list_charged_batch_ids())
+
     def has_enrolled(self) -> bool:
         """Return whether the node has ever offered a segment, which any payment requires."""
         return bool(self.state.get_all(Segment))
@@ -275,6 +295,15 @@ class Clinic:
     def wait_for_erasure(self, timeout_seconds: float) -> bool:
         """Wait while the node is connected, and return whether the exchange has every erasure."""
         return self._wait_while_connected(lambda x: x.is_erasure_pending, timeout_seconds)
+
+    def is_decision_stored(self) -> bool:
+        """Return whether the exchange has the latest decision, so that a restore is noticed."""
+        stored = self.state.get_document(ConfirmedDecisions) or ConfirmedDecisions()
+        return stored.decision_count >= self.state.get_settings().decision_count
+
+    def wait_for_stored_decision(self, timeout_seconds: float) -> bool:
+        """Wait while the node is connected, and return `is_decision_stored`."""
+        return self._wait_while_connected(lambda _: not self.is_decision_stored(), timeout_seconds)
 
     def fetch_statement(self, timeout_seconds: float) -> StoredStatement:
         """Return a new statement, or the latest stored one if the node cannot fetch it in time."""
@@ -289,6 +318,11 @@ class Clinic:
                 ErrorCode.UNAVAILABLE, "a first statement needs a running, connected node"
             )
         return stored
+
+    def _list_queued_omissions(self) -> list[str]:
+        if not (self.state.get_settings().is_enrollment_requested and self.state.get_all(Batch)):
+            return []
+        return commit_plan.plan_commit(self._open_store(), includes_uncommitted=False).omissions
 
     def _open_store(self) -> RecordStore:
         return RecordStore(self.state, load_schema(self.state))

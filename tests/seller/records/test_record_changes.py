@@ -371,3 +371,14 @@ def test_move_that_is_undone_before_a_release_withholds_no_patient(
 
     assert list_budget_numbers(state) == [expected_number] * 2 + [1, 1]
     assert bool(report.warnings) == is_released
+
+
+def test_conflicts_of_a_repeated_image_link_its_patients_too(state, tmp_path):
+    arrays = {"record_id": list("xyz"), "patients": list("ABC")}
+    options = {"similarity": SimilarityOptions(conflicts_file=tmp_path / "conflicts.csv")}
+    with pytest.raises(LatticeError, match="1 patient IDs have such a record"):
+        add_selection(state, [0, 1, 0], options, **arrays)
+
+    link_ids(state, tmp_path / "conflicts.csv")
+
+    assert add_selection(state, [0, 1, 0], **arrays).record_count == 2

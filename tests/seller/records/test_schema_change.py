@@ -321,3 +321,17 @@ def test_lower_first_ceiling_reserves_an_equal_second_sketch(node, gateway):
     rhos = [decode_manifest(gateway.wait_for_manifest(x)).header.rho for x in (1, 2)]
     assert rhos == [0.125, report.sketch_rho] == [0.125, 0.125]
     assert budget.sketch_rho > 0
+
+
+def test_node_moves_to_first_schemas_that_were_published_again(state):
+    add_selection(state, np.arange(10))
+    features, labels = sample_records(2_000, seed=0)
+
+    for dimension in (12, 10):
+        encoded = np.tanh(features @ ENCODER_WEIGHTS / 4)
+        schema = build_schema(encoded, labels, max_dimension=dimension)
+        move_selection(state, np.arange(10), schema)
+
+        expected_rows = ExactProjection(schema.transform).quantize_features(NEW_FEATURES[:10])
+        np.testing.assert_array_equal(open_store(state).map_rows(), expected_rows)
+    assert ROWS[0].tobytes() not in read_stored_bytes(state.directory)

@@ -11,6 +11,7 @@ from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.releases import stored_counts
 from lattice_exchange.seller.records.releases.stored_counts import update_stored_counts
 from lattice_exchange.seller.records.releases.trainer import Trainer
+from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.documents import CountedRows, TrainingSession
 from lattice_exchange.seller.state.segments import get_offered_counts
 from tests.seller.harness import (
@@ -18,8 +19,10 @@ from tests.seller.harness import (
     add_new_records,
     build_open_request,
     build_round_request,
+    correct_by_sheet,
     erase_selection,
     list_batch_ids,
+    list_record_ids,
 )
 
 PATIENTS = np.arange(3_000) // 2
@@ -127,3 +130,17 @@ def test_unsent_counts_are_withheld_after_an_erasure(clinic, node, gateway):
 
     update_stored_counts(RecordStore(clinic.state, SCHEMA))
     assert clinic.list_budgets()[0].training_rho < budget.training_rho
+
+
+def test_relabelled_training_only_records_are_counted_again(clinic, gateway):
+    labels, record_ids = np.zeros(6_000, int), list_record_ids(6_000, seed=2)
+    add_new_records(clinic.state, 6_000, seed=2, patients=np.tile(PATIENTS, 2), labels=labels)
+    clinic.request_commit()
+    clinic.wait_for_listing(300)
+    spending = Accountant(clinic.state).get_checkpoint().spending
+
+    correct_by_sheet(clinic.state, record_id=record_ids, label=1 - labels)
+
+    clinic.wait_for_listing(300)
+    assert Accountant(clinic.state).get_checkpoint().spending != spending
+    assert gateway.stored_counts.counts[1] > 1_000

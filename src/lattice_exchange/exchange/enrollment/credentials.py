@@ -50,6 +50,11 @@ class SellerCredentials:
             return ConnectionRefusal.KEY_REPLACED
         return None
 
+    def is_paused(self, seller_id: str) -> bool:
+        """Return whether, as of the latest refresh, the operator has paused `seller_id`."""
+        party = self.directory.get_party(seller_id)
+        return party is not None and party.paused
+
     async def redeem_token(self, request: Join) -> IssuedCertificate:
         """Certify the key in `request` for the seller that its one-time token names."""
         # Signing validates the request, so that a malformed one does not use up the token.

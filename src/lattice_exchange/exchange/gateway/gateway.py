@@ -96,6 +96,8 @@ class Credentials(Protocol):
 
     def find_refusal(self, seller_id: str, key_hash: str) -> ConnectionRefusal | None: ...
 
+    def is_paused(self, seller_id: str) -> bool: ...
+
     async def redeem_token(self, request: Join) -> Message: ...
 
 
@@ -202,7 +204,10 @@ class Gateway:
                     is_responsive=False, may_be_failing_over=session.silent_seconds < GRACE_SECONDS
                 )
             has_second_node = self._track_second_node(session, interval_seconds)
-            session.send_notice(GatewayNotice(is_isolated, has_second_node, session.suggested_url))
+            is_paused = self.credentials.is_paused(session.seller_id)
+            session.send_notice(
+                GatewayNotice(is_isolated, has_second_node, session.suggested_url, is_paused)
+            )
 
     def _update_grace_period(self, session: SellerSession, interval_seconds: float) -> None:
         """Start the period in an outage, and end it once the seller is heard here or elsewhere."""

@@ -405,11 +405,13 @@ class GatewayNotice(Message, frozen=True, forbid_unknown_fields=False):
         has_second_node: Another process is connected with the seller's key.
         suggested_url: A gateway with fewer sellers. The seller dials it only if its own
             configuration lists it, and stays if that fails.
+        is_paused: The operator has paused the seller.
     """
 
     is_isolated: bool = False
     has_second_node: bool = False
     suggested_url: str = ""
+    is_paused: bool = False
 
 
 class EnrollmentChallenge(Message, frozen=True):

@@ -86,7 +86,9 @@ class Dialer:
             problem = SECOND_NODE_MESSAGE
         if problem is not None:
             _logger.warning(problem)
-        self._record_status(ConnectionStatus(outbox.gateway_url, problem))
+        self._record_status(
+            ConnectionStatus(outbox.gateway_url, problem, is_paused=notice.is_paused)
+        )
 
     async def _serve_connection(self, outbox: Outbox) -> Outbox | None:
         """Run a session until it fails, or until another connection is open, which is returned."""

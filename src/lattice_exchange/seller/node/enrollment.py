@@ -139,6 +139,8 @@ class Enroller:
                         self._cancel_request([], problem)
                         return None
                     await self._worker.run_job("commit_batches")
+                if any(batch.is_committed and batch.is_size_outdated for batch in batches):
+                    await self._worker.run_job("measure_outdated_sizes")
                 inputs = self._read_plan_inputs()
                 sequence_number = self._accountant.get_checkpoint().manifest_sequence + 1
                 result = await self._worker.run_job(

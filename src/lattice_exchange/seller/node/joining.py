@@ -3,9 +3,11 @@
 import asyncio
 import hashlib
 import ssl
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, closing
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from websockets.exceptions import WebSocketException
@@ -34,11 +36,16 @@ from lattice_exchange.seller.config import (
 from lattice_exchange.seller.node.diagnosis import explain_dial_failure
 from lattice_exchange.seller.node.membership import request_schema, start_session
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS, open_outbox
+from lattice_exchange.seller.node.replicator import SpendingReplicator
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Segment
 
 CONFIG_FILE_NAME = "seller.toml"
 _UNASSIGNED_ID = "unassigned"
+
+ResultT = TypeVar("ResultT")
 
 
 async def join_market(
@@ -85,11 +92,30 @@ async def join_market(
 
 async def download_schema(config: SellerConfig, state: SellerState, schema_version: int) -> Welcome:
     """Ask the first reachable gateway for a schema. This would end a running node's session."""
+    return await _call_gateway(
+        config, state, partial(request_schema, schema_version=schema_version)
+    )
+
+
+async def upload_checkpoint(config: SellerConfig, state: SellerState) -> None:
+    """Have the exchange store a stopped node's checkpoint. See `download_schema`."""
+    replicator = SpendingReplicator(Accountant(state), CheckpointFile(config, state))
+
+    async def confirm_checkpoint(channel: Channel) -> None:
+        replicator.recover_checkpoint((await start_session(state, channel)).checkpoint)
+        await replicator.confirm_checkpoint(channel)
+
+    await _call_gateway(config, state, confirm_checkpoint)
+
+
+async def _call_gateway(
+    config: SellerConfig, state: SellerState, call: Callable[[Channel], Awaitable[ResultT]]
+) -> ResultT:
     context, problems = create_client_context(config.tls), []
     for url in config.gateway_urls:
         try:
             async with _connect_to_gateway(config, state, url, context) as channel:
-                return await request_schema(channel, schema_version)
+                return await call(channel)
         except (OSError, WebSocketException, RefusedError) as error:
             problems.append(f"{url}: {explain_dial_failure(config, url, error)}")
     raise LatticeError(ErrorCode.UNAVAILABLE, "\n".join(problems))

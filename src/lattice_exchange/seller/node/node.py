@@ -42,6 +42,7 @@ from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.locks import lock_data_directory
+from lattice_exchange.seller.state.segment_files import has_earlier_index
 
 _MAX_POLL_SECONDS = 2.0
 _RECOVERY_INTERVAL_SECONDS = 10.0
@@ -159,6 +160,8 @@ class SellerNode:
         """Complete an interrupted change of the records, retrying until it succeeds."""
         while True:
             try:
+                if has_earlier_index(self.state):
+                    await self._request_worker.run_job("recover_store")
                 async with lock_records(self.state, self._request_worker):
                     return
             except (WorkerError, OSError) as error:

@@ -33,6 +33,7 @@ class SpendingReplicator:
             self._checkpoint_file.synchronize_state()
             checkpoint = self._accountant.report_checkpoint()
             if checkpoint == self._confirmed:
+                self._accountant.record_confirmed_decisions(checkpoint)
                 return
             try:
                 stored = await channel.send_request(
@@ -44,6 +45,7 @@ class SpendingReplicator:
                 self._accountant.merge_remote_checkpoint(stored)
                 raise RefusedError(RefusalCode.UNAVAILABLE, retry_after_seconds=1.0)
             self._confirmed = checkpoint
+            self._accountant.record_confirmed_decisions(checkpoint)
 
     def recover_checkpoint(self, stored: Checkpoint | None) -> None:
         """Catch up with the exchange's copy, before serving any request."""

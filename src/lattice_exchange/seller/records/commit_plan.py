@@ -12,7 +12,7 @@ from lattice_exchange.audit.parameters import (
     compute_count_variance,
 )
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
-from lattice_exchange.privacy.budget import PrivacyBudget
+from lattice_exchange.privacy.budget import PURPOSES, PrivacyBudget
 from lattice_exchange.privacy.class_counts import plan_count_cost
 from lattice_exchange.privacy.cost_division import CostDivision, divide_generation_budget
 from lattice_exchange.protocol.arrays import BoolArray
@@ -25,6 +25,7 @@ from lattice_exchange.seller.records.sketch_selection import find_sketch_rows
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
 from lattice_exchange.seller.state.segments import list_training_batches, request_listing
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
+from lattice_exchange.seller.state.sketch_costs import compute_size_cost
 
 _SAFE_PROBABILITY = 0.99
 # With the default options, a class of this many records is listed in a segment of any size.
@@ -55,9 +56,9 @@ class CommitPlan(msgspec.Struct, frozen=True):
     Attributes:
         sketch_rho: The rho in the new segment's header, if there is one.
         cost_rho: The most that any batch pays.
-        spent_epsilon: The most that any batch will have spent, with the sketch.
+        spent_epsilon: The most that any batch will have spent, with the sketch and the counts.
         epsilon_after_pilots: About the most that it will have spent before any further sale, with
-            the stored counts and the pilots that the exchange may start for the new records.
+            the pilots that the exchange may start for the new records.
         missing_count: About how many more records the next segment needs.
         omissions: What the clinic must accept before anything is spent.
     """
@@ -86,10 +87,12 @@ def list_class_statuses(store: RecordStore) -> list[ClassStatus]:
         return _count_classes(store, is_listed, is_enrolled | is_payable)
 
 
-def plan_commit(store: RecordStore) -> CommitPlan:
-    """Return what `request_commit` would do. Nothing is charged or released."""
+def plan_commit(store: RecordStore, *, includes_uncommitted: bool = True) -> CommitPlan:
+    """Return what `request_commit` would do, or a queued one. Nothing is charged or released."""
     with store.state.open_transaction():
-        return _describe_plan(store, plan_enrollment(store, includes_uncommitted=True))
+        return _describe_plan(
+            store, plan_enrollment(store, includes_uncommitted=includes_uncommitted)
+        )
 
 
 def request_commit(store: RecordStore) -> None:
@@ -110,7 +113,7 @@ def require_complete_plan(plan: CommitPlan, *, allows_partial: bool) -> None:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"nothing was spent, because {'; '.join(plan.omissions)}. Add more records, or run "
-            "`discard-batch` and add them with a lower --max-records-per-patient, or pass "
+            "`discard-batch` and add them with another --max-records-per-patient, or pass "
             "--allow-partial",
         )
 
@@ -124,19 +127,25 @@ def compute_listing_probability(record_count: int, rho: float) -> float:
 def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
     labels, scope = store.map_metadata()["label"], plan.scope if plan.is_due else None
     is_listed, is_payable = find_segment_rows(store, *LIVE_STATES), find_payable_rows(store, plan)
-    warnings, omissions = [], []
+    warnings, omissions, is_training_only = [], [], _find_training_only_rows(store)
     for class_id, class_name in enumerate(store.schema.class_names if scope else ()):
         is_new = is_payable & ~is_listed & (labels == class_id)
-        if scope is None or not (count := int(is_new.sum())):
+        count = int(is_new.sum())
+        record_count = count + int((is_training_only & (labels == class_id)).sum())
+        is_required = record_count >= _USUALLY_LISTED_COUNT and not plan.headers
+        if scope is None or not (count or is_required):
             continue
         probability = compute_listing_probability(count, scope.rho)
         is_listed |= is_new & (probability >= 0.5)
         if probability < _SAFE_PROBABILITY:
+            size = f"{count} new records"
+            if record_count > count:
+                size += f" that a sketch may read, of {record_count}"
             warnings.append(
-                f"class {class_name!r} has {count} new records, and stays buffered with "
+                f"class {class_name!r} has {size}, and stays buffered with "
                 f"probability {1 - probability:.0%}"
             )
-            if count >= _USUALLY_LISTED_COUNT and not plan.headers:
+            if is_required:
                 omissions.append(warnings[-1])
     if scope is not None and not is_listed.any():
         omissions.append("no class is likely to have enough records")
@@ -150,13 +159,15 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
         warnings.append(f"{left_out_count} records have no budget for another sketch")
     accountant = SketchAccountant(store.state)
     before, after = accountant.budget, accountant.predict_budget(plan.measured_ids, scope)
-    piloted = _add_automatic_costs(store, plan, after)
+    unit_counts = _predict_training_batches(store, plan)
+    after = _add_count_costs(store, plan, after, unit_counts)
+    piloted = _add_pilot_costs(store, after, unit_counts)
     batch_ids = [batch.batch_id for batch in store.state.get_all(Batch) if not batch.is_withdrawn]
     return CommitPlan(
         action=_name_action(plan, is_offered=store.state.get_listing().is_offered),
         sketch_rho=scope.rho if scope else None,
         cost_rho=max(
-            (_get_sketch_rho(after, i) - _get_sketch_rho(before, i) for i in batch_ids), default=0.0
+            (_sum_spent_rho(after, i) - _sum_spent_rho(before, i) for i in batch_ids), default=0.0
         ),
         spent_epsilon=max(map(after.compute_spent_epsilon, batch_ids), default=0.0),
         epsilon_after_pilots=max(map(piloted.compute_spent_epsilon, batch_ids), default=0.0),
@@ -171,23 +182,39 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
     )
 
 
-def _add_automatic_costs(
-    store: RecordStore, plan: EnrollmentPlan, budget: PrivacyBudget
-) -> PrivacyBudget:
-    """Add the stored counts and one generation of pilots, if `plan` gives training new records."""
-    state, batches = store.state, store.state.get_all(Batch)
+def _predict_training_batches(store: RecordStore, plan: EnrollmentPlan) -> dict[int, int]:
+    """Return `list_training_batches` after `plan`, or nothing if it gives training no record."""
+    state = store.state
     unit_counts = list_training_batches(state, state.list_segments(*LIVE_STATES))
     new_ids = (key for key in plan.measured_ids if not state.get_batch(key).is_committed)
     if plan.is_due:
-        unit_counts |= plan.unit_counts
-    elif (store.select_labels(new_ids, unit_counts) == NO_LABEL).all():
-        return budget
-    if any(batch.max_records_per_patient for batch in batches):
+        return unit_counts | plan.unit_counts
+    return {} if (store.select_labels(new_ids, unit_counts) == NO_LABEL).all() else unit_counts
+
+
+def _add_count_costs(
+    store: RecordStore, plan: EnrollmentPlan, budget: PrivacyBudget, unit_counts: dict[int, int]
+) -> PrivacyBudget:
+    """Add the counts of erased batches' returning patients, and the stored counts."""
+    batches = store.state.get_all(Batch)
+    sizes = (
+        x.noisy_size for x in batches if x.batch_id in plan.measured_ids and not x.is_committed
+    )
+    erased_ids = {key for size in sizes if size for key in size.erased_batch_ids}
+    budget = budget.add_costs(dict.fromkeys(erased_ids, compute_size_cost(1)), "pilot")
+    if unit_counts and any(batch.max_records_per_patient for batch in batches):
         paying_ids, rho = plan_count_cost(budget, unit_counts)
         budget = budget.add_costs(
             dict.fromkeys(paying_ids, compute_gaussian_curve(rho)), "training"
         )
-    if "pilot" not in state.get_settings().policy.approved_purposes:
+    return budget
+
+
+def _add_pilot_costs(
+    store: RecordStore, budget: PrivacyBudget, unit_counts: dict[int, int]
+) -> PrivacyBudget:
+    """Add one generation of pilots on the batches of `unit_counts`."""
+    if not unit_counts or "pilot" not in store.state.get_settings().policy.approved_purposes:
         return budget
     division = CostDivision.from_budget(budget, "pilot", unit_counts)
     rho = sum(divide_generation_budget(0, division.mean_row_weight)) * division.max_rho
@@ -205,8 +232,10 @@ def _name_action(plan: EnrollmentPlan, *, is_offered: bool) -> Action:
     return "buffer" if plan.sizes else "none"
 
 
-def _get_sketch_rho(budget: PrivacyBudget, batch_id: int) -> float:
-    return get_rho(budget.get_spending(batch_id, "sketch").divergences, budget.order)
+def _sum_spent_rho(budget: PrivacyBudget, batch_id: int) -> float:
+    return sum(
+        get_rho(budget.get_spending(batch_id, x).divergences, budget.order) for x in PURPOSES
+    )
 
 
 def find_payable_rows(store: RecordStore, plan: EnrollmentPlan) -> BoolArray:

@@ -22,7 +22,7 @@ from lattice_exchange.protocol.gateway.seller_messages import PossessionChalleng
 from lattice_exchange.protocol.gateway.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.jobs import CommitResult
 from lattice_exchange.seller.records.changes.ingestion import IngestionOptions, ingest_file
-from lattice_exchange.seller.records.enrollment_plan import plan_enrollment
+from lattice_exchange.seller.records.enrollment_plan import measure_outdated_sizes, plan_enrollment
 from lattice_exchange.seller.records.random_stream import RandomStream
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
@@ -73,6 +73,10 @@ class Engine:
         with self.state.open_transaction():
             plan = plan_enrollment(self.store, includes_uncommitted=True)
             SketchAccountant(self.state).commit_batches(plan.measured_ids)
+
+    def measure_outdated_sizes(self) -> None:
+        """Replace the unpublished sizes that predate an erasure or a correction."""
+        measure_outdated_sizes(self.store)
 
     def update_stored_counts(self) -> None:
         """Count the stored records by class, if that is due."""

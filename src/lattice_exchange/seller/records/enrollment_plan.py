@@ -27,10 +27,11 @@ from lattice_exchange.seller.records.unit_counts import (
     list_erased_budget_ids,
 )
 from lattice_exchange.seller.records.unit_sampler import count_units, draw_size_histogram
+from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, NoisySize, SketchScope
 from lattice_exchange.seller.state.segments import combine_segments, list_segments_of_batch
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
-from lattice_exchange.seller.state.sketch_costs import compute_unit_limits
+from lattice_exchange.seller.state.sketch_costs import compute_size_cost, compute_unit_limits
 
 GROWTH_SHARE = 0.25
 # The noisy size exceeds the exchange's minimum by this many deviations, since a miss costs budget.
@@ -114,6 +115,35 @@ def plan_enrollment(store: RecordStore, *, includes_uncommitted: bool) -> Enroll
     required_count = _compute_required_count(headers, rho, store.schema.class_count, len(sizes))
     unaffordable_ids = sorted(new_sizes.keys() - sizes)
     return EnrollmentPlan(headers, sizes, unaffordable_ids, measured_ids, scope, required_count)
+
+
+def measure_outdated_sizes(store: RecordStore) -> None:
+    """Draw and pay for each outdated size again, before a segment publishes it.
+
+    The pilot or training budget pays, so that erasures never cost a batch its sketch.
+    """
+    state, accountant = store.state, Accountant(store.state)
+    with state.open_transaction():
+        batches, sketches = state.get_all(Batch), SketchAccountant(state)
+        for batch in batches:
+            if batch.is_erased or not (batch.is_committed and batch.is_size_outdated):
+                continue
+            paying_ids = [
+                x.batch_id
+                for x in batches
+                if x is batch or (x.batch_id < batch.batch_id and x.max_records_per_patient)
+                if not x.is_withdrawn and sketches.is_within_ceiling(x.batch_id)
+            ]
+            has_patients = batch.max_records_per_patient is not None
+            cost = compute_size_cost(
+                sketches.unit_limits[batch.batch_id], has_patients=has_patients
+            )
+            if len(accountant.find_paying_purposes(paying_ids, cost)) == len(paying_ids):
+                accountant.charge_paying_purposes(paying_ids, cost)
+                batch.noisy_size = None
+            batch.is_size_outdated = False
+            state.put_document(batch, batch.batch_id)
+        _draw_missing_sizes(store)
 
 
 def _select_rho(sizes: dict[int, NoisySize], paying_ids: dict[float, list[int]]) -> float | None:

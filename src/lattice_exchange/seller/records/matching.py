@@ -100,10 +100,12 @@ class FileMatch:
         ):
             if not is_equal.all():
                 position = is_equal.argmin()
+                advice = "give each image its own ID, or remove one row"
+                if noun == "patients":
+                    advice += ". If both IDs name one patient, run `lattice seller link-ids`"
                 raise build_file_error(
                     f"data rows {first_indices[position] + 1} and {indices[position] + 1} have the "
-                    f"same record ID, or linked ones, and different {noun}: give each image its "
-                    "own ID, or remove one row"
+                    f"same record ID, or linked ones, and different {noun}: {advice}"
                 )
 
     def require_stored_features(self) -> None:

@@ -8,6 +8,7 @@ import dataclasses
 import os
 import shutil
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -21,7 +22,7 @@ from lattice_exchange.protocol.files import sync_path
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.seller.records.record_index import NO_LABEL, Entries, RecordIndex
-from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.database import RESTORE_ADVICE, SellerState
 from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.seller.state.segment_files import destroy_tail
 
@@ -55,14 +56,20 @@ def load_schema(state: SellerState) -> Schema:
 
 
 class RecordStore:
-    """Memory-mapped access to the rows of all batches. Writers hold the writer lock."""
+    """Memory-mapped access to the rows of all batches. Writers hold the writer lock.
 
-    def __init__(self, state: SellerState, schema: Schema) -> None:
+    Args:
+        has_prefix: Whether a first schema's files are named like a later one's. See `Settings`.
+    """
+
+    def __init__(self, state: SellerState, schema: Schema, *, has_prefix: bool = False) -> None:
         self.state = state
         self.schema = schema
         self.directory = state.directory / "records"
-        is_first = schema.version == FIRST_SCHEMA_VERSION
-        self.file_prefix = "" if is_first else f"schema-{schema.hash}-"
+        if prefixed_hash := state.get_settings().prefixed_schema_hash:
+            has_prefix |= prefixed_hash == schema.hash
+        has_prefix |= schema.version != FIRST_SCHEMA_VERSION
+        self.file_prefix = f"schema-{schema.hash}-" if has_prefix else ""
         full_width = schema.input_width if schema.transform.has_dropped_columns else 0
         self._layouts: dict[str, tuple[np.dtype[Any], int]] = {
             ROWS_FILE: (np.dtype("i1"), schema.dimension),
@@ -94,7 +101,27 @@ class RecordStore:
             if generation == 0:
                 return RecordIndex()
             paths = self._list_index_paths(generation).values()
-            return RecordIndex(*(np.asarray(np.load(path, mmap_mode="c")) for path in paths))
+            return RecordIndex(*map(_map_array, paths))
+
+    def has_backup_files(self) -> bool:
+        """Return whether the files of an older backup were copied beside a newer database.
+
+        Otherwise an earlier index remains only until a pending step ends, or after an `add`.
+        """
+        with self.state.open_transaction():
+            version = self.state.get_store_version()
+            for directory in self.directory.glob("index-*") if not version.pending_step else ():
+                suffix = directory.name.removeprefix("index-")
+                if suffix.isdecimal() and int(suffix) < version.generation:
+                    with suppress(FileNotFoundError):  # Its writer is deleting it.
+                        earlier, current = (
+                            _map_array(directory / "metadata.npy"),
+                            self.map_metadata(),
+                        )
+                        is_extended = len(earlier) < max(len(current), 1)
+                        if not (is_extended and np.array_equal(earlier, current[: len(earlier)])):
+                            return True
+        return False
 
     def map_metadata(self) -> Entries:
         """Return `RecordIndex.metadata`."""
@@ -197,7 +224,8 @@ class RecordStore:
             path, size_bytes = self._get_path(name), self._measure_file(name, row_count)
             path.touch(mode=0o600)
             if name == ROWS_FILE and path.stat().st_size < size_bytes:
-                raise LatticeError(ErrorCode.INVALID_FILE, f"{path} has under {row_count} rows")
+                message = f"{path} has under {row_count} rows; {RESTORE_ADVICE}"
+                raise LatticeError(ErrorCode.INVALID_FILE, message)
             if path.stat().st_size != size_bytes:
                 destroy_tail(path, size_bytes)
         patterns = (*self._layouts, "schema-*.bin")
@@ -235,6 +263,13 @@ class RecordStore:
         if row_count * width == 0:
             return np.empty((row_count, width), dtype)
         return np.asarray(np.memmap(self._get_path(name), dtype, mode, shape=(row_count, width)))
+
+
+def _map_array(path: Path) -> NDArray[Any]:
+    try:
+        return np.asarray(np.load(path, mmap_mode="c"))
+    except (ValueError, EOFError):
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{path} is damaged; {RESTORE_ADVICE}") from None
 
 
 def _write_array(path: Path, array: NDArray[Any]) -> None:

@@ -12,15 +12,17 @@ from typing import Literal
 
 import numpy as np
 
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.record_index import NO_LABEL, RecordIndex
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.releases.baselines import record_row_changes
+from lattice_exchange.seller.records.releases.stored_counts import record_relabelled_rows
 from lattice_exchange.seller.records.segment_updates import update_segments
-from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, StoreStep, StoreVersion
+from lattice_exchange.seller.state.database import RESTORE_ADVICE, SellerState
+from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, StoreStep, StoreVersion
 from lattice_exchange.seller.state.locks import get_writer_lock
-from lattice_exchange.seller.state.segment_files import destroy_unused_files
-from lattice_exchange.seller.state.segments import abandon_enrollment
+from lattice_exchange.seller.state.segment_files import destroy_unused_files, has_earlier_index
+from lattice_exchange.seller.state.segments import abandon_enrollment, combine_segments
 
 # append: only adds records. decision: a restore that loses it must pause the node.
 # update: a decision that updates every segment, which hides whether and which rows have changed.
@@ -42,7 +44,7 @@ def open_store_for_writing(state: SellerState) -> Iterator[RecordStore]:
 
 def recover_store(state: SellerState) -> None:
     """Complete an interrupted change, or wait for a running one."""
-    if state.get_store_version().pending_step is not None:
+    if state.get_store_version().pending_step is not None or has_earlier_index(state):
         with get_writer_lock(state.directory):
             _complete_steps(RecordStore(state, load_schema(state)))
 
@@ -60,13 +62,22 @@ def commit_index(store: RecordStore, index: RecordIndex, kind: ChangeKind) -> It
             abandon_enrollment(state, includes_paid_answer=True)
         yield
         if kind != "append":
-            record_row_changes(store, store.map_metadata(), index.metadata)
+            old = store.map_metadata()
+            record_row_changes(store, old, index.metadata)
+            record_relabelled_rows(state, old["label"], index.metadata["label"])
         next_steps: dict[ChangeKind, StoreStep] = {"decision": "overwrite", "update": "prove"}
         state.put_document(StoreVersion(generation, next_steps.get(kind)))
+        listed_ids = combine_segments(state.list_segments(*LIVE_STATES)).unit_counts
         for batch in state.get_all(Batch):
             labels = index.metadata["label"][batch.row_range]
             record_count = int(np.count_nonzero(labels != NO_LABEL))
-            if record_count != batch.record_count or not batch.is_committed:
+            is_outdated = (
+                kind != "append" and batch.is_committed and batch.batch_id not in listed_ids
+            )
+            if record_count != batch.record_count or not batch.is_committed or is_outdated:
+                batch.is_size_outdated = batch.is_committed and (
+                    batch.is_size_outdated or is_outdated
+                )
                 batch.record_count = record_count
                 batch.noisy_size = batch.noisy_size if batch.is_committed else None
                 state.put_document(batch, batch.batch_id)
@@ -74,6 +85,11 @@ def commit_index(store: RecordStore, index: RecordIndex, kind: ChangeKind) -> It
 
 def _complete_steps(store: RecordStore) -> None:
     state = store.state
+    if store.has_backup_files():
+        raise LatticeError(
+            ErrorCode.INVALID_FILE,
+            f"{state.directory} has a backup's files beside a newer database; {RESTORE_ADVICE}",
+        )
     store.discard_uncommitted_data()
     if state.get_store_version().pending_step == "prove":
         update_segments(store)

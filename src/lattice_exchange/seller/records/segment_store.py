@@ -1,8 +1,11 @@
 """Reads and writes the versions of a segment, and its table in the record store."""
 
+from pathlib import Path
+
 import numpy as np
 
 from lattice_exchange.audit.encoding import encode_message
+from lattice_exchange.audit.errors import build_audit_error, check_length
 from lattice_exchange.audit.manifest import Manifest, decode_manifest
 from lattice_exchange.audit.opening import Opening, decode_opening, encode_opening
 from lattice_exchange.audit.segment import (
@@ -15,6 +18,7 @@ from lattice_exchange.audit.segment import (
 )
 from lattice_exchange.audit.table import PADDING_INDEX
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import sync_path, write_private_file
 from lattice_exchange.seller.records.record_store import RecordStore, Rows
 from lattice_exchange.seller.state.documents import LIVE_STATES, Segment, SegmentState, SketchScope
@@ -54,7 +58,18 @@ class SegmentStore:
 
     def read_row_indices(self) -> IntArray:
         """Return the store's index of each enrolled table row, or `PADDING_INDEX`."""
-        return np.fromfile(self.files.row_indices, _ROW_INDEX_DTYPE)
+        row_indices = np.fromfile(self.files.row_indices, _ROW_INDEX_DTYPE)
+        is_valid = (row_indices >= 0) & (row_indices < self._store.count_rows())
+        if not (len(row_indices) and (is_valid | (row_indices == PADDING_INDEX)).all()):
+            raise build_audit_error(f"{self.files.row_indices} is damaged")
+        return row_indices
+
+    def is_damage(self, error: LatticeError | FileNotFoundError) -> bool:
+        """Return whether `error` shows that one of the segment's files is missing or invalid."""
+        if isinstance(error, LatticeError):
+            return error.code is ErrorCode.AUDIT_FAILED
+        segment = self._store.state.get_segment(self.sequence_number)
+        return Path(error.filename or "") in self.files.list_needed_paths(segment)
 
     def list_covered_batches(
         self, scope: SketchScope, class_ids: tuple[int, ...], earlier_segments: list[Segment]
@@ -91,6 +106,7 @@ class SegmentStore:
         version = decode_version(self.files.get_version_path(version_number).read_bytes())
         opening = decode_segment_opening(self.files.get_opening_path(version_number).read_bytes())
         row_indices = self.read_row_indices()
+        check_length(str(self.files.row_indices), len(row_indices), sum(version.header.class_sizes))
         row_indices[list(opening.erased_indices)] = PADDING_INDEX
         return version, opening, OrderedRows(self._store.map_rows(), row_indices)
 

@@ -1,7 +1,6 @@
 """Commits to each segment again, without the rows that were erased, relabelled or replaced."""
 
 import zlib
-from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +10,7 @@ from lattice_exchange.audit.erasure_proof.prover import prove_erasure
 from lattice_exchange.audit.segment import SegmentVersion, count_erased_rows
 from lattice_exchange.audit.table import PADDING_INDEX
 from lattice_exchange.privacy.noise import sample_discrete_gaussian, sample_geometric
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.seller.records.random_stream import RandomStream
 from lattice_exchange.seller.records.record_index import NO_LABEL
@@ -19,7 +18,6 @@ from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, Segment, StoreVersion
-from lattice_exchange.seller.state.segment_files import SegmentFiles
 from lattice_exchange.seller.state.segments import end_segment, list_segments_of_batch
 
 
@@ -44,7 +42,7 @@ def update_segments(store: RecordStore) -> None:
             version = _write_update(store, segment, labels, is_empty=number not in retained_numbers)
             credited_counts[number] = version.credited_row_count
         except (LatticeError, FileNotFoundError) as error:
-            if not _is_damage(state, segment, error):
+            if not SegmentStore(store, number).is_damage(error):
                 raise
             causes[number] = "its files are damaged"
     # An earlier empty segment stays listed, because the later ones' pilots have trained on it.
@@ -70,15 +68,6 @@ def _commit_updates(state: SellerState, segments: list[Segment], causes: dict[in
         state.put_document(StoreVersion(state.get_store_version().generation, "overwrite"))
 
 
-def _is_damage(
-    state: SellerState, segment: Segment, error: LatticeError | FileNotFoundError
-) -> bool:
-    if isinstance(error, LatticeError):
-        return error.code is ErrorCode.AUDIT_FAILED
-    needed_paths = SegmentFiles(state, segment.sequence_number).list_needed_paths(segment)
-    return Path(error.filename or "") in needed_paths
-
-
 def _write_update(
     store: RecordStore, segment: Segment, labels: NDArray[np.int16], *, is_empty: bool
 ) -> SegmentVersion:
@@ -88,6 +77,7 @@ def _write_update(
         is_empty: Whether all of its batches were erased as a whole, which is public.
     """
     stored, random_bytes = SegmentStore(store, segment.sequence_number), RandomStream()
+    stored.read_manifest()  # Every later `commit` needs it.
     version, opening, rows = stored.read_version(segment.version_number)
     header = version.header
     is_changed = labels[rows.row_indices] != np.repeat(header.class_ids, header.class_sizes)

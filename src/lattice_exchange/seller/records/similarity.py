@@ -127,6 +127,27 @@ def find_similar_features(match: FileMatch, is_checked: BoolArray) -> Conflicts:
     return Conflicts("record_id", other_keys, cause)
 
 
+def find_patients_of_copies(
+    match: FileMatch, features: Conflicts, patients: list[Conflicts], options: SimilarityOptions
+) -> Conflicts:
+    """Find the rows of `features` whose patient differs from that of the record that they resemble.
+
+    A link of the records alone would give one record two patients. No pair of `patients` recurs.
+    """
+    index, own_keys = match.index, match.patient_keys
+    distinct_ids = options.read_distinct_ids(
+        "record_id", match.store.state.get_settings().fingerprint_key
+    )
+    keys = look_up(features.other_keys, match.record_keys, own_keys, np.zeros_like(own_keys))
+    stored_keys = index.identities["record"] * index.is_stored
+    keys = look_up(features.other_keys, stored_keys, index.metadata["patient"], keys)
+    is_refused = (features.other_keys != 0) & (own_keys != NO_PATIENT) & (keys != own_keys)
+    is_refused &= ~find_members(match.records.ids["record_id"]["exact"], distinct_ids)
+    for conflicts in patients:
+        is_refused &= keys != conflicts.other_keys
+    return Conflicts("patient_id", keys * is_refused, "have such a record of another patient")
+
+
 def require_no_conflicts(
     match: FileMatch, candidates: list[Conflicts], options: SimilarityOptions, read_ids: IdReader
 ) -> None:

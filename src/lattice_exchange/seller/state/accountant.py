@@ -32,6 +32,7 @@ from lattice_exchange.seller.state.documents import (
     LIVE_STATES,
     PENDING_STATES,
     Batch,
+    ConfirmedDecisions,
     CountedRows,
     LostSpending,
     Reservation,
@@ -205,6 +206,13 @@ class Accountant:
             decision_count = self._state.get_settings().decision_count
             if decision_count > self.get_checkpoint().decision_count:
                 self._advance_checkpoint(decision_count=decision_count)
+
+    def record_confirmed_decisions(self, stored: Checkpoint) -> None:
+        """Note that the exchange has `stored`, which this disk has sent."""
+        if self._state.get_document(ConfirmedDecisions) != ConfirmedDecisions(
+            stored.decision_count
+        ):
+            self._state.put_document(ConfirmedDecisions(stored.decision_count))
 
     def merge_remote_checkpoint(self, other: Checkpoint) -> None:
         """Validate the exchange's untrusted checkpoint, and merge it."""

@@ -15,11 +15,16 @@ _FILE_NAME = "connection.json"
 
 
 class ConnectionStatus(msgspec.Struct, frozen=True):
-    """`gateway_url` is None while disconnected. `problem` names a cause and the next step."""
+    """`gateway_url` is None while disconnected. `problem` names a cause and the next step.
+
+    Attributes:
+        is_paused: The gateway reports that the operator has paused the seller.
+    """
 
     gateway_url: str | None = None
     problem: str | None = None
     format_version: int = 1
+    is_paused: bool = False
 
 
 def write_connection_status(data_directory: Path, status: ConnectionStatus) -> None:

@@ -3,7 +3,7 @@
 import secrets
 import sqlite3
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -23,6 +23,7 @@ from lattice_exchange.seller.state.documents import (
 )
 
 FORMAT_VERSION = 4
+RESTORE_ADVICE = "delete the data directory, and then put a backup in its place"
 _LOCK_TIMEOUT_SECONDS = 60.0
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
@@ -66,8 +67,14 @@ class SellerState:
         return self.directory / f"schema-{schema_hash}.msgpack"
 
     def close(self) -> None:
-        """Close the database."""
+        """Close the database, and leave a WAL file for backups.
+
+        A backup that is copied over a crashed node then replaces that node's WAL, which SQLite
+        would otherwise replay on the older database.
+        """
         self._database.close()
+        with suppress(OSError):
+            (self.directory / "state.sqlite-wal").touch(mode=0o600, exist_ok=False)
 
     @contextmanager
     def open_transaction(self) -> Iterator[None]:

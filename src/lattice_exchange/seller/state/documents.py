@@ -42,6 +42,7 @@ class Settings(msgspec.Struct):
         is_policy_pending: The exchange has not acknowledged the approvals in `policy`.
         reference_class_counts: See `Welcome`. Empty until the exchange has sent them.
         is_erasure_pending: The exchange has not acknowledged the latest erasure.
+        prefixed_schema_hash: The schema whose hash names its row files, even if it is a first one.
     """
 
     fingerprint_key: bytes
@@ -60,6 +61,13 @@ class Settings(msgspec.Struct):
     is_policy_pending: bool = False
     reference_class_counts: tuple[int, ...] = ()
     is_erasure_pending: bool = False
+    prefixed_schema_hash: str | None = None
+
+
+class ConfirmedDecisions(msgspec.Struct):
+    """The `decision_count` of the latest checkpoint that the exchange is known to have stored."""
+
+    decision_count: int = 0
 
 
 class StoreVersion(msgspec.Struct):
@@ -109,6 +117,8 @@ class Batch(msgspec.Struct):
         magnitude: A typical row's distance from zero, rounded to a power of the root of 2.
         mean_excess: See `compute_mean_excess`. Both are 0 if they were not measured.
         is_selection_final: A sketch has read its `SketchSelection`, which outlives that segment.
+        is_size_outdated: Records were erased or corrected since `noisy_size` was paid for, and
+            before a segment has published it.
     """
 
     batch_id: int
@@ -126,6 +136,7 @@ class Batch(msgspec.Struct):
     magnitude: float = 0.0
     mean_excess: float = 0.0
     is_selection_final: bool = False
+    is_size_outdated: bool = False
 
     @property
     def row_range(self) -> slice:
@@ -263,11 +274,12 @@ class CountedRows(msgspec.Struct):
     """What the node needs to test whether the `CountRelease` is outdated.
 
     Attributes:
-        packed_mask: One bit for each stored row: whether it was counted.
+        packed_mask: One bit for each stored row: whether it was counted, with its current label.
         paying_ids: The batches that have paid `rho`.
         erased_counts: The sum of each segment's erased counts then, by sequence number.
         bound_exponents: See `NoisyClassCounts`.
         threshold_noise: Secret. See `ChangeTest`.
+        revision_id: That of `RevisionStatus` then.
     """
 
     packed_mask: bytes
@@ -276,6 +288,7 @@ class CountedRows(msgspec.Struct):
     rho: float
     bound_exponents: tuple[int, ...]
     threshold_noise: int
+    revision_id: str | None = None
 
 
 class TrainingSession(msgspec.Struct):

@@ -77,6 +77,15 @@ def destroy_unused_files(state: SellerState) -> None:
         sync_path(path.parent)
 
 
+def has_earlier_index(state: SellerState) -> bool:
+    """Return whether the record store has a replaced index, which a crash or a restore has left."""
+    generation = state.get_store_version().generation
+    suffixes = (
+        path.name.removeprefix("index-") for path in state.directory.glob("records/index-*")
+    )
+    return any(suffix.isdecimal() and int(suffix) < generation for suffix in suffixes)
+
+
 def destroy_tail(path: Path, size_bytes: int) -> None:
     """Durably overwrite what `path` holds past `size_bytes`, and give the file that size."""
     with path.open("r+b") as file:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from lattice_exchange.audit.table import PADDING_INDEX
 from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.records.commit_plan import find_payable_rows
 from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan_enrollment
 from lattice_exchange.seller.records.record_index import NO_LABEL
@@ -110,9 +111,12 @@ def _describe_withdrawn_pilots(state: SellerState, batch_ids: Sequence[int]) -> 
 def _list_remaining_rows(
     store: RecordStore, sequence_number: int, labels: NDArray[np.int16]
 ) -> IntArray:
+    stored = SegmentStore(store, sequence_number)
     try:
-        rows = SegmentStore(store, sequence_number).read_row_indices()
-    except FileNotFoundError:  # A damaged segment must not block the erasure.
+        rows = stored.read_row_indices()
+    except (LatticeError, FileNotFoundError) as error:  # Damage must not block the erasure.
+        if not stored.is_damage(error):
+            raise
         return np.empty(0, int)
     remaining_rows: IntArray = rows[(rows != PADDING_INDEX) & (labels[rows] != NO_LABEL)]
     return remaining_rows

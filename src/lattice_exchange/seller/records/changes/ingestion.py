@@ -161,10 +161,12 @@ def _require_declared_identities(
     if options.uses_feature_hashes:  # Its first file and its plain files may have similar rows.
         is_unknown = ~find_known_keys(index, "record_id", features.other_keys)
         features.other_keys[is_unknown & (~match.has_record_id | (len(index.metadata) == 0))] = 0
+    patients = similarity.find_similar_patients(match, match.is_first)
     conflicts = [
         similarity.find_similar_spellings(match, "record_id", match.is_new),
         features,
-        *similarity.find_similar_patients(match, match.is_first),
+        *patients,
+        similarity.find_patients_of_copies(match, features, patients, options.similarity),
     ]
     read_ids = partial(source.read_ids, match.store.schema)
     similarity.require_no_conflicts(match, conflicts, options.similarity, read_ids)

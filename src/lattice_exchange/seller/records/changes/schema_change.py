@@ -67,9 +67,10 @@ def change_schema(
     """
     schema = _decode_schema(welcome)
     with open_store_for_writing(state) as old_store:
-        store, index = RecordStore(state, schema), old_store.map_index()
-        # A restored exchange may have published another schema under the same later version.
-        if store.file_prefix == old_store.file_prefix:
+        # A restored exchange may have published another schema under the same version.
+        has_prefix = not old_store.file_prefix
+        store, index = RecordStore(state, schema, has_prefix=has_prefix), old_store.map_index()
+        if schema.hash == old_store.schema.hash:
             raise build_refusal(f"the node already has schema_version={schema.version}")
         _convert_index(index, old_store.schema, schema)
         match = _match_file(store, index, source)
@@ -97,6 +98,8 @@ def change_schema(
             sync_path(state.directory)
             with commit_index(store, index, "update"):
                 _commit_schema(state, welcome, measured)
+                with state.edit_settings() as settings:
+                    settings.prefixed_schema_hash = schema.hash if store.file_prefix else None
     return SchemaChangeReport(
         schema_version=schema.version,
         encoder=schema.encoder,

@@ -19,7 +19,9 @@ from lattice_exchange.seller.records.record_index import NO_LABEL, number_units
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
 from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import CountedRows, CountRelease
+from lattice_exchange.seller.state.revisions import get_revision_status
 from lattice_exchange.seller.state.segments import (
     find_due_count_inputs,
     list_training_batches,
@@ -45,6 +47,16 @@ def update_stored_counts(store: RecordStore) -> None:
         state.put_document(CountRelease(inputs, counts))
 
 
+def record_relabelled_rows(state: SellerState, old_labels: IntArray, labels: IntArray) -> None:
+    """Have the next test take each relabelled row for a new record of its class."""
+    if (counted := state.get_document(CountedRows)) is None:
+        return
+    mask = np.unpackbits(np.frombuffer(counted.packed_mask, "u1"), count=len(labels))
+    mask[(labels != old_labels[: len(labels)]) & (labels != NO_LABEL)] = 0
+    counted.packed_mask = np.packbits(mask).tobytes()
+    state.put_document(counted)
+
+
 def _refresh_counts(
     store: RecordStore,
     labels: IntArray,
@@ -54,11 +66,12 @@ def _refresh_counts(
 ) -> StoredCounts:
     state, is_counted = store.state, labels != NO_LABEL
     units, erased_counts = number_units(store.map_metadata()["patient"]), _sum_erased_counts(store)
-    previous = state.get_document(CountedRows)
+    previous, revision_id = state.get_document(CountedRows), get_revision_status(state).revision_id
     if (
         sent_counts is not None
         and previous is not None
         and (previous.paying_ids, previous.erased_counts) == (paying_ids, erased_counts)
+        and previous.revision_id == revision_id
     ):
         was_counted = np.unpackbits(np.frombuffer(previous.packed_mask, "u1"), count=len(labels))
         change = measure_change(units, labels, was_counted.astype(bool), is_counted)
@@ -76,6 +89,7 @@ def _refresh_counts(
             rho=rho,
             bound_exponents=tuple(noisy.bound_exponents.tolist()),
             threshold_noise=ChangeTest(rho).draw_threshold_noise(),
+            revision_id=revision_id,
         )
     )
     rounded = np.rint([noisy.counts, noisy.deviations]).clip(0, MAX_STORED_COUNT).astype(int)

@@ -1,0 +1,50 @@
+"""Open bugs of the clinic's node. Each test asserts the right behavior."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.gateway.training_messages import MixtureRequest
+from tests.seller.harness import FEATURES, add_new_records, add_selection, erase_selection
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the copies share no token")
+@pytest.mark.parametrize(
+    "features",
+    [np.rint(FEATURES[:100] / 0.73) * 0.73, FEATURES[:100, ::-1]],
+    ids=["coarse export", "new embedding"],
+)
+def test_erased_images_under_new_ids_are_refused(state, features):
+    add_selection(state, np.arange(1_000))
+    erase_selection(state, np.arange(100))
+
+    with pytest.raises(LatticeError):
+        add_selection(state, np.arange(100), features=features, record_id=np.arange(100) + 5_000)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="one charge covers four attempts")
+def test_each_attempt_at_a_mixture_that_the_exchange_can_time_is_charged(node, gateway):
+    node.start("tests.seller.leaky_node", "FailingEngine")
+    request, remaining_rhos = MixtureRequest("solo-1", gateway.enroll_node(), 0.16), []
+
+    with node.open_clinic() as clinic:
+        for _ in range(2):
+            gateway.send_request(request)
+            remaining_rhos.append(clinic.list_budgets()[0].pilot_rho)
+
+    assert remaining_rhos[1] < remaining_rhos[0]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it is below the noisy threshold")
+def test_audited_size_is_a_lower_bound_after_a_small_erasure(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 20_000, seed=1)
+        clinic.request_commit()
+        gateway.enroll_node()
+
+        erase_selection(clinic.state, record_ids=list(map(str, range(600))))
+        clinic.wait_for_listing(300)
+
+    assert gateway.list_credited_counts()[0] <= 20_000 - 600
