@@ -7,8 +7,7 @@
 **Cause.** One result stood for both an older archive and a diverged one, and it meant: use the backup.
 
 **Fix.** If the later source lacks journal entries of the earlier one, the command refuses, and the operator chooses. That includes an archive whose
-journal is a prefix of the backup's, because it can have later tasks and admissions. A commit's time follows its read, so the markers must confirm
-that order.
+journal is a prefix of the backup's, because it can have later tasks and admissions. [The markers](restore-drops-rows-of-diverged-backup.md) show that.
 
 **Test.** `test_abandoned_backup_is_restored_only_by_choice`.
 

@@ -43,7 +43,7 @@ from lattice_exchange.ledger.recovery.history import (
 from lattice_exchange.ledger.recovery.restore import restore_stores
 from lattice_exchange.ledger.recovery.restore_marker import UNFINISHED_RESTORE_KEY
 from lattice_exchange.ledger.recovery.retention import postpone_purges
-from lattice_exchange.ledger.recovery.sources import get_source, select_newest_copies
+from lattice_exchange.ledger.recovery.sources import select_newest_copies, sort_copies
 from lattice_exchange.ledger.verification import (
     add_problems,
 )
@@ -184,7 +184,10 @@ def restore_backup(
     if location and archive_location and restores_latest:
         with _suggest_ignoring_archive(saved):
             sources.append(archive := read_snapshot(open_objects(archive_location)))
-            saved = select_newest_copies(saved, archive)
+            if buyer_store_name is None:
+                saved = select_newest_copies(saved, archive)
+    if buyer_store_name is not None:  # This restore only adds rows, so it uses every source.
+        saved, *sources = sort_copies(sources, buyer_store_name) or [saved]
 
     async def load_stores(stores: Stores) -> VerificationReport:
         if (name := buyer_store_name) is None:
@@ -193,13 +196,8 @@ def restore_backup(
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
         repair_store = partial(_repair_and_report_losses, stores[""], name, stores[name])
-        earlier_copies = [
-            source
-            for source in sources
-            if source is not get_source(saved, name) and name in source.list_store_names()
-        ]
         return await restore_buyer_store(
-            stores[""], saved, name, stores[name], repair_store, earlier_copies
+            stores[""], saved, name, stores[name], repair_store, sources
         )
 
     report = _run_on_stores(config_file, load_stores, may_create=True)

@@ -187,6 +187,9 @@ class PurchaseStore:
         if model_file is not None:
             blob_key = f"{_build_model_key(payment_id)}/{purchase.model_sha256}"
             await put_blob(self._store, blob_key, model_file)
+        if purchase.result is not None:
+            pending = msgspec.structs.replace(purchase, result=None)
+            await self._raise_purchased_score(pending, purchase.result)
         return await self._store.update_object(
             _build_key(payment_id), Purchase, lambda x: x if x and x.is_final else purchase
         )

@@ -14,7 +14,6 @@ from lattice_exchange.ledger.recovery.history import (
 )
 from lattice_exchange.ledger.recovery.loading import load_documents
 from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
-from lattice_exchange.ledger.recovery.sources import get_source
 from lattice_exchange.ledger.verification import add_problems, describe_damage, verify_store
 from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -48,12 +47,14 @@ async def restore_buyer_store(
     A damaged document counts as lost. It is deleted, and reported if nothing replaces it.
     Until the last step, `repair_store`, has ended, `buyer_store` has `RESTORE_MARKER_KEY`.
     """
-    if not await is_head_stored(store, head := await asyncio.to_thread(read_saved_head, saved)):
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST,
-            f"{saved.location} is of another ledger: "
-            f"the store lacks its journal entry {head.journal_sequence}",
-        )
+    for source in (saved, *earlier_copies):
+        head = await asyncio.to_thread(read_saved_head, source)
+        if not await is_head_stored(store, head):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"{source.location} is of another ledger: "
+                f"the store lacks its journal entry {head.journal_sequence}",
+            )
     deletion_problems: dict[str, str] = {}
     saved_problems: list[str] = []
 
@@ -79,7 +80,7 @@ async def restore_buyer_store(
         await load_documents(buyer_store, documents, resolve)
         await delete_damaged_blobs(buyer_store, _TASK_BLOB_PREFIX)
     for source in (saved, *earlier_copies):
-        await record_loaded_state(buyer_store, get_source(source, name), name)
+        await record_loaded_state(buyer_store, source, name)
     if repair_store is not None:
         await repair_store()
     await buyer_store.delete_document(RESTORE_MARKER_KEY)

@@ -122,6 +122,13 @@ async def record_loaded_state(store: Store, saved: SavedStores, name: str) -> No
         await store.put_object(key, ArchiveMarker(saved.commit.number))
 
 
+def is_loaded_state_saved(saved: SavedStores, snapshot: Snapshot, name: str) -> bool:
+    """Return whether the store `name` in `saved` was once loaded with its rows in `snapshot`."""
+    if next(saved.iterate_documents(name, MARKER_PREFIX + _STATE_ID_PREFIX), None) is None:
+        return False
+    return find_saved_document(saved, name, _build_state_key(snapshot, name)) is not None
+
+
 def _build_state_key(snapshot: Snapshot, name: str) -> str:
     """Return a marker's key that is equal for all archives with the same rows of store `name`."""
     copy_id, position = (snapshot.commit.archive_id, name), snapshot.commit.stores[name].position

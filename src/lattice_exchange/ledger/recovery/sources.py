@@ -1,13 +1,22 @@
 """Selects the newest copy of each store from a backup and the market's archive."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
-from lattice_exchange.ledger.recovery.history import is_head_saved, read_saved_head
+from lattice_exchange.ledger.recovery.history import (
+    is_head_saved,
+    is_loaded_state_saved,
+    read_saved_head,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive.markers import ArchiveMarker, build_marker_key
 from lattice_exchange.store.archive.objects import compute_digest
-from lattice_exchange.store.archive.snapshot import SavedStores, Snapshot, find_saved_document
+from lattice_exchange.store.archive.snapshot import (
+    SavedStores,
+    Snapshot,
+    describe_store,
+    find_saved_document,
+)
 from lattice_exchange.store.base import Document
 
 
@@ -49,56 +58,54 @@ def get_source(saved: SavedStores, name: str) -> SavedStores:
 
 
 def select_newest_copies(backup: SavedStores, archive: Snapshot) -> SavedStores:
-    """Return each store from the source that has its later state.
+    """Return each store from the source whose copy continues the other's.
 
     Raises:
-        LatticeError: Each source has a part of the ledger's history that the other lacks.
+        LatticeError: Each source has a part of some store's history that the other lacks.
     """
-    sources = {"": _select_ledger_source(backup, archive)}
-    backup_names, archive_names = backup.list_store_names(), archive.list_store_names()
-    for name in filter(None, {*backup_names, *archive_names}):
-        if name in backup_names and name in archive_names:
-            sources[name] = _select_buyer_store_source(backup, archive, name)
-        else:
-            sources[name] = backup if name in backup_names else archive
+    sources = {}
+    for name in sorted({"", *backup.list_store_names(), *archive.list_store_names()}):
+        newest, *others = sort_copies([backup, archive], name)
+        if not all(_is_continuation(newest, other, name) for other in others):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"the copies of {describe_store(name)} in {backup.location} and in the archive "
+                f"{archive.location} have diverged, as after an --until or an accepted loss. "
+                "To restore the archive, name no location",
+            )
+        sources[name] = newest
     is_single_source = all(source is sources[""] for source in sources.values())
     return sources[""] if is_single_source else CombinedStores(sources)
 
 
-def _select_ledger_source(backup: SavedStores, archive: Snapshot) -> SavedStores:
-    earlier, later = sorted((archive, backup), key=lambda source: source.archived_at)
-    if is_head_saved(later, read_saved_head(earlier)):
-        return later
-    # A copy's time follows its read, so the copy with the later time can have been read first.
-    if is_head_saved(earlier, read_saved_head(later)) and _compare_markers(later, earlier, "") <= 0:
-        return earlier
-    raise LatticeError(
-        ErrorCode.INVALID_REQUEST,
-        f"{backup.location} and the archive {archive.location} have diverged, as after an --until: "
-        f"{later.location} is newer, but lacks journal entries of the other. To restore the "
-        "archive, name no location",
-    )
+def sort_copies(sources: Sequence[SavedStores], name: str) -> list[SavedStores]:
+    """Return those of `sources` that have the store `name`, with the newest copy first.
 
-
-def _select_buyer_store_source(backup: SavedStores, archive: Snapshot, name: str) -> SavedStores:
-    """A commit keeps the earlier state of a store that failed, so its time does not decide."""
-    if difference := _compare_markers(archive, backup, name):
-        return archive if difference > 0 else backup
-    if _compare_markers(backup, archive, name) > 0:
-        return backup
-    return archive if archive.archived_at > backup.archived_at else backup
-
-
-def _compare_markers(source: SavedStores, other: SavedStores, name: str) -> int:
-    """Subtract the copy in `other` of the marker of `source` from the copy in `source`.
-
-    The marker only increases, so the source with the greater one has read the store `name` later.
+    A commit keeps the earlier state of a store that has failed, so its time only breaks a tie.
     """
-    if not isinstance(source, Snapshot):  # A backup file of release 0.3.0 writes no marker.
-        return 0
+    copies = [source for source in sources if name in source.list_store_names()]
 
-    def read_commit_number(saved: SavedStores) -> int:
-        marker = find_saved_document(saved, name, build_marker_key(source.commit.archive_id, name))
-        return 0 if not marker or marker.is_damaged else marker.decode(ArchiveMarker).commit_number
+    def compute_rank(source: SavedStores) -> tuple[bool, float]:
+        others = (other for other in copies if other is not source)
+        return all(_is_continuation(source, other, name) for other in others), source.archived_at
 
-    return read_commit_number(source) - read_commit_number(other)
+    return sorted(copies, key=compute_rank, reverse=True)
+
+
+def _is_continuation(source: SavedStores, other: SavedStores, name: str) -> bool:
+    """Return whether the history of the store `name` in `source` includes that in `other`."""
+    if not name and not is_head_saved(source, read_saved_head(other)):
+        return False
+    if not isinstance(other, Snapshot):  # A backup file of release 0.3.0 writes no marker.
+        return True
+
+    def read_commit_number(saved: SavedStores) -> int | None:
+        marker = find_saved_document(saved, name, build_marker_key(other.commit.archive_id, name))
+        if marker is None:
+            return 0
+        return None if marker.is_damaged else marker.decode(ArchiveMarker).commit_number
+
+    number, other_number = read_commit_number(source), read_commit_number(other)
+    if number is None or other_number is None or number >= other_number:
+        return True
+    return is_loaded_state_saved(source, other, name)

@@ -85,6 +85,7 @@ async def read_state(store, payment):
     return (
         [await Ledger(store).get_account(account_id) for account_id in account_ids],
         purchase and await purchase_store.find_model_file(payment.payment_id, purchase),
+        await purchase_store.find_purchased_score(BUYER_ID, payment.task_id),
     )
 
 
