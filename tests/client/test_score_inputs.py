@@ -50,22 +50,15 @@ def assert_increasing_ranks(source, positive_label, **options):
     assert (np.diff(model.scores[:, 1]) > 0).all()
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="The softmax of large multiclass logits is exactly 1"
-)
 def test_large_multiclass_logits_keep_their_ranks():
     assert_increasing_ranks(build_margin_estimator(ZEROS - 1, 500 * RISKS, ZEROS), "melanoma")
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="One-against-rest margins are read as logits"
-)
 def test_margins_of_an_estimator_rank_their_own_class():
     with suppress(LatticeError):
         assert_increasing_ranks(build_margin_estimator(5 * RISKS, RISKS, ZEROS - 1), "melanoma")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="The name of a Series is ignored")
 def test_series_named_by_the_negative_label_is_not_inverted():
     scores = pd.Series(1 - RISKS, name="benign")
 
@@ -73,9 +66,6 @@ def test_series_named_by_the_negative_label_is_not_inverted():
         assert_increasing_ranks(scores, "malignant", label_groups=LABEL_GROUPS)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="Columns need not cover each class exactly once"
-)
 @pytest.mark.parametrize(
     "frame", [FRAME.assign(malignant=RISKS), FRAME[["bcc", "melanoma"]]], ids=["total", "subset"]
 )

@@ -35,6 +35,7 @@ from lattice_exchange.client.network.transport import limit_call_time
 from lattice_exchange.client.polling import DEFAULT_WAIT_SECONDS, LAST_RESPONSE_SECONDS, poll_state
 from lattice_exchange.client.provenance import Provenance, verify_provenance
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
+from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.label_groups import format_label_groups
 from lattice_exchange.datasets.uploads import DataSource, read_task_datasets
 from lattice_exchange.protocol import api_routes
@@ -110,6 +111,7 @@ class Client(AccountHolderClient):
         """
         get_schema = partial(self.get_schema, schema_version)
         current_scores = select_current_model(model, current_scores)
+        class_lists: dict[str, ClassList] = {}
         with classify_errors():
             named_groups = None if label_groups is None else format_label_groups(label_groups)
             train_set, validation_set, spelling = read_task_datasets(
@@ -120,6 +122,7 @@ class Client(AccountHolderClient):
                 group_column,
                 excluded_columns,
                 forbids_reordering=reads_columns_by_index(current_scores),
+                record_class_list=class_lists.__setitem__,
             )
         if model is None:
             model = ModelSpec()
@@ -143,6 +146,7 @@ class Client(AccountHolderClient):
             validation=validation,
             get_schema=get_schema,
             has_text_labels=spelling.has_text_labels,
+            class_lists=class_lists,
         )
         query = {"has_text_labels": "true"} if spelling.has_text_labels else {}
         if spelling.feature_name_pattern:

@@ -9,61 +9,87 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.columns import is_label_name, list_feature_indices, normalize_name
 from lattice_exchange.datasets.feature_order import find_column_names
-from lattice_exchange.datasets.label_groups import resolve_label_groups
-from lattice_exchange.datasets.labels import encode_labels, infer_class_names, normalize_label
+from lattice_exchange.datasets.labels import encode_labels, normalize_label
 from lattice_exchange.datasets.score_files import NamedColumns, read_score_file
+from lattice_exchange.datasets.score_labels import ScoreLabels, normalize_labels
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.api_quotes import CurrentScores, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 from lattice_exchange.protocol.specs import RANKING_METRICS
 
-# The float64 probabilities of larger log odds are so close to 1 that distinct rows would tie.
-_MAX_LOG_ODDS = 15.0
+# The mean rounding error of a row's sum, if the probabilities have two decimal places.
+_SUM_TOLERANCE = 0.02
 
 
 class CurrentScoreEncoder:
-    """Matches predictions to the labels and the validation rows of one task."""
+    """Matches predictions to the labels and the validation rows of one task.
+
+    Args:
+        class_lists: Those of the tables "train" and "validation", if they have one.
+    """
 
     def __init__(
-        self, request: TaskRequest, class_names: Sequence[str], *, has_text_labels: bool
+        self,
+        request: TaskRequest,
+        class_names: Sequence[str],
+        *,
+        has_text_labels: bool,
+        class_lists: Mapping[str, ClassList] | None = None,
     ) -> None:
         self._metric, self._positive_label = request.metric, request.positive_label
-        self._train_labels, self._has_text_labels = (
-            sorted(set(request.train.labels)),
-            has_text_labels,
-        )
-        self._validation_labels, self._label_groups = (
-            request.validation.labels,
-            request.label_groups,
-        )
         self._row_count = len(request.validation.labels)
-        self._class_names = list(class_names)
-        self._label_names = sorted(request.label_groups or ()) or self._class_names
-        self._names_by_key = {normalize_label(x): x for x in (*self._label_names, *class_names)}
+        self._labels = ScoreLabels(
+            request, class_names, class_lists or {}, has_text_labels=has_text_labels
+        )
 
     def encode_scores(self, source: Any) -> CurrentScores:
-        """Encode an array, a data frame, a mapping from labels to columns, or a file."""
+        """Encode an array, a series, a data frame, a mapping from labels to columns, or a file."""
         with prefix_errors("current_scores"):
             if isinstance(source, str | os.PathLike):
                 source = read_score_file(Path(source).expanduser(), self._row_count)
                 if isinstance(source, list):
-                    return self._encode_columns(source)
+                    return self._encode_columns(source, may_be_default=True)
             if (names := find_column_names(source)) is not None or isinstance(source, Mapping):
                 # Only pandas has `items`, and only its column names can be other than text.
                 has_items = hasattr(source, "items")
                 items = source.items() if has_items else ((x, source[x]) for x in names or ())
-                return self._encode_columns([(str(x), self._convert_array(y, 1)) for x, y in items])
+                columns = [(str(x), self._convert_array(y, 1)) for x, y in items]
+                return self._encode_columns(columns, may_be_default=names is not None)
             values = self._convert_array(source, 2)
             if values.size == self._row_count:
-                return self._encode_vector(values.ravel())
-            return _encode_matrix(self._find_column_labels(values.shape[1]), values)
+                name = "" if (name := getattr(source, "name", None)) is None else str(name)
+                return self._encode_vector(values.ravel(), name, may_be_default=True)
+            return self._encode_matrix(self._labels.resolve_positions(values.shape[1]), values)
 
-    def add_predictions(self, scores: CurrentScores, labels: Any) -> CurrentScores:
-        """Return `scores` with the predicted `labels`, each of which must be one of its labels."""
-        text = self._convert_array(labels, 2).ravel().astype(np.dtypes.StringDType())
-        return replace(scores, predictions=encode_labels(text, scores.labels).tolist())
+    def encode_model_output(
+        self, classes: Any, predictions: Any, scores: Any, *, has_margins: bool
+    ) -> CurrentScores:
+        """Encode what an estimator with the `classes_` `classes` returns for the validation rows.
+
+        Args:
+            scores: A column for each class, or None if the metric needs none.
+            has_margins: Each column scores its class against the rest, on a scale of its own.
+        """
+        with prefix_errors("current_scores"):
+            keys = self._labels.resolve_labels(classes, is_complete=True)
+            key_by_class = dict(zip(map(normalize_label, classes), keys, strict=True))
+            predicted = normalize_labels(self._convert_array(predictions, 2).ravel())
+            predicted = [key_by_class.get(key, key) for key in predicted]
+            if scores is None:
+                return self._encode_predictions(predicted)
+            values = self._convert_array(scores, 2)
+            if has_margins:
+                encoded = self._encode_logits(keys, _convert_scores(values), has_margins=True)
+            else:
+                encoded = self._encode_matrix(keys, values, is_complete=True)
+            labels = [
+                x if x in encoded.labels else self._labels.groups.get(x, x) for x in predicted
+            ]
+            indices = encode_labels(np.array(labels), encoded.labels)
+            return replace(encoded, predictions=indices.tolist())
 
     def _convert_array(self, source: Any, max_dimension_count: int) -> NDArray[Any]:
         if isinstance(source, np.ma.MaskedArray) and np.ma.getmaskarray(source).any():
@@ -81,14 +107,15 @@ class CurrentScoreEncoder:
             raise _build_error(f"expected numbers or labels, got dtype {values.dtype.str}")
         return values
 
-    def _encode_columns(self, columns: NamedColumns) -> CurrentScores:
+    def _encode_columns(self, columns: NamedColumns, *, may_be_default: bool) -> CurrentScores:
         """Ignore indices, identifiers and the true labels. Any other column must name a label."""
+        is_label = self._labels.is_label
         indices = list_feature_indices([name for name, _ in columns], {}, ColumnNames())
-        columns = [x for index, x in enumerate(columns) if index in indices or self._is_label(x[0])]
+        columns = [x for index, x in enumerate(columns) if index in indices or is_label(x[0])]
         label_columns = {
             name: values
             for name, values in columns
-            if is_label_name(name, ColumnNames()) and not self._is_label(name)
+            if is_label_name(name, ColumnNames()) and not is_label(name)
         }
         if len(label_columns) < len(columns):
             columns = [x for x in columns if x[0] not in label_columns]
@@ -96,110 +123,162 @@ class CurrentScoreEncoder:
                 self._require_validation_labels(name, values)
         names = [name for name, _ in columns]
         if len(columns) == 1:
-            return self._encode_vector(columns[0][1], names[0])
-        if (unknown := [name for name in names if not self._is_label(name)]) or not names:
+            return self._encode_vector(columns[0][1], names[0], may_be_default=may_be_default)
+        if (unknown := [name for name in names if not is_label(name)]) or not names:
             raise _build_error(
                 "expected one column of predictions, or columns named by the labels "
-                f"{self._label_names}, got the columns {unknown[:10]}"
+                f"{self._labels.names}, got the columns {unknown[:10]}"
             )
-        return _encode_matrix(names, np.stack([_convert_numbers(x) for _, x in columns], axis=1))
+        labels = self._labels.resolve_labels(names, is_complete=True, may_be_default=may_be_default)
+        values = np.stack([_convert_numbers(x) for _, x in columns], axis=1)
+        return self._encode_matrix(labels, values)
 
     def _require_validation_labels(self, column_name: str, values: NDArray[Any]) -> None:
         """Refuse other labels: they are predictions, or the rows are reordered."""
-        groups = self._map_labels_to_groups()
-        for index, labels in enumerate(zip(values, self._validation_labels, strict=True)):
-            actual, expected = (groups.get(normalize_label(label)) for label in labels)
-            if actual and expected and actual != expected:
-                raise _build_error(
-                    f"the column {column_name!r} differs from the validation labels in data row "
-                    f"{index + 1}: order the rows as in the validation set, or remove that column"
-                )
+        if (index := self._labels.find_mismatched_row(values)) is not None:
+            raise _build_error(
+                f"the column {column_name!r} differs from the validation labels in data row "
+                f"{index + 1}: order the rows as in the validation set, or remove that column"
+            )
 
-    def _map_labels_to_groups(self) -> dict[str, str]:
-        """Return the normalized task label of each normalized class and group name."""
-        groups = {key: key for key in self._names_by_key}
-        if self._label_groups:
-            for name, members in resolve_label_groups(
-                self._label_groups, self._class_names
-            ).items():
-                groups |= dict.fromkeys(map(normalize_label, members), normalize_label(name))
-        return groups
-
-    def _encode_vector(self, values: NDArray[Any], column_name: str = "") -> CurrentScores:
+    def _encode_vector(
+        self, values: NDArray[Any], column_name: str, *, may_be_default: bool
+    ) -> CurrentScores:
         """Encode predicted labels, or the scores of one of two labels."""
-        text = values.astype(np.dtypes.StringDType())
-        # A decision tree's probabilities are 0 and 1, which may also be the labels.
-        is_named = column_name != "0" and self._is_label(column_name)
-        has_scores = values.dtype.kind == "f" and is_named
-        has_scores = has_scores or not all(map(self._is_label, np.unique(text)))
-        if len(self._label_names) == 2 and has_scores:
-            return self._encode_binary_scores(_convert_numbers(values), column_name)
-        if self._metric in RANKING_METRICS:
+        labels, keys = self._labels, normalize_labels(values)
+        distinct_keys = sorted(set(keys))
+        has_labels = all(map(labels.is_label, distinct_keys))
+        # A decision tree's probabilities are 0 and 1, which may also be labels or indices.
+        is_indicator = set(distinct_keys) <= {"0", "1"}
+        is_named = column_name != "0" and labels.is_label(column_name)
+        is_ranked = self._metric in RANKING_METRICS
+        if len(labels.names) == 2 and (
+            not has_labels
+            or (is_named and all(x.removeprefix("-").isdecimal() for x in distinct_keys))
+            or (is_indicator and is_ranked and not {"0", "1"} & labels.names_by_key.keys())
+        ):
+            key = self._find_scored_label(column_name, is_indicator, may_be_default)
+            return self._encode_binary_scores(_convert_numbers(values), key)
+        if is_ranked:
             raise _build_error(
                 f"metric={self._metric!r} needs a probability or a logit for each label, "
                 "got one column of predictions"
             )
-        return self.add_predictions(CurrentScores(list(self._names_by_key.values())), text)
+        resolved = dict(zip(distinct_keys, labels.resolve_labels(distinct_keys), strict=True))
+        if is_indicator and has_labels:
+            self._require_predicted_labels(column_name, resolved)
+        return self._encode_predictions([resolved[key] for key in keys])
 
-    def _encode_binary_scores(self, scores: NDArray[Any], column_name: str) -> CurrentScores:
-        keys = list(map(normalize_label, self._label_names))
-        if (key := normalize_label(column_name)) == "0" and key in keys:
+    def _require_predicted_labels(self, column_name: str, resolved: Mapping[str, str]) -> None:
+        """Refuse a column of 0 and 1 that may indicate one label, or a group of other classes."""
+        labels = self._labels
+        is_partial = len(labels.train_keys) > 2 == len(labels.names) and not all(
+            labels.groups.get(key) == key for key in resolved.values()
+        )
+        if is_partial or self._find_named_keys(column_name) - {"0", "1"}:
+            raise _build_error(
+                "a column of 0 and 1 may have predicted classes, or the probabilities of one of "
+                f"{labels.names}: name the column by its label, or pass the labels' names"
+            )
+
+    def _find_named_keys(self, column_name: str) -> set[str]:
+        """Return the labels that are part of `column_name`, as in "p_benign"."""
+        name = f"_{normalize_name(column_name)}_"
+        return {x for x in self._labels.names_by_key if f"_{normalize_name(x)}_" in name}
+
+    def _find_scored_label(self, column_name: str, is_indicator: bool, may_be_default: bool) -> str:
+        """Return which of two labels the only column of scores belongs to."""
+        labels, key = self._labels, ""
+        keys = list(map(normalize_label, labels.names))
+        if normalize_label(column_name) == "0" and (labels.keys_by_index or "0" in keys):
             raise _build_error(
                 "the column name '0' may be a label or a default name: pass a column for each label"
             )
-        if key not in keys and self._positive_label is not None:
-            key = normalize_label(self._positive_label)
-        elif key not in keys and sorted(keys) in (["0", "1"], ["-1", "1"], ["false", "true"]):
-            key = max(keys)
-        # A name such as "p_benign" contradicts the default, and a class is only part of its group.
-        name = f"_{normalize_name(column_name)}_"
-        named_keys = {x for x in self._names_by_key if f"_{normalize_name(x)}_" in name}
-        if key not in keys or (key != normalize_label(column_name) and named_keys - {key}):
+        if labels.is_label(column_name):
+            (key,) = labels.resolve_labels([column_name], may_be_default=may_be_default)
+        else:
+            if self._positive_label is not None:
+                key = normalize_label(self._positive_label)
+            elif sorted(keys) in (["0", "1"], ["-1", "1"], ["false", "true"]):
+                key = max(keys)
+            # The label 1 may be an index, and a name such as "p_benign" contradicts the default.
+            other_keys = self._find_named_keys(column_name)
+            if len(labels.keys_by_index) == 2 and (is_indicator or self._positive_label is None):
+                other_keys.add(labels.groups.get(labels.keys_by_index.get("1", key), key))
+            key = "" if other_keys - {key} else key
+        if key not in keys:  # A class is only part of its group.
             raise _build_error(
-                f"one column of scores may belong to either of {self._label_names}: name the "
+                f"one column of scores may belong to either of {labels.names}: name the "
                 "column by its label, as in {label: scores}"
             )
+        return key
+
+    def _encode_binary_scores(self, scores: NDArray[Any], key: str) -> CurrentScores:
         if scores.min() >= 0 and scores.max() > 1:
             raise _build_error("expected probabilities or logits: divide percentages by 100")
+        (other_key,) = set(map(normalize_label, self._labels.names)) - {key}
         others = 1 - scores if scores.min() >= 0 else np.zeros_like(scores)
-        return _encode_matrix([keys[1 - keys.index(key)], key], np.stack([others, scores], axis=1))
+        return self._encode_matrix([other_key, key], np.stack([others, scores], axis=1))
 
-    def _find_column_labels(self, column_count: int) -> list[str]:
-        """Return the labels of unnamed columns, if the schema and scikit-learn order them alike."""
-        for names in (self._label_names, self._class_names, self._train_labels):
-            if len(keys := set(map(normalize_label, names))) != column_count:
-                continue
-            order = [key for key in self._names_by_key if key in keys]
-            spellings = {normalize_label(x): x for x in (*names, *self._train_labels)}
-            spelled = np.array([spellings[key] for key in keys])
-            is_numeric = not self._has_text_labels and all(map(str.isdecimal, keys))
-            sorted_names = infer_class_names(spelled) if is_numeric else np.sort(spelled)
-            if order == list(map(normalize_label, sorted_names)):
-                return order
-        raise _build_error(
-            f"cannot tell which of the labels {self._label_names} each of the {column_count} "
-            "columns has: name the columns, as in dict(zip(model.classes_, scores.T))"
+    def _encode_predictions(self, keys: Sequence[str]) -> CurrentScores:
+        names = list(self._labels.names_by_key.values())
+        return CurrentScores(names, predictions=encode_labels(np.array(keys), names).tolist())
+
+    def _encode_matrix(
+        self, keys: Sequence[str], values: NDArray[Any], *, is_complete: bool = False
+    ) -> CurrentScores:
+        """Encode probabilities, or logits if any of `values` is negative."""
+        numbers, groups = _convert_scores(values), self._labels.groups
+        has_logits = numbers.min() < 0
+        missing_keys = sorted(
+            key
+            for key in set(self._labels.validation_keys) & groups.keys()
+            if key not in keys
+            and groups[key] not in keys
+            and not (key == groups[key] and key in map(groups.get, keys))
         )
+        if missing_keys and not is_complete:
+            # Only the probabilities of a model that lacks those labels still have a sum of 1.
+            errors = numbers.sum(axis=1) / (100 if numbers.max() > 1 else 1) - 1
+            has_one_label = len(set(map(groups.get, keys))) == 1
+            if has_one_label or not (has_logits or np.abs(errors).mean() <= _SUM_TOLERANCE):
+                raise _build_error(
+                    f"found no column for the validation labels {missing_keys[:10]}: add them, "
+                    "with zeros if the model never predicts them"
+                )
+        if has_logits:
+            return self._encode_logits(keys, numbers, has_margins=False)
+        probabilities = numbers / max(numbers.max(), 1)
+        return CurrentScores(list(keys), probabilities.astype("<f8").tobytes())
 
-    def _is_label(self, name: object) -> bool:
-        return normalize_label(name) in self._names_by_key
+    def _encode_logits(
+        self, keys: Sequence[str], logits: NDArray[np.float64], *, has_margins: bool
+    ) -> CurrentScores:
+        """Encode the ranks of each task label's log odds. Large ones have equal probabilities."""
+        groups = np.array([self._labels.groups.get(key, key) for key in keys])
+        names = list(dict.fromkeys(groups.tolist()))
+        for name in set(keys) & set(names) - self._labels.class_keys:
+            if np.count_nonzero(groups == name) > 1 and name not in self._labels.train_keys:
+                raise _build_error(f"pass the logits of {name!r} or of its classes, not both")
+        merged = np.stack([np.logaddexp.reduce(logits[:, groups == x], axis=1) for x in names])
+        predictions = merged.argmax(axis=0).tolist()
+        if not (has_margins and len(names) == len(keys)):
+            padded = np.pad(merged, [(1, 1), (0, 0)], constant_values=-np.inf)
+            before = np.logaddexp.accumulate(padded)[:-2]
+            after = np.logaddexp.accumulate(padded[::-1])[::-1][2:]
+            merged = merged - np.logaddexp(before, after)
+        ranks = np.stack([np.unique(row, return_inverse=True)[1] + 1 for row in merged], axis=1)
+        return CurrentScores(names, (ranks / len(ranks)).astype("<f8").tobytes(), predictions)
 
 
-def _encode_matrix(labels: Sequence[str], values: NDArray[Any]) -> CurrentScores:
-    """Encode probabilities, or logits if any of `values` is negative."""
+def _convert_scores(values: NDArray[Any]) -> NDArray[np.float64]:
     numbers = _convert_numbers(values)
     # The logit of the probability 0 is negative infinity.
     if not (is_finite := np.isfinite(numbers.max(axis=1))).all():
         raise LatticeError(
             ErrorCode.NON_FINITE_VALUE, f"data row {np.argmin(is_finite) + 1} is NaN or infinite"
         )
-    if numbers.min() < 0:
-        numbers -= numbers.max(axis=1, keepdims=True)
-        if len(labels) == 2:  # A common factor changes neither a rank nor a prediction.
-            numbers /= max(-numbers[np.isfinite(numbers)].min() / _MAX_LOG_ODDS, 1)
-        numbers = np.exp(numbers)
-        numbers /= numbers.sum(axis=1, keepdims=True)
-    return CurrentScores(list(labels), (numbers / max(numbers.max(), 1)).astype("<f8").tobytes())
+    return numbers
 
 
 def _convert_numbers(values: NDArray[Any]) -> NDArray[np.float64]:

@@ -103,6 +103,7 @@ class Table:
             source is an array or has numbered columns.
         has_text_labels: The source stores its labels as strings. False for CSV, which has no types.
         encoder_hashes: The encoders that the rows name in the column of `encoder_ids`.
+        class_list: The source's names for its label indices. `labels` has the names.
     """
 
     features: NDArray[np.float32]
@@ -116,6 +117,7 @@ class Table:
     has_text_labels: bool = False
     usage: ColumnUsage = ColumnUsage()
     encoder_hashes: frozenset[str] = frozenset()
+    class_list: ClassList | None = None
 
 
 @dataclass(frozen=True)
@@ -203,6 +205,7 @@ def validate_block(
         and all(isinstance(label, str | bytes) for label in block.categories["label"].flat),
         usage=block.usage,
         encoder_hashes=block.encoder_hashes,
+        class_list=block.class_lists.get("label"),
     )
 
 

@@ -9,6 +9,7 @@ from typing import Any, TypeAlias
 import msgspec
 import numpy as np
 
+from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.column_checks import (
     require_enough_features,
     require_excluded_columns,
@@ -48,6 +49,7 @@ def read_task_datasets(
     max_value_count: int = MAX_TASK_BYTES // 4,
     *,
     forbids_reordering: bool = False,
+    record_class_list: Callable[[str, ClassList], None] | None = None,
 ) -> tuple[Dataset, Dataset, TaskSpelling]:
     """Read a task's two tables. Only `validation` needs `group_column`, and keeps its groups.
 
@@ -55,6 +57,7 @@ def read_task_datasets(
     `get_schema` is called at most once, and only if a table names its features or has other
     columns. Both tables together may have `max_value_count` feature values. Four bytes of text
     count as one. With `forbids_reordering`, the columns must already be in the schema's order.
+    `record_class_list` is called with "train" or "validation", and that table's class list.
 
     Returns:
         The two datasets, and how their sources spell labels and features.
@@ -64,17 +67,20 @@ def read_task_datasets(
     column_names: set[str] = set()
     has_label_column = not (has_separate_labels(train) and has_separate_labels(validation))
 
-    def read_dataset(source: DataSource, columns: ColumnNames, *, has_groups: bool) -> Dataset:
+    def read_dataset(source: DataSource, columns: ColumnNames, name: str) -> Dataset:
         """Check the limits after each block, because a small file can decode to a huge table."""
         nonlocal value_count, has_text_labels, name_pattern
         features, labels, dtype = io.BytesIO(), [], None
         groups: list[str] = []
+        has_groups = name == "validation"
         if has_label_column and has_separate_labels(source):
             columns = replace(columns, label=None)
         for block in stream_table(source, columns=columns, keeps_float16=True):
             if block.first_row_index == 0:
                 column_names.update(block.usage.names)
                 name_pattern = name_pattern or find_name_pattern(block.usage.feature_sources)
+                if record_class_list is not None and block.class_list is not None:
+                    record_class_list(name, block.class_list)
             new_labels = block.labels.astype(str).tolist()
             new_groups = (
                 [] if block.groups is None or not has_groups else block.groups.astype(str).tolist()
@@ -108,9 +114,9 @@ def read_task_datasets(
     columns = replace(columns, has_optional_exclusions=True)
     with prefix_errors("train"):
         train_columns = replace(columns, optional_roles=("group",))
-        train_dataset = read_dataset(train, train_columns, has_groups=False)
+        train_dataset = read_dataset(train, train_columns, "train")
     with prefix_errors("validation"):
-        validation_dataset = read_dataset(validation, columns, has_groups=True)
+        validation_dataset = read_dataset(validation, columns, "validation")
     require_excluded_columns(columns.excluded, column_names)
     has_train_groups = isinstance(train, tuple | list) and len(train) == 3 and train[2] is not None
     if has_train_groups and validation_dataset.groups is None:

@@ -26,6 +26,7 @@ from lattice_exchange.exchange.console.quote_states import read_quote_states
 from lattice_exchange.exchange.console.simulation_pages import start_simulation
 from lattice_exchange.exchange.console.uploads import (
     COLUMN_FIELD_NAMES,
+    ParsedUploads,
     count_dataset_bytes,
     parse_current_scores,
     parse_uploads,
@@ -35,7 +36,7 @@ from lattice_exchange.exchange.http.middleware import UploadBudget
 from lattice_exchange.exchange.tasks.task_inputs import LARGE_TASK_VALUE_COUNT
 from lattice_exchange.exchange.workers.cache_files import CacheFile
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES, Dataset, Page, SchemaInfo
+from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES, Page, SchemaInfo
 from lattice_exchange.protocol.api_payments import Payment, PaymentRequest, Receipt
 from lattice_exchange.protocol.api_quotes import (
     DEFAULT_EXACT_COUNT,
@@ -46,7 +47,6 @@ from lattice_exchange.protocol.api_quotes import (
     RankingRequest,
     Task,
     TaskRequest,
-    TaskSpelling,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.protocol.signatures import compute_key_id, decode_document
@@ -309,7 +309,8 @@ async def _submit_task(page: PageContext) -> Task:
     label_groups = parse_label_groups(str(page.form.get("label_groups", "")).splitlines())
     schema = await page.call_api(api_routes.GET_SCHEMA)
     # Only this node has the chunks, so they must stay referenced until the task is stored.
-    (train, validation), spelling, _chunk_files = await _read_datasets(page, schema)
+    uploads, _chunk_files = await _read_datasets(page, schema)
+    (train, validation), spelling = uploads.datasets, uploads.spelling
     page.reserve_decoded_bytes(count_dataset_bytes(train) + count_dataset_bytes(validation))
     request = page.convert_form(
         TaskRequest,
@@ -320,9 +321,7 @@ async def _submit_task(page: PageContext) -> Task:
         current_scores=None,
     )
     if isinstance(page.form.get("current_scores"), UploadFile):
-        request = await _add_current_scores(
-            page, request, schema.class_names, spelling.has_text_labels
-        )
+        request = await _add_current_scores(page, request, schema.class_names, uploads)
     while True:
         with suppress_error(ErrorCode.TASK_PENDING):
             return await page.call_api(
@@ -332,13 +331,14 @@ async def _submit_task(page: PageContext) -> Task:
 
 async def _read_datasets(
     page: PageContext, schema: SchemaInfo
-) -> tuple[list[Dataset], TaskSpelling, list[CacheFile]]:
+) -> tuple[ParsedUploads, list[CacheFile]]:
     """Return the training and the validation set, with large features as this node's chunks."""
     services = page.call.services
     upload_files = [await _save_upload(page, name) for name in ("train", "validation")]
     feature_files = [services.tasks.cache_directory.allocate_file("features") for _ in upload_files]
     async with admit_buyer_request(page.call) as buyer_id:
-        datasets, spelling = await _parse_files(page, upload_files, feature_files, schema)
+        uploads = await _parse_files(page, upload_files, feature_files, schema)
+    datasets = uploads.datasets
     chunk_files: list[CacheFile] = []
     for index, file in enumerate(feature_files):
         if not datasets[index].features:
@@ -346,7 +346,7 @@ async def _read_datasets(
             chunk_hashes, files = zip(*chunks, strict=True)
             chunk_files += files
             datasets[index] = replace(datasets[index], chunk_hashes=list(chunk_hashes))
-    return datasets, spelling, chunk_files
+    return uploads, chunk_files
 
 
 async def _parse_files(
@@ -354,7 +354,7 @@ async def _parse_files(
     upload_files: list[CacheFile],
     feature_files: list[CacheFile],
     schema: SchemaInfo,
-) -> tuple[list[Dataset], TaskSpelling]:
+) -> ParsedUploads:
     """Parse the files as a large task if they are large, or turn out to be when decompressed."""
     services, buyer_id = page.call.services, page.call.identity.party_id
     run_job, max_bytes = services.workers.run_upload_job, services.config.max_task_bytes
@@ -370,10 +370,15 @@ async def _parse_files(
 
 
 async def _add_current_scores(
-    page: PageContext, request: TaskRequest, class_names: Sequence[str], has_text_labels: bool
+    page: PageContext, request: TaskRequest, class_names: Sequence[str], uploads: ParsedUploads
 ) -> TaskRequest:
     file = await _save_upload(page, "current_scores")
-    encoder = CurrentScoreEncoder(request, class_names, has_text_labels=has_text_labels)
+    encoder = CurrentScoreEncoder(
+        request,
+        class_names,
+        has_text_labels=uploads.spelling.has_text_labels,
+        class_lists=uploads.class_lists,
+    )
     async with admit_buyer_request(page.call) as buyer_id:
         scores = await page.call.services.workers.run_upload_job(
             buyer_id, parse_current_scores, file, encoder

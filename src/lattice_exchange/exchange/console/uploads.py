@@ -2,9 +2,11 @@
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.current_scores import CurrentScoreEncoder
 from lattice_exchange.datasets.uploads import read_task_datasets
 from lattice_exchange.exchange.workers.cache_files import FilePath
@@ -15,18 +17,27 @@ from lattice_exchange.protocol.chunks import MAX_INLINE_BYTES
 COLUMN_FIELD_NAMES = ("label_column", "group_column", "excluded_columns")
 
 
+class ParsedUploads(NamedTuple):
+    """The training and the validation set, and how their files spell labels and features."""
+
+    datasets: list[Dataset]
+    spelling: TaskSpelling
+    class_lists: dict[str, ClassList]
+
+
 def parse_uploads(
     upload_files: Sequence[FilePath],
     feature_files: Sequence[FilePath],
     schema: SchemaInfo,
     column_fields: dict[str, str],
     max_feature_bytes: int,
-) -> tuple[list[Dataset], TaskSpelling]:
+) -> ParsedUploads:
     """Read the training and the validation set, whose formats are recognized by content.
 
     Large features are written to `feature_files`, and their datasets are returned without them.
     """
     train_file, validation_file = upload_files
+    class_lists: dict[str, ClassList] = {}
     *datasets, spelling = read_task_datasets(
         train_file,
         validation_file,
@@ -35,12 +46,13 @@ def parse_uploads(
         group_column=column_fields["group_column"].strip() or None,
         excluded_columns=filter(None, map(str.strip, column_fields["excluded_columns"].split(","))),
         max_value_count=max_feature_bytes // 4,
+        record_class_list=class_lists.__setitem__,
     )
     for index, (dataset, file) in enumerate(zip(datasets, feature_files, strict=True)):
         if len(dataset.features) > MAX_INLINE_BYTES:
             Path(file).write_bytes(dataset.features)
             datasets[index] = replace(dataset, features=b"")
-    return datasets, spelling
+    return ParsedUploads(datasets, spelling, class_lists)
 
 
 def parse_current_scores(file: FilePath, encoder: CurrentScoreEncoder) -> CurrentScores:

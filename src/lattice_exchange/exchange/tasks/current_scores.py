@@ -13,6 +13,8 @@ from lattice_exchange.valuation.types import CurrentModel
 
 # It covers the rounding of float32 probabilities.
 _SUM_TOLERANCE = 1e-6
+# It covers the rounding of several probabilities to two decimal places.
+_TOTAL_TOLERANCE = 0.03
 
 
 def decode_current_scores(
@@ -22,7 +24,8 @@ def decode_current_scores(
 
     Args:
         names: The labels that a column may have.
-        task_classes: The task's class for each of `names`. Columns of one class are added.
+        task_classes: The task's class for each of `names`. Columns of one class are added, unless
+            a group's own column is at least the sum of its classes in every row.
     """
     if (scores := request.current_scores) is None:
         return None
@@ -36,7 +39,15 @@ def decode_current_scores(
     row_count = len(request.validation.labels)
     merged = np.zeros((task_classes.max() + 1, row_count))
     if scores.probabilities or scores.predictions is None or request.metric in RANKING_METRICS:
-        np.add.at(merged, classes, _decode_probabilities(scores, row_count).T)
+        columns = _decode_probabilities(scores, row_count).T
+        np.add.at(merged, classes, columns)
+        # With groups, `names` are the groups and then the classes, which may repeat a group's name.
+        keys = list(map(normalize_label, names))
+        group_keys = set(keys[: len(merged)]) - set(keys[len(merged) :])
+        for label, index, column in zip(scores.labels, classes, columns, strict=True):
+            is_total = (2 * column >= merged[index] - _TOTAL_TOLERANCE).all()
+            if is_total and normalize_label(label) in group_keys:
+                merged[index] = column
     if (indices := scores.predictions) is None:
         indices = merged[classes].argmax(axis=0).tolist()
     elif len(indices) != row_count or max(indices, default=0) >= len(classes):

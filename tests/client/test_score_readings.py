@@ -1,0 +1,144 @@
+"""Each form of a buyer's predictions gives the buyer's own result, or is refused."""
+
+import itertools
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.special import softmax
+from scipy.stats import rankdata
+from sklearn.model_selection import GridSearchCV
+from sklearn.pipeline import make_pipeline
+from sklearn.svm import SVC
+
+from lattice_exchange.client import Client, InputError, buyer
+from lattice_exchange.exchange.tasks.task_validation import decode_task
+
+ROW_COUNT = 120
+FEATURES = np.random.default_rng(0).normal(size=(ROW_COUNT, 2))
+SCHEMAS = {
+    "sorted": ["bcc", "keratosis", "melanoma", "nevus"],
+    "unsorted": ["melanoma", "nevus", "bcc", "keratosis"],
+    "from 0": [0, 1, 2, 3],
+    "from 1": [1, 2, 3, 4],
+}
+BUYER_CLASSES = [[0, 1, 2, 3], [0, 1, 3], [1, 2, 3], [2, 3], [0, 1]]
+
+
+@pytest.fixture
+def decode_model(monkeypatch):
+    monkeypatch.setattr(buyer, "upload_task", lambda _transport, request, _query: request)
+
+    def decode_model(class_names, table, scores, **options):
+        names = list(map(str, class_names))
+        schema = SimpleNamespace(class_names=names, input_width=2, feature_names=())
+        request = Client.create_task(
+            Mock(get_schema=lambda _version: schema),
+            train=table,
+            validation=table,
+            current_scores=scores,
+            **options,
+        )
+        return decode_task(request, 2, names)[0].current_model
+
+    return decode_model
+
+
+def list_score_forms(classes, logits, stored_labels, score_file):
+    """Return the forms in which a buyer passes the output of a model with these `classes`."""
+    probabilities, predictions = softmax(logits, axis=1), classes[logits.argmax(axis=1)]
+    frame = pd.DataFrame(probabilities, columns=classes)
+    frame.to_csv(score_file, index=False)
+    forms = {
+        "estimator": SimpleNamespace(
+            classes_=classes, predict=lambda _: predictions, predict_proba=lambda _: probabilities
+        ),
+        "mapping": dict(zip(classes, probabilities.T, strict=True)),
+        "logits": dict(zip(classes, logits.T, strict=True)),
+        "array": probabilities,
+        "frame": frame,
+        "default frame": pd.DataFrame(probabilities),
+        "labelled frame": frame.assign(label=stored_labels),
+        "shuffled frame": frame.assign(label=stored_labels).sample(frac=1, random_state=0),
+        "file": score_file,
+        "predictions": predictions,
+    }
+    if len(classes) == 2:
+        forms |= {f"series {index}": frame[name] for index, name in enumerate(classes)}
+    return forms
+
+
+@pytest.mark.parametrize("metric", ["accuracy", "auroc"])
+@pytest.mark.parametrize("schema_name", SCHEMAS)
+def test_scores_equal_those_of_the_buyer_or_are_refused(
+    decode_model, tmp_path, schema_name, metric
+):
+    generator, schema = np.random.default_rng(1), np.array(SCHEMAS[schema_name])
+    for indices, label_form, has_groups in itertools.product(
+        BUYER_CLASSES, ["names", "own list", "schema list"], [False, True]
+    ):
+        labels = np.resize(indices, ROW_COUNT)
+        table, stored = {"features": FEATURES}, schema[labels]
+        if label_form != "names":
+            class_list = generator.permutation(indices if label_form == "own list" else len(schema))
+            stored = np.array([class_list.tolist().index(label) for label in labels])
+            table["class_names"] = schema[class_list].astype(str)
+        table["labels"] = stored
+        classes, first_rows = np.unique(stored, return_index=True)
+        logits = generator.normal(size=(ROW_COUNT, len(classes)))
+        task_classes, options = np.arange(len(schema)), {"metric": metric}
+        if has_groups:
+            task_classes = np.array([1, 0, 1, 0])
+            options["label_groups"] = {"malignant": schema[[0, 2]], "benign": "*"}
+        column_classes = task_classes[labels[first_rows]]
+        expected = softmax(logits, axis=1) @ np.eye(task_classes.max() + 1)[column_classes]
+        forms = list_score_forms(classes, logits, stored, tmp_path / "scores.csv")
+        for form, scores in forms.items():
+            case = f"{indices=} {label_form=} {has_groups=} {form=} {table.get('class_names')}"
+            try:
+                model = decode_model(schema, table, scores, **options)
+            except InputError:
+                is_numeric_list = label_form != "names" and schema.dtype.kind == "i"
+                is_ambiguous = is_numeric_list or len(set(column_classes)) == 1
+                assert is_ambiguous or form not in ("estimator", "mapping", "logits"), case
+                continue
+            if form in ("estimator", "predictions"):
+                assert (model.predictions == column_classes[logits.argmax(axis=1)]).all(), case
+            else:
+                assert (model.predictions == expected.argmax(axis=1)).all(), case
+            if metric == "auroc" and len(set(column_classes)) > 1:
+                assert (model.scores + 1 == rankdata(expected, "dense", axis=0)).all(), case
+
+
+def test_indices_of_an_estimator_are_decoded_by_the_class_list(decode_model):
+    indices = np.resize([0, 1, 2], ROW_COUNT)
+    table = {"features": FEATURES, "labels": indices, "class_names": np.array(["1", "2", "4"])}
+    estimator = SimpleNamespace(classes_=np.arange(3), predict=lambda _: indices)
+
+    model = decode_model(range(8), table, estimator)
+
+    np.testing.assert_array_equal(model.predictions, np.take([1, 2, 4], indices))
+
+
+def test_column_of_0_and_1_has_scores_only_if_it_names_a_label(decode_model, tmp_path):
+    table, is_benign = (FEATURES, np.resize(range(4), ROW_COUNT)), np.resize([1, 0, 0], ROW_COUNT)
+    groups = {"label_groups": {"malignant": [0, 2], "benign": "*"}}
+    pd.DataFrame({"benign": 1.0 * is_benign}).to_csv(tmp_path / "scores.csv", index=False)
+
+    for scores in (tmp_path / "scores.csv", {"benign": is_benign}):
+        model = decode_model(range(4), table, scores, **groups)
+        np.testing.assert_array_equal(model.predictions, 1 - is_benign)
+    for scores in (is_benign, {"p_benign": is_benign}):
+        with pytest.raises(InputError, match="a column of 0 and 1"):
+            decode_model(range(4), table, scores, **groups)
+
+
+def test_pairwise_scores_are_refused(decode_model):
+    table = FEATURES, np.resize(range(3), ROW_COUNT)
+    machine = SVC(decision_function_shape="ovo")
+
+    for model in (machine, GridSearchCV(make_pipeline(machine), {"svc__C": [1]}, cv=2)):
+        with pytest.raises(InputError, match="pairs of classes"):
+            decode_model(range(3), table, model.fit(*table), metric="auroc")
