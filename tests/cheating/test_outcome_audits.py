@@ -23,6 +23,15 @@ def test_honest_sellers_pass_and_a_seller_that_stops_training_loses_more(tmp_pat
     assert not any(audit.is_failed for audit in audits if audit.behavior == HONEST)
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="its privacy noise can exceed the tolerance"
+)
+def test_honest_seller_that_can_barely_afford_its_audit_passes(tmp_path):
+    spec = MarketSpec(seed=326, seller_count=1, seller_row_counts=(20_000,))
+
+    assert [audit for audit in audit_market(spec, tmp_path) if audit.is_failed] == []
+
+
 def test_report_pools_the_audits_of_all_markets():
     passed = Audit(HONEST, "MLP", "accuracy", 3_000, 1.0, is_failed=False, is_delisted=False)
     failed = passed._replace(loss=9.0, is_failed=True)

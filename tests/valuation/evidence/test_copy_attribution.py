@@ -155,3 +155,17 @@ def test_copy_of_a_small_part_of_a_table_is_a_duplicate():
     enrollments = ("clinic", ALL_ROWS), ("copier", ALL_ROWS.select_rows(slice(12_000)))
 
     assert find_original_ids(*enrollments) == {"copier": "clinic"}
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the index has no covariances of earlier versions"
+)
+def test_copy_with_offsets_by_class_stays_a_duplicate_after_its_original_appends():
+    offsets = np.random.default_rng(7).normal(0, 0.05, (12, 32)).astype(np.float32)
+    copy = Records(ALL_ROWS.features + offsets[ALL_ROWS.labels], ALL_ROWS.labels)
+    enrollments = ("clinic", ALL_ROWS), ("copier", copy)
+    appended = "clinic", draw_other_site_records(50_000, 11)
+
+    original_ids = [find_original_ids(*enrollments), find_original_ids(*enrollments, appended)]
+
+    assert original_ids == [{"copier": "clinic"}] * 2
