@@ -5,6 +5,7 @@ their caches, and no clinic runs a command after a restore.
 """
 
 import itertools
+import re
 import shutil
 import threading
 import time
@@ -20,6 +21,7 @@ import pytest
 from lattice_exchange import LatticeError
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import TrainingSession
 from lattice_exchange.store.key_families import KeyFamily, find_key_family
 from testing.archives import open_backup
 from testing.cli import run_lattice
@@ -55,12 +57,24 @@ def get_statuses(cluster):
 
 
 def read_node_state(cluster, seller_id):
-    with closing(SellerState(Path(cluster.state.get_process(seller_id).data_directory))) as state:
+    directory = Path(cluster.state.get_process(seller_id).data_directory)
+    with closing(SellerState(directory)) as state, state.open_transaction():
+        sessions = state.get_all(TrainingSession)
         return SimpleNamespace(
+            charged_ids={x.request.pilot_id for x in sessions if x.next_round_index},
             spending=Accountant(state).get_checkpoint().spending,
             references=tuple(segment.reference for segment in state.list_segments("verified")),
             published=state.get_listing().published,
         )
+
+
+def assert_only_first_audits_were_charged(earlier, later):
+    """A payment that was held at the crash can draw an outcome audit, which then costs once."""
+    new_ids = later.charged_ids - earlier.charged_ids
+    assert [key for key in new_ids if not re.fullmatch(r"outcome-\w+", key)] == []
+    for before, after in zip(earlier.spending, later.spending, strict=True):
+        charge_count = after.release_count - before.release_count
+        assert after == before or (after.purpose == "pilot" and 0 < charge_count <= len(new_ids))
 
 
 def write_backup_under_load(cluster, backup_file, task):
@@ -306,7 +320,7 @@ def test_archive_has_every_confirmed_write_after_all_disks_are_destroyed_under_l
             cluster.kill_process("exchange-0")
     for load in loads:
         load.result()
-    expected_spending = {key: read_node_state(cluster, key).spending for key in SELLER_IDS}
+    expected_states = {key: read_node_state(cluster, key) for key in SELLER_IDS}
     shutil.rmtree(cluster.state.get_process("exchange-0").data_directory)
 
     replace_stores(cluster, drill.buyer_store_directory)
@@ -325,7 +339,8 @@ def test_archive_has_every_confirmed_write_after_all_disks_are_destroyed_under_l
         status, expected = get_statuses(cluster)[seller_id], expected_statuses[seller_id]
         assert (status.quotable, status.commitment_id) == (True, expected.commitment_id)
         assert status.completed_pilot_count == expected.completed_pilot_count
-        assert read_node_state(cluster, seller_id).spending == expected_spending[seller_id]
+        state = read_node_state(cluster, seller_id)
+        assert_only_first_audits_were_charged(expected_states[seller_id], state)
     run_lattice("ledger", "verify", *get_config_option(cluster))
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import structlog
 from prometheus_client import CollectorRegistry, Gauge
@@ -135,25 +135,17 @@ class ArchiveMonitor:
         Raises:
             StoreError: The store does not answer either, so it may have lost the entry.
         """
+        return await self._wait_for_stores(lambda: self._list_lagging_names(sequence, store_name))
 
-        def is_pending() -> bool:
-            names = self._list_lagging_names(sequence, store_name)
-            return self.is_required and bool(names) and names.isdisjoint(self._stalled_names)
+    async def wait_for_writes(self) -> bool:
+        """Like `wait_for_entry`, but for all that the ledger's store has acknowledged until now."""
+        now = self._store.read_time()
 
-        waited_seconds = 0.0
-        while is_pending():
-            start_time, is_overdue = time.monotonic(), waited_seconds >= self._wait_seconds
-            is_late = is_overdue or waited_seconds >= _MAX_COUNTED_POLL_SECONDS
-            await (self._shared_confirmation() if is_late else self._shared_refresh())
-            if not is_pending():
-                break
-            if is_overdue:
-                _logger.error("archive_stalled", lag_seconds=self.measure_lag())
-                self._stalled_names |= self._list_lagging_names(sequence, store_name)
-            else:
-                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-                waited_seconds += min(time.monotonic() - start_time, _MAX_COUNTED_POLL_SECONDS)
-        return self.has_entry(sequence, store_name)
+        def list_lagging_names() -> set[str]:
+            progress = self._progress.get("")
+            return set() if progress and progress.complete_at >= now else {""}
+
+        return await self._wait_for_stores(list_lagging_names)
 
     async def wait_for_capacity(self) -> None:
         """Delay a large write while the archiver has a backlog, because payments wait behind it.
@@ -176,6 +168,26 @@ class ArchiveMonitor:
         """Cancel the pending reads."""
         await self._shared_refresh.close()
         await self._shared_confirmation.close()
+
+    async def _wait_for_stores(self, list_lagging_names: Callable[[], set[str]]) -> bool:
+        def is_pending() -> bool:
+            names = list_lagging_names()
+            return self.is_required and bool(names) and names.isdisjoint(self._stalled_names)
+
+        waited_seconds = 0.0
+        while is_pending():
+            start_time, is_overdue = time.monotonic(), waited_seconds >= self._wait_seconds
+            is_late = is_overdue or waited_seconds >= _MAX_COUNTED_POLL_SECONDS
+            await (self._shared_confirmation() if is_late else self._shared_refresh())
+            if not is_pending():
+                break
+            if is_overdue:
+                _logger.error("archive_stalled", lag_seconds=self.measure_lag())
+                self._stalled_names |= list_lagging_names()
+            else:
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                waited_seconds += min(time.monotonic() - start_time, _MAX_COUNTED_POLL_SECONDS)
+        return not list_lagging_names()
 
     async def _confirm_progress(self) -> None:
         # Unlike the read of one key, a scan needs the primary.

@@ -299,6 +299,7 @@ class ExchangeNode:
             workers=self.workers,
             market_caches=self.market_caches,
             router=self.router,
+            archive=self.archive,
         )
         self.solo_pilots = SoloPilotScheduler(
             config=self.config.market,

@@ -2,7 +2,8 @@
 
 The plan is stored before any seller is charged, and the state is stored under the pilot's lease as
 the rounds proceed. A node that takes over repeats the rounds since then, which each seller answers
-from its stored update at no further privacy cost.
+from its stored update at no further privacy cost. A restored store does the same, because the
+archive has the plan before the first round, and the result before the sellers' sessions close.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ import msgspec
 import structlog
 
 from lattice_exchange.audit.release import ListingSketch
+from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
@@ -90,6 +92,7 @@ class PilotRunner:
     workers: WorkerPool
     market_caches: MarketCaches
     router: SellerRouter
+    archive: ArchiveMonitor
 
     def build_candidate(
         self, seller_id: str, commitment_id: str, purpose: TrainingPurpose
@@ -230,6 +233,7 @@ class PilotRunner:
         federation = self._build_federation(job)
         await evidence.refresh_index()
         if evidence.get_pilot_entry(plan.pilot_id) is None:
+            await self.archive.wait_for_writes()
             try:
                 state = await self._run_rounds(job, federation, fence)
             finally:
@@ -270,6 +274,7 @@ class PilotRunner:
                 round_count=state.round_index,
                 refusals=federation.refusals,
             )
+        await self.archive.wait_for_writes()
         await federation.close_sessions()
         await store.write_documents(deletes=[job.key, _build_state_key(plan.pilot_id)], fence=fence)
 
