@@ -29,6 +29,10 @@ The sum is one direction, so noise has a standard normal alignment with it, and 
 **Small models.** The alignment cannot exceed the root of the parameter count. With 66 parameters, honest ones were 0.8 or less in both directions, and with 258 as low as 2.2.
 Under 500 parameters, only a change of nearly zero fails. Privacy noise always exceeds that.
 
+**Held-out seeds.** 600 other sellers gave 713 pairs, of which 554 had 500 parameters or more. Four honest ones failed. Three had erased a fifth of their table from one class,
+which was 3 of 85 such pairs. The direction is therefore not tested once over a third of a class is erased, as the operator's task already allows. The
+[current figures](../docs/measurements/pricing.md#outcome-audits) are from further seeds.
+
 **The start is stored with the result.** Computing it again rounds differently on another processor, and that offset would align any audit. Only a result of 0.4.0 has its start computed again.
 
 **The consequence.** The prototype reported a shortfall, which ends the audit: 95% of the faker's later payments would have settled unaudited. A lock is too harsh for a

@@ -66,10 +66,12 @@ def audit_seller(seed, data_file):
     context = build_market_context(reference, class_count)
     tables = (build_table(context.transform, *records) for records in sellers)
     results = []
-    for _, sketch, solo, audits in simulate_trials(context, *tables, history, generator):
+    for _, sketch, solo, audits, erased in simulate_trials(context, *tables, history, generator):
         size = "500 parameters or more" if solo.architecture.parameter_count >= 500 else "fewer"
         alignment = measure_alignment(context, sketch, audits["honest"], solo)
-        failed = {k for k, x in audits.items() if has_useless_updates(context, sketch, x, solo)}
+        failed = {
+            k for k, x in audits.items() if has_useless_updates(context, sketch, x, solo, erased)
+        }
         groups = [size] if size == "fewer" else [size, source, history]
         results.append((groups, alignment, failed))
     return results

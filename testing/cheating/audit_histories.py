@@ -1,5 +1,6 @@
 """Solo and audit pilots of honest tables that have changed, and of audits that were faked."""
 
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -42,6 +43,7 @@ class AuditTrial(NamedTuple):
     sketch: ReleasedSketch
     solo: PilotResult
     audits: dict[str, PilotResult]
+    erased_shares: dict[int, float]
 
 
 def return_start(plan, participant, request, table, generator) -> bytes:
@@ -103,6 +105,8 @@ def simulate_trials(
         table = tuple(map(np.concatenate, zip(first_table, table, strict=True)))
     sketch, solo_plans, remainder = plan_generation(table)
     audited_table = _select_rows(table, _select_remaining_rows(table[1], history, generator))
+    counts, remaining = (Counter(x[1].tolist()) for x in (table, audited_table))
+    erased_shares = {key: 1 - remaining[key] / count for key, count in counts.items()}
     trials = []
     for solo_plan in solo_plans:
         empty = PilotResult("solo", solo_plan.architecture, (), ("table",), (), (), ())
@@ -117,7 +121,8 @@ def simulate_trials(
             solo_plan = replace(solo_plan, initial_parameters=encode_parameters(start))
         audits = {name: run_pilot(plan, audited_table, fake) for name, fake in FAKES.items()}
         audits["honest"] = run_pilot(plan, audited_table)
-        trials.append(AuditTrial(history, sketch, run_pilot(solo_plan, table), audits))
+        solo = run_pilot(solo_plan, table)
+        trials.append(AuditTrial(history, sketch, solo, audits, erased_shares))
     return trials
 
 

@@ -30,11 +30,13 @@ def list_failures(context, trial, **changes):
     return {
         behavior
         for behavior, audit in trial.audits.items()
-        if has_useless_updates(context, trial.sketch, replace(audit, **changes), trial.solo)
+        if has_useless_updates(
+            context, trial.sketch, replace(audit, **changes), trial.solo, trial.erased_shares
+        )
     }
 
 
-@pytest.mark.parametrize("history", ["unchanged", "class erased", "appended", "earlier release"])
+@pytest.mark.parametrize("history", ["unchanged", "erased", "appended", "earlier release"])
 def test_only_faked_updates_fail(history):
     context, trials = simulate_seller("dermatology", history, 70_000)
 
@@ -45,6 +47,12 @@ def test_audit_of_an_earlier_release_is_judged_without_its_stored_start():
     context, (trial,) = simulate_seller("dermatology", "unchanged", 30_000)
 
     assert list_failures(context, trial, start=None) == set(FAKES)
+
+
+def test_direction_is_not_tested_after_most_of_a_class_is_erased():
+    context, (trial,) = simulate_seller("dermatology", "unchanged", 30_000)
+
+    assert list_failures(context, trial._replace(erased_shares={0: 0.5})) == {"start"}
 
 
 def test_small_model_fails_only_if_it_returns_its_start():

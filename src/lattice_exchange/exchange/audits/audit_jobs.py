@@ -22,10 +22,11 @@ from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.valuation.pilots.alignment import has_useless_updates
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
-from lattice_exchange.valuation.pilots.shortfall import has_operator_shortfall, has_shortfall
-
-# An honest seller that has erased more of a class cannot repeat its earlier pilots on that class.
-_MAX_ERASED_SHARE = 1 / 3
+from lattice_exchange.valuation.pilots.shortfall import (
+    has_operator_shortfall,
+    has_shortfall,
+    list_depleted_class_ids,
+)
 
 
 def verify_answer(manifest: bytes, seed: bytes, answer: bytes) -> Sketch:
@@ -69,15 +70,19 @@ def compare_pilots(
     if not has_shortfall(task.scorer, rows, audit, solo, task.merge_classes, unsold_class_ids):
         return "passed"
     context = worker_state.load_shared_object(context_file)
-    depleted_class_ids = [x for x, share in erased_shares.items() if share > _MAX_ERASED_SHARE]
+    depleted_class_ids = list_depleted_class_ids(erased_shares)
     is_confirmed = has_operator_shortfall(context, audit, solo, depleted_class_ids)
     return "confirmed_shortfall" if is_confirmed else "shortfall"
 
 
 def is_audit_useless(
-    context_file: FilePath, sketch: ListingSketch, audit: PilotResult, solo: PilotResult
+    context_file: FilePath,
+    sketch: ListingSketch,
+    audit: PilotResult,
+    solo: PilotResult,
+    erased_shares: Mapping[int, float],
 ) -> bool:
     """Return `has_useless_updates`, which no buyer's task affects."""
     context = worker_state.load_shared_object(context_file)
     released = build_released_sketch(sketch, context.class_count)
-    return has_useless_updates(context, released, audit, solo)
+    return has_useless_updates(context, released, audit, solo, erased_shares)

@@ -202,19 +202,21 @@ class OutcomeAuditor:
         if self.evidence.is_pilot_outdated(solo.pilot_id, commitment_id):
             return _Verdict.OUTDATED
         context_file = await self.market_caches.get_context_file(line.commitment_id)
+        erased_shares = await self._compute_erased_shares(solo, commitment_id)
         comparison = await self.workers.run_urgent(
             compare_pilots,
             context_file,
             await self.tasks.get_task_file(quote.buyer_id, quote.task_id),
             result,
             solo,
-            await self._compute_erased_shares(solo, commitment_id),
+            erased_shares,
         )
         verdict = _Verdict(comparison)
         is_same_table = result.commitment_ids == solo.commitment_ids
         if not (verdict is _Verdict.CONFIRMED_SHORTFALL and is_same_table):
             sketch = await self.evidence.get_sketch(result.commitment_ids[0])
-            if await self.workers.run_urgent(is_audit_useless, context_file, sketch, result, solo):
+            arguments = context_file, sketch, result, solo, erased_shares
+            if await self.workers.run_urgent(is_audit_useless, *arguments):
                 # No budget restores the pilots, because every later audit reuses `result`.
                 await self._pilots.record_state(line, solo, is_due=True, declined_rho=math.inf)
                 return _Verdict.USELESS

@@ -6,6 +6,7 @@ can: honest updates lead towards the solo pilot, and privacy noise leads nowhere
 """
 
 import math
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -20,7 +21,7 @@ from lattice_exchange.models.network import (
 )
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.coordinator import PilotResult, decode_parameters
-from lattice_exchange.valuation.pilots.shortfall import is_large_enough
+from lattice_exchange.valuation.pilots.shortfall import is_large_enough, list_depleted_class_ids
 from lattice_exchange.valuation.pilots.start import (
     compute_start,
     draw_mapped_rows,
@@ -39,12 +40,17 @@ _GRADIENT_ROW_COUNT = 8_192
 
 
 def has_useless_updates(
-    context: MarketContext, sketch: ReleasedSketch, audit: PilotResult, solo: PilotResult
+    context: MarketContext,
+    sketch: ReleasedSketch,
+    audit: PilotResult,
+    solo: PilotResult,
+    erased_shares: Mapping[int, float],
 ) -> bool:
     """Return whether `audit` has not left its start, or has left it in no relation to `solo`.
 
     Args:
         sketch: That of the table of `audit`.
+        erased_shares: The share of each class that has been erased since `solo`.
     """
     architecture = audit.architecture
     alignment = measure_alignment(context, sketch, audit, solo)
@@ -52,6 +58,7 @@ def has_useless_updates(
         alignment < _MIN_ALIGNMENT
         and architecture.parameter_count >= _MIN_PARAMETER_COUNT
         and audit.commitment_ids == solo.commitment_ids
+        and not list_depleted_class_ids(erased_shares)
         and is_large_enough(audit.checkpoints[-1].effective_size, architecture)
     )
 

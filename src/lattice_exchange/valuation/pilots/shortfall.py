@@ -1,7 +1,7 @@
 """The test of an outcome audit: whether a smaller, fresh pilot reproduces a seller's solo pilot."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
@@ -26,6 +26,8 @@ _MIN_LARGE_MLP_SIZE, _MAX_LARGE_MLP_POINTS_PER_HALVING = 500_000, 2.5
 _MAX_ROW_COUNT = 3_000
 # With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
 _MIN_EFFECTIVE_SIZE = 16_000
+# An honest seller that has erased more of a class cannot repeat its earlier pilots on that class.
+_MAX_ERASED_SHARE = 1 / 3
 _DEPLETED_LOGIT_OFFSET = 30.0
 
 ClassMerger = Callable[[FloatArray], FloatArray]
@@ -35,6 +37,11 @@ def is_informative(plan: PilotPlan) -> bool:
     """Return whether the pilot of `plan` is large enough to contradict another."""
     effective_size = plan.round_count * compute_round_size(plan, list(plan.participants))
     return is_large_enough(effective_size, plan.architecture)
+
+
+def list_depleted_class_ids(erased_shares: Mapping[int, float]) -> list[int]:
+    """Return the classes of which too much has been erased since the solo pilot."""
+    return [class_id for class_id, share in erased_shares.items() if share > _MAX_ERASED_SHARE]
 
 
 def has_shortfall(
