@@ -11,7 +11,9 @@ deposits, admissions and settings had the same gap.
 version at which its key was checked, and its expiry. Before a revocation or a readmission returns, it writes its
 version to the ledger, which then refuses earlier commands. The node checks the key again, and submits the command again
 if it is valid. A new threshold is ordered the same way. The versions are those that suspensions and pauses already
-store, so no row is new.
+store, so the ledger has no new row.
+A schema and an audit's review are written only if a row that each operator's revocation rewrites is unchanged. On
+replicas that row is read in the write's transaction and not locked, so a pause inside that transaction remains a gap.
 
 **Tests.** `tests/exchange/market/test_revoked_callers.py`.
 

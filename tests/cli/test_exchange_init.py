@@ -14,9 +14,10 @@ from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.exchange.parties.api_keys import hash_secret
-from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
+from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.network.certificates import create_signing_request, get_expiry_time
+from lattice_exchange.protocol.signatures import read_key_file
 from lattice_exchange.store.config import load_store_config
 from testing.cli import call_lattice
 
@@ -242,9 +243,7 @@ def test_node_gets_the_current_roots_but_not_their_keys(initialize_node, tmp_pat
     assert ("derivation.key" in changed_names) == (command == "replace-root-key")
 
 
-def test_node_that_has_the_root_keys_loses_them_and_keeps_its_derived_secrets(
-    initialize_node, tmp_path
-):
+def test_node_that_has_the_root_keys_loses_them_and_keeps_the_public_key(initialize_node, tmp_path):
     """Up to release 0.3.0, a node had copies of both root keys, and no other."""
     keys, node_keys = tmp_path / "keys", tmp_path / "nodes" / "node-0" / "keys"
     config_file = node_keys.with_name("config.toml")
@@ -256,8 +255,7 @@ def test_node_that_has_the_root_keys_loses_them_and_keeps_its_derived_secrets(
     fields = msgspec.toml.decode(config_file.read_bytes()) | {"ca_key_file": "keys/ca.key"}
     del fields["root_public_key"], fields["derivation_key_file"]
     config_file.write_bytes(msgspec.toml.encode(fields))
-    old_config = load_config(config_file)
-    secret = load_derivation_secret(old_config).derive_secret("enrollment-seed")
+    old_config, root_key = load_config(config_file), read_key_file(keys / "signing.key")
     public_key = KeyFiles.locate_files(old_config).load_signer().public_key
 
     result = initialize_node("node-0", "--store", tmp_path / "store" / "client" / "store.toml")
@@ -265,5 +263,22 @@ def test_node_that_has_the_root_keys_loses_them_and_keeps_its_derived_secrets(
     assert result.returncode == 0
     files = KeyFiles.locate_files(config := load_config(config_file))
     assert files.root_public_key == public_key != files.load_signer().public_key
-    assert load_derivation_secret(config).derive_secret("enrollment-seed") == secret
+    assert read_key_file(Path(config.derivation_key_file)).public_key() != root_key.public_key()
+    assert Path(config.derivation_key_file).read_bytes() == (keys / "derivation.key").read_bytes()
     assert not (node_keys / "ca.key").exists()
+
+
+def test_derivation_key_that_is_the_root_key_is_replaced_once(initialize_node, tmp_path):
+    """Release 0.4.0 left the root key on the nodes of an upgraded market."""
+    keys, node_keys = tmp_path / "keys", tmp_path / "nodes" / "node-0" / "keys"
+    for directory in (keys, node_keys):
+        shutil.copy(keys / "signing.key", directory / "derivation.key")
+    contents = set()
+
+    for _ in range(2):
+        result = initialize_node("node-0", "--store", tmp_path / "store" / "client" / "store.toml")
+        assert result.returncode == 0
+        contents.add((node_keys / "derivation.key").read_bytes())
+
+    assert len(contents) == 1
+    assert (keys / "signing.key").read_bytes() not in contents

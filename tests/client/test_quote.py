@@ -2,6 +2,8 @@
 
 import csv
 import io
+import json
+import math
 
 import msgspec
 import pytest
@@ -84,6 +86,20 @@ def test_saved_line_may_lack_a_newer_field_but_not_differ(
 
     arguments = path, "--public-key", SIGNER.public_key.hex()
     assert run_lattice("buyer", "verify", *arguments, check=False).returncode == expected_exit_code
+
+
+@pytest.mark.parametrize("name", ["list_price_cents", "list_cents", "free_score"])
+def test_saved_field_that_decoding_would_derive_again_must_be_the_signed_one(tmp_path, name):
+    fields = msgspec.json.decode(msgspec.json.encode(verify_quote(SIGNED_QUOTE, SIGNER.public_key)))
+    if name == "free_score":
+        fields |= {name: math.nan, "delivered_score": 99.9}
+    else:
+        (fields if name in fields else fields["lines"][0])[name] = 0
+    (path := tmp_path / "quote.json").write_text(json.dumps(fields))
+
+    process = call_lattice("buyer", "verify", path, "--public-key", SIGNER.public_key.hex())
+
+    assert "differ from its signed payload" in process.stderr
 
 
 def test_verification_names_the_fields_that_no_signature_covers(tmp_path):

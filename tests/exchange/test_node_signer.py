@@ -1,14 +1,16 @@
 """A node keeps its key and the revocations through restarts, and through a restore of the store."""
 
 import shutil
+import threading
 
 import pytest
 
 from lattice_exchange.exchange.market_keys import MarketKeys
+from lattice_exchange.exchange.signing import ring_store
 from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.key_ring import KeyRevocation, KeyRing
+from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation, KeyRing
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.stores import anyio_backend
 
@@ -65,6 +67,28 @@ async def test_revocation_outlasts_a_copy_of_the_provisioned_directory(store, ke
     shutil.copytree(key_file.parent, key_directory, dirs_exist_ok=True)
 
     assert NodeSigner(store, files).key_ring.revocations == {"stolen": revocation}
+
+
+async def test_accepted_documents_are_decoded_once_and_off_the_event_loop(store, keys, monkeypatch):
+    signer, threads, decode_document = (
+        await start_node(store, keys, "a"),
+        [],
+        ring_store.decode_document,
+    )
+    key_ring = KeyRing({}, {"stolen": keys.root_signer.sign_document(KeyRevocation("stolen"))})
+
+    def record_thread(*arguments):
+        threads.append(threading.current_thread())
+        return decode_document(*arguments)
+
+    monkeypatch.setattr(ring_store, "decode_document", record_thread)
+    for digests in (b"first", b"second"):
+        signed = keys.root_signer.sign_document(AcceptedDocuments(["stolen"], digests))
+        await signer.ring_store.put_accepted_documents(signed)
+        for _ in range(2):
+            assert await signer.ring_store.find_accepted_documents(key_ring) == signed
+
+    assert [thread is threading.current_thread() for thread in threads] == [False, False]
 
 
 async def test_rotation_needs_the_root_and_the_candidate_and_outlasts_a_restart(store, keys):

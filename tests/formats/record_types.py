@@ -63,6 +63,7 @@ DOCUMENT_TYPES = {
     "directory/log/*": directory.LogEntry,
     "feed/*": base._Feed,
     "directory/logged/*": None,
+    "directory/operator-revocation": None,
     "directory/transfer-cursor": transfer_log._TransferCursor,
     "enrollment/*": Enrollment,
     "evidence/log/*": list[evidence._Entry],

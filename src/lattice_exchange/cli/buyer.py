@@ -494,11 +494,22 @@ def verify_file(
 def _require_signed_fields(fields: dict[str, object], signed: msgspec.Struct) -> None:
     """Refuse a file whose readable `fields` contradict its `signed` document."""
     with suppress(msgspec.ValidationError):
-        if msgspec.convert(_merge_fields(signed, fields), type(signed), str_keys=True) == signed:
+        converted = msgspec.convert(_merge_fields(signed, fields), type(signed), str_keys=True)
+        if converted == signed and _has_same_scalars(signed, fields):
             return
     raise LatticeError(
         ErrorCode.INVALID_SIGNATURE, "the file's fields differ from its signed payload"
     )
+
+
+def _has_same_scalars(signed: object, saved: object) -> bool:
+    """Compare the saved values themselves, because a conversion replaces some by derived ones."""
+    if isinstance(signed, msgspec.Struct) and isinstance(saved, dict):
+        names = saved.keys() & set(signed.__struct_fields__)
+        return all(_has_same_scalars(getattr(signed, name), saved[name]) for name in names)
+    if isinstance(signed, list | tuple) and isinstance(saved, list):
+        return all(map(_has_same_scalars, signed, saved))
+    return signed == saved or not isinstance(signed, int | float | str | None)
 
 
 def _find_unsigned_names(signed: object, saved: object, prefix: str = "") -> set[str]:

@@ -56,6 +56,11 @@ class MarketKeys:
         if not operator_key_file.exists():
             write_private_file(operator_key_file, generate_secret("lxk").encode())
         root_signer = load_signer(directory / ROOT_KEY_NAME)
+        derivation_key_file = directory / DERIVATION_KEY_NAME
+        # Release 0.3.0 derived secrets from the root key, and release 0.4.0 kept that copy.
+        if load_signer(derivation_key_file).public_key == root_signer.public_key:
+            _prepend_text(directory / REPLACED_KEYS_NAME, _hash_file(derivation_key_file))
+            write_key_file(derivation_key_file, Ed25519PrivateKey.generate())
         return cls(directory, authority, root_signer, _read_operator_key(operator_key_file))
 
     def issue_signing_key(self, key_file: Path, node_id: str) -> None:
@@ -80,6 +85,7 @@ class MarketKeys:
         """Destroy the key of the root certificate, once it has certified a successor.
 
         Gateways go on accepting the certificates that it has issued to sellers, and no others.
+        The seller authority, which every node has, is replaced too.
         """
         directory, old_key = self.directory, self.authority.key
         subject = self.authority.certificate.subject
@@ -94,6 +100,18 @@ class MarketKeys:
             former_root = certify_authority(subject, old_key, old_key, is_for_sellers=True)
             write_private_file(seller_ca_file, seller_ca_file.read_bytes() + former_root)
             write_private_file(directory / "ca.pem", certify_authority(subject, new_key, new_key))
+        new_key_file.replace(directory / "ca.key")
+        self._replace_seller_authority()
+
+    def _replace_seller_authority(self) -> None:
+        """Its former certificates stay in `ca.pem`, for the sellers that have joined."""
+        directory = self.directory / SELLER_AUTHORITY_NAME
+        certificate = CertificateAuthority.load_files(directory).certificate
+        new_key = load_or_create_key(new_key_file := directory / "next-ca.key")
+        if certificate.public_key() != new_key.public_key():
+            _prepend_text(self.directory / REPLACED_KEYS_NAME, _hash_file(directory / "ca.key"))
+            pem = certify_authority(certificate.subject, new_key, new_key, is_for_sellers=True)
+            _prepend_text(directory / "ca.pem", pem.decode())
         new_key_file.replace(directory / "ca.key")
 
 

@@ -351,6 +351,7 @@ class ExchangeNode:
             clock=self.clock,
             directory=self.directory,
             authority=seller_authority,
+            root_file=Path(self.config.ca_file),
         )
         self.enrollments = EnrollmentService(
             slots=self.pacer.enrollments,

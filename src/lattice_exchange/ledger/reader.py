@@ -58,11 +58,12 @@ class LedgerReader:
         store = await self._get_checked_store()
         return [item.decode(Account) async for item in store.iterate_documents(keys.ACCOUNT_PREFIX)]
 
-    async def has_transfer_outcome(self, account_id: str, idempotency_key: str) -> bool:
-        """Return whether a transfer of the account was made or refused with `idempotency_key`."""
+    async def check_transfer_outcomes(self, transfers: Sequence[tuple[str, str]]) -> list[bool]:
+        """Return whether each account ID and idempotency key has a transfer or a refusal."""
+        outcome_keys = [keys.build_transfer_outcome_key(*transfer) for transfer in transfers]
         store = await self._get_checked_store()
-        key = keys.build_transfer_outcome_key(account_id, idempotency_key)
-        return await store.get_document(key) is not None
+        outcomes = await store.get_many(outcome_keys) if outcome_keys else {}
+        return [key in outcomes for key in outcome_keys]
 
     async def get_listing(self, seller_id: str) -> Listing | None:
         """Return the latest commitment of `seller_id`, listed or delisted."""

@@ -8,7 +8,7 @@ from lattice_exchange.protocol.files import write_private_file
 
 
 def convert_key_directory(directory: Path, node_config_files: Collection[Path]) -> None:
-    """Make the signing key that all nodes shared the derivation key, so no derived secret changes.
+    """Record the signing key that all nodes shared as their derivation key, to be replaced.
 
     Raises:
         LatticeError: That key differs from a node's.

@@ -4,13 +4,14 @@ import asyncio
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.exchange.http import access_routes, operator_routes
 from lattice_exchange.exchange.parties.approvals import APPROVAL_LIFETIME_SECONDS
 from lattice_exchange.exchange.parties.directory import LOG_PREFIX, LogEntry
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SettingsUpdate, TransferRequest
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from tests.exchange.market.access_harness import (
     call_route,
     create_key,
@@ -20,6 +21,7 @@ from tests.exchange.market.access_harness import (
 from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, run_with_market
 
 THRESHOLD_CENTS, AMOUNT_CENTS = 100, 500
+TRANSFER = TransferRequest(party_id=BUYER_ID, amount_cents=AMOUNT_CENTS, idempotency_key="wire")
 
 
 class Staff:
@@ -48,7 +50,7 @@ class Staff:
         return self.node.directory.approvals.list_approvals()[0].approval_id
 
     def request_withdrawal(self, key_name="alice", amount_cents=AMOUNT_CENTS):
-        data = TransferRequest(party_id=BUYER_ID, amount_cents=amount_cents, idempotency_key="wire")
+        data = replace(TRANSFER, amount_cents=amount_cents)
         return self.create_request(key_name, operator_routes.record_withdrawal, data)
 
     def approve_request(self, approval_id):
@@ -100,6 +102,38 @@ async def test_approved_withdrawal_that_has_ended_moves_no_funds(market, status)
 
     assert staff.get_approval(approval_id).status in (status, "failed")  # The sweep may log it.
     assert await staff.get_debit_cents() == 0
+
+
+@run_with_market()
+async def test_pending_withdrawal_that_needed_no_approval_is_completed(market):
+    staff = await Staff(market).set_threshold()
+    approval_id = await staff.request_withdrawal()
+    data = SettingsUpdate(approval_threshold_cents=AMOUNT_CENTS)
+    await staff.approve_request(
+        await staff.create_request("alice", operator_routes.update_settings, data)
+    )
+
+    await staff.call_route("alice", operator_routes.record_withdrawal, data=TRANSFER)
+
+    with pytest.raises(LatticeError, match="is completed"):
+        await staff.call_route("bob", access_routes.reject_request, approval_id=approval_id)
+
+
+@run_with_market()
+async def test_repeat_that_races_with_the_approval_makes_no_second_request(market):
+    staff = await Staff(market).set_threshold()
+    approval_id = await staff.request_withdrawal()
+
+    with hold_first_call(staff.node.directory, "append_entry") as (arrived, released):
+        repeat = staff.call_route("alice", operator_routes.record_withdrawal, data=TRANSFER)
+        call = asyncio.create_task(repeat)
+        await arrived.wait()
+        await staff.approve_request(approval_id)
+        released.set()
+        account = await call
+
+    assert account.available_cents == DEPOSIT_CENTS - AMOUNT_CENTS
+    assert [x.status for x in staff.node.directory.approvals.list_approvals()] == ["completed"]
 
 
 @run_with_market()
@@ -164,3 +198,28 @@ async def test_approved_admission_ends_with_a_rejection_or_a_later_admission(mar
         await staff.call_route("alice", operator_routes.admit_party, data=data)
 
     assert staff.get_approval(approval_id).status == ("rejected" if is_rejected else "failed")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a deposit needs no second key")
+@run_with_market()
+async def test_one_key_cannot_fund_a_buyer_above_the_threshold(market):
+    staff = await Staff(market).set_threshold()
+
+    with suppress_error(ErrorCode.APPROVAL_REQUIRED):
+        await staff.call_route("alice", operator_routes.record_deposit, data=TRANSFER)
+
+    assert await staff.get_debit_cents() == 0
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the creator may keep an earlier approver's secret"
+)
+@run_with_market()
+async def test_key_whose_secret_the_requester_has_received_cannot_approve(market):
+    staff = await Staff(market).set_threshold()
+    approval_id = await staff.request_withdrawal("primary")
+
+    with suppress_error(ErrorCode.FORBIDDEN):
+        await staff.approve_request(approval_id)
+
+    assert await staff.get_debit_cents() == 0

@@ -5,22 +5,28 @@ import asyncio
 import pytest
 
 from lattice_exchange.exchange.http import access_routes, operator_routes, payment_routes
+from lattice_exchange.exchange.http.seller_routes import review_audit
 from lattice_exchange.ledger.types import build_buyer_account_id
+from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_access import ApiKeyRequest
 from lattice_exchange.protocol.api_operator import (
     AdmissionRequest,
+    AuditReview,
     PartyUpdate,
+    SchemaRequest,
     SettingsUpdate,
     TransferRequest,
 )
 from lattice_exchange.protocol.errors import LatticeError
+from tests.audit.harness import generate_records
 from tests.exchange.market.access_harness import (
     call_route,
     create_key,
     hold_first_call,
     hold_ledger_command,
 )
-from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, run_with_market
+from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, DIMENSION, run_with_market
+from tests.exchange.node.test_audit_reviews import record_failure
 
 TRANSFER = TransferRequest(party_id=BUYER_ID, amount_cents=1, idempotency_key="wire")
 
@@ -103,6 +109,38 @@ async def test_directory_changes_only_with_a_valid_key(market):
             with pytest.raises(LatticeError, match="unauthenticated"):
                 await call
         assert held_node.directory.version == version
+
+
+@pytest.mark.parametrize("revoked_name", ["clerk", "other"])
+@pytest.mark.parametrize("name", ["publish_schema", "review_audit"])
+@run_with_market(node_count=2)
+async def test_other_operator_write_commits_only_with_a_valid_key(market, name, revoked_name):
+    held_node, node, primary_key = *market.nodes, market.keys.operator_api_key
+    api_key = await create_key(node, primary_key, "clerk", "administer")
+    await create_key(node, primary_key, "other", "administer")
+    if name == "review_audit":
+        audit_id = await record_failure(node.store, node.clock())
+        endpoint, arguments = review_audit, {"audit_id": audit_id, "data": AuditReview("uphold")}
+    else:
+        reference = encode_dataset(*generate_records(300, dimension=DIMENSION))
+        data = SchemaRequest(reference, ["0", "1"], schema_version=2)
+        endpoint, arguments = operator_routes.publish_schema, {"data": data}
+
+    def is_logged(puts=(), *_):
+        return any(
+            put.key.startswith("directory/action/") and name.encode() in put.value for put in puts
+        )
+
+    with hold_first_call(held_node.store, "write_documents", is_logged) as (arrived, released):
+        call = asyncio.create_task(call_route(held_node, api_key, endpoint, **arguments))
+        await arrived.wait()
+        await call_route(node, primary_key, access_routes.revoke_api_key, name=revoked_name)
+        released.set()
+        (result,) = await asyncio.gather(call, return_exceptions=True)
+
+    actions = [item.action for item in (await node.directory.list_actions(None, 100)).items]
+    assert str(result).startswith("unauthenticated") == (revoked_name == "clerk")
+    assert actions.count(name) == (revoked_name == "other")
 
 
 @run_with_market()

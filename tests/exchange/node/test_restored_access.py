@@ -136,3 +136,11 @@ async def test_keys_that_a_revived_key_has_created_end_with_its_restored_revocat
     with pytest.raises(LatticeError, match="unauthenticated"):
         await directory.authenticate_key("grandchild")
     assert {key.status for key in directory.keys.list_keys(owner)} == {"revoked"}
+
+
+async def test_repeat_at_a_node_with_another_derivation_key_returns_no_false_secret(market):
+    directory = await market.start_node("a")
+    await directory.admit_party(BUYER, None, "request", lambda _: "first secret")
+
+    with pytest.raises(LatticeError, match="cannot derive its secret"):
+        await directory.admit_party(BUYER, None, "request", lambda _: "second secret")

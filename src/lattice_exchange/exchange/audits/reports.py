@@ -3,6 +3,7 @@
 import hashlib
 import secrets
 from collections import defaultdict
+from collections.abc import Mapping
 
 import msgspec
 
@@ -111,12 +112,13 @@ async def review_failure(
     review_count: int | None = None,
     request_hash: str | None = None,
     key_name: str | None = None,
+    condition: Mapping[str, str | None] | None = None,
 ) -> AuditReport:
     """Record and log `review`, unless the audit has had other than `review_count` reviews.
 
     Reinstating stops counting this failure and the seller's earlier ones, so that it can enroll.
     A delayed request can therefore undo neither a later review nor a later failure. A repeated
-    `request_hash` returns its first result.
+    `request_hash` returns its first result. `condition` has further expected revisions.
     """
     document = await _get_failure_document(store, audit_id)
     previous = document.decode(_StoredReport).report
@@ -142,7 +144,7 @@ async def review_failure(
             decision=review.decision,
         ),
     ]
-    expected_revisions: dict[str, str | None] = {document.key: document.revision}
+    expected_revisions = {document.key: document.revision, **(condition or {})}
     if result_key := request_hash and _REVIEW_PREFIX + request_hash:
         puts.append(Put(result_key, msgspec.msgpack.encode(_StoredReport(report))))
         expected_revisions[result_key] = None

@@ -5,6 +5,7 @@ the seller again revokes every certificate of that key without a revocation list
 """
 
 from dataclasses import dataclass
+from pathlib import Path
 
 from cryptography import x509
 
@@ -22,6 +23,7 @@ from lattice_exchange.protocol.gateway.seller_messages import (
 from lattice_exchange.protocol.network.certificates import (
     CertificateAuthority,
     hash_certificate_key,
+    is_issued_by,
 )
 from lattice_exchange.store.base import MarketClock
 
@@ -34,6 +36,11 @@ class SellerCredentials:
     authority: CertificateAuthority
     clock: MarketClock
     revocation_copy: RevocationCopy
+    root_file: Path
+
+    def __post_init__(self) -> None:
+        roots = x509.load_pem_x509_certificates(self.root_file.read_bytes())
+        self._issuers = [*self.authority.read_unreplaced_certificates(), *roots]
 
     async def refresh_keys(self) -> None:
         """Make `find_refusal` reflect every change acknowledged before this call."""
@@ -54,6 +61,17 @@ class SellerCredentials:
         """Return whether, as of the latest refresh, the operator has paused `seller_id`."""
         party = self.directory.get_party(seller_id)
         return party is not None and party.paused
+
+    def check_certificate(
+        self, seller_id: str, certificate: x509.Certificate
+    ) -> ConnectionRefusal | None:
+        """Like `find_refusal`. A replaced seller authority counts only for a joined key."""
+        if refusal := self.find_refusal(seller_id, hash_certificate_key(certificate)):
+            return refusal
+        has_joined = self.directory.get_seller_key_hash(seller_id) is not None
+        if has_joined or any(is_issued_by(certificate, issuer) for issuer in self._issuers):
+            return None
+        return ConnectionRefusal.KEY_REPLACED
 
     async def redeem_token(self, request: Join) -> IssuedCertificate:
         """Certify the key in `request` for the seller that its one-time token names."""

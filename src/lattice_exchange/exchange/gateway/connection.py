@@ -56,10 +56,14 @@ class GatewayConnection(ServerConnection):
         ssl_object = self.transport.get_extra_info("ssl_object")
         return None if ssl_object is None else get_peer_identity(ssl_object)
 
-    def hash_client_key(self) -> str:
-        """Return the digest of the key in the client's certificate, which it must have."""
+    def get_client_certificate(self) -> x509.Certificate:
+        """Return the client's certificate, which it must have."""
         encoded_certificate = self.transport.get_extra_info("ssl_object").getpeercert(True)
-        return hash_certificate_key(x509.load_der_x509_certificate(encoded_certificate))
+        return x509.load_der_x509_certificate(encoded_certificate)
+
+    def hash_client_key(self) -> str:
+        """Return the digest of the key in the client's certificate."""
+        return hash_certificate_key(self.get_client_certificate())
 
     def get_header(self, name: str) -> str:
         """Return the start of the handshake request's header `name`; empty if it is absent."""

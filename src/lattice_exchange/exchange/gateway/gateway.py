@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, Protocol, cast
 
 import structlog
+from cryptography import x509
 from websockets.asyncio.server import ServerConnection, serve
 from websockets.exceptions import ConnectionClosed
 from websockets.http11 import Request, Response
@@ -95,6 +96,10 @@ class Credentials(Protocol):
     async def refresh_keys(self) -> None: ...
 
     def find_refusal(self, seller_id: str, key_hash: str) -> ConnectionRefusal | None: ...
+
+    def check_certificate(
+        self, seller_id: str, certificate: x509.Certificate
+    ) -> ConnectionRefusal | None: ...
 
     def is_paused(self, seller_id: str) -> bool: ...
 
@@ -326,14 +331,14 @@ class Gateway:
     async def _check_seller(
         self, connection: GatewayConnection, seller_id: str
     ) -> ConnectionRefusal | None:
-        key_hash = connection.hash_client_key()
+        certificate = connection.get_client_certificate()
         if self._isolated_seconds > _REFUSAL_ISOLATION_SECONDS:
             return ConnectionRefusal.STORE_UNAVAILABLE
         try:
             await self.credentials.refresh_keys()
         except LatticeError:
             return ConnectionRefusal.STORE_UNAVAILABLE
-        return self.credentials.find_refusal(seller_id, key_hash)
+        return self.credentials.check_certificate(seller_id, certificate)
 
     async def _serve_connection(self, server_connection: ServerConnection) -> None:
         connection = cast(GatewayConnection, server_connection)

@@ -103,7 +103,7 @@ async def approve_request(call: ApiCall, approval_id: str) -> Approval:
             if not is_final_refusal(refusal):
                 raise
             if is_approved_withdrawal(approval):
-                await call.services.withdrawals.reconcile_approvals()
+                await call.services.withdrawals.reconcile_approvals(approval_id)
             else:
                 await directory.end_approval(build_failure(approval, refusal))
             # A concurrent repeat may have completed it.
@@ -119,6 +119,7 @@ async def approve_request(call: ApiCall, approval_id: str) -> Approval:
 async def reject_request(call: ApiCall, approval_id: str) -> Approval:
     """Reject a request that has not taken effect."""
     approvals = call.services.directory.approvals
+    await call.services.withdrawals.reconcile_approvals(approval_id)
     try:
         return await _decide_request(call, approval_id, "rejected")
     except LatticeError as refusal:

@@ -1,11 +1,13 @@
 """Handlers for the operator. Each one that changes something adds to the action log."""
 
+from functools import partial
 from typing import Annotated
 
 from litestar.params import Parameter
 from msgspec.structs import replace
 from prometheus_client import generate_latest
 
+from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
     Cursor,
@@ -46,6 +48,7 @@ from lattice_exchange.protocol.api_operator import (
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
+from lattice_exchange.store.base import Put
 
 Precondition = Annotated[
     int | None,
@@ -66,13 +69,13 @@ async def upload_schema_chunk(
 @implement_route(api_routes.PUBLISH_SCHEMA)
 async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaInfo:
     """Fit the public transform on a reference set, and publish it as a schema."""
-    schema = await call.services.schemas.publish_schema(
-        data,
-        lambda fitted: [
-            build_action_put(
-                call.services.clock(), "publish_schema", fitted.hash, call.identity.key_name
-            )
-        ],
+
+    def build_puts(fitted: Schema) -> list[Put]:
+        now, key_name = call.services.clock(), call.identity.key_name
+        return [build_action_put(now, "publish_schema", fitted.hash, key_name)]
+
+    schema = await call.caller.commit_write(
+        partial(call.services.schemas.publish_schema, data, build_puts)
     )
     return describe_schema(schema)
 

@@ -1,5 +1,6 @@
 """HTTP handlers for a seller's status, and for audit reports and their review."""
 
+from functools import partial
 from typing import Annotated
 
 from litestar.params import Parameter
@@ -63,8 +64,9 @@ async def review_audit(
 ) -> AuditReport:
     """Uphold a failed audit, or reinstate its seller so that it can enroll a new commitment."""
     request_hash = hash_request(request_id, audit_id, data)
-    return await reports.review_failure(
-        call.services.store, audit_id, data, review_count, request_hash, call.identity.key_name
+    store, key_name = call.services.store, call.identity.key_name
+    return await call.caller.commit_write(
+        partial(reports.review_failure, store, audit_id, data, review_count, request_hash, key_name)
     )
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import msgspec
 import numpy as np
@@ -80,11 +80,15 @@ class SchemaRegistry:
         return await self.search_schemas(lambda x: self.get_hash(x) == schema_hash) or first
 
     async def publish_schema(
-        self, request: SchemaRequest, build_puts: Callable[[Schema], list[Put]] = lambda _: []
+        self,
+        request: SchemaRequest,
+        build_puts: Callable[[Schema], list[Put]] = lambda _: [],
+        condition: Mapping[str, str | None] | None = None,
     ) -> Schema:
         """Fit and store a schema, or raise `idempotency_conflict` if another has its version.
 
-        The write that stores it also stores the result of `build_puts`.
+        The write that stores it also stores the result of `build_puts`, and expects the revisions
+        of `condition`.
         """
         version = decode_schema_version(request.schema_version)
         await self._require_predecessor(version)
@@ -101,7 +105,9 @@ class SchemaRegistry:
             reference, key = msgspec.msgpack.encode(request.reference), build_schema_key(version)
             await put_blob(self._store, _build_reference_key(schema), reference)
             puts = [Put(key, msgspec.msgpack.encode(schema)), *build_puts(schema)]
-            await self._store.write_documents(puts, expected_revisions={key: None})
+            await self._store.write_documents(
+                puts, expected_revisions={key: None, **(condition or {})}
+            )
         published = await self.require_schema(version)
         # Release 0.1.0 fitted the same schema without column scales.
         if published not in (schema, msgspec.structs.replace(schema, column_scale_bytes=b"")):

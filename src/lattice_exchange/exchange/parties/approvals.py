@@ -51,9 +51,26 @@ class ApprovalIndex:
         """Return the directory's version at the request, which is the state that it changes."""
         return self._request_versions[approval_id]
 
-    def list_approved_withdrawals(self) -> list[Approval]:
-        """Return the withdrawals whose outcome the log lacks, expired ones included."""
-        return list(filter(is_approved_withdrawal, self._approvals.values()))
+    def is_open(self, approval_id: str, expected_status: str | None = None) -> bool:
+        """Return whether the log has the request and lacks its end, even if it has expired."""
+        stored = self._approvals.get(approval_id)
+        return stored is not None and _is_open(stored) and expected_status in (None, stored.status)
+
+    def list_open_withdrawals(self) -> list[Approval]:
+        """Return the withdrawals whose end the log lacks, expired ones included."""
+        approvals = filter(_is_open, self._approvals.values())
+        return [approval for approval in approvals if approval.action == "record_withdrawal"]
+
+    def has_completed_duplicate(self, approval: Approval) -> bool:
+        """Return whether another approval of the same request and key is completed."""
+        content = msgspec.json.encode(approval.request)
+        return any(
+            (x.status, x.action, x.requested_by)
+            == ("completed", approval.action, approval.requested_by)
+            and x.approval_id != approval.approval_id
+            and msgspec.json.encode(x.request) == content
+            for x in self._approvals.values()
+        )
 
     def is_usable(self, approval: Approval) -> bool:
         """Return whether `approval` is open, and neither it nor one of its keys has ended."""

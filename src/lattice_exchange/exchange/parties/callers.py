@@ -1,7 +1,7 @@
 """Checks a request's API key again at the position where its change commits."""
 
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -9,6 +9,7 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.authorization import Authorization, StaleAuthorizationError
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import StoreError
 
 T = TypeVar("T")
 
@@ -63,3 +64,17 @@ class Caller:
                 await self.directory.refresh_state()
                 min_version = error.directory_version
         raise StaleAuthorizationError(min_version)
+
+    async def commit_write(self, write: Callable[[Mapping[str, str | None]], Awaitable[T]]) -> T:
+        """Make an operator's write, which must raise unless its `expected_revisions` hold."""
+        condition = await self.directory.read_revocation_condition()
+        while True:
+            self.require_access()
+            try:
+                return await write(condition)
+            except StoreError:
+                raise
+            except LatticeError:
+                previous, condition = condition, await self.directory.read_revocation_condition()
+                if condition == previous:
+                    raise

@@ -52,6 +52,8 @@ JOIN_TOKEN_LIFETIME_SECONDS = 7 * 86_400
 
 LOG_PREFIX = "directory/log/"
 _HISTORY_PREFIX = "directory/action/"
+# It has no content. Its revision changes with each revocation of an operator's key.
+_OPERATOR_REVOCATION_KEY = "directory/operator-revocation"
 # The actions that have an entry under both prefixes.
 _LOGGED_ACTIONS = (
     "admit_party",
@@ -205,6 +207,12 @@ class Directory:
         await self._ledger.require_usable_ledger()
         await self._log.apply_all()
 
+    async def read_revocation_condition(self) -> dict[str, str | None]:
+        """Refresh, and return the `expected_revisions` that an operator's later revocation ends."""
+        document = await self._store.get_document(_OPERATOR_REVOCATION_KEY)
+        await self.refresh_state()
+        return {_OPERATOR_REVOCATION_KEY: document.revision if document else None}
+
     async def require_majority(self) -> None:
         """Raise `unavailable` unless a majority of the store answers. It needs no primary."""
         await self._ledger.require_usable_ledger()
@@ -341,6 +349,7 @@ class Directory:
 
         entry = await self.append_entry(build_entry, version, request_hash, precondition)
         record = entry.get_record()
+        require_same_secret(record.api_key_hash, hash_secret(api_key))
         return Admission(record.party, api_key, join_token, record.join_token_expires_at)
 
     async def update_party(
@@ -488,14 +497,12 @@ class Directory:
             operator_key_hash=self._operator_key_hash,
         )
 
-    async def end_approval(self, ended: Approval) -> None:
-        """Log the final state `ended`, unless the request is no longer approved."""
+    async def end_approval(self, ended: Approval, expected_status: str | None = None) -> None:
+        """Log the final state `ended`, unless the request has one or lacks `expected_status`."""
 
         def build_entry() -> LogEntry:
-            if (
-                approval := self.approvals.require_approval(ended.approval_id)
-            ).status != "approved":
-                raise build_ended_error(approval)
+            if not self.approvals.is_open(ended.approval_id, expected_status):
+                raise build_ended_error(ended)
             key_name = ended.decided_by if ended.status == "rejected" else ended.requested_by
             return self.build_approval_entry(_ENDING_ACTIONS[ended.status], ended, key_name or "")
 
@@ -600,6 +607,8 @@ class Directory:
             Put(_build_log_key(number), msgspec.msgpack.encode(entry))
             for number, entry in enumerate(entries, first_number)
         ]
+        if any(x.action.action == "revoke_api_key" and x.party_id is None for x in entries):
+            puts.append(Put(_OPERATOR_REVOCATION_KEY, b""))
         revision = await self._store.write_documents(
             puts, expected_revisions={_build_log_key(first_number): None}
         )
@@ -668,6 +677,15 @@ class Directory:
                     self._changes[entry.party_id][name] = (self.version, value)
             if entry.request_hash is not None:
                 self._entries_by_request[entry.request_hash] = entry
+
+
+def require_same_secret(stored_hash: str, derived_hash: str) -> None:
+    """Refuse a repeated call whose first attempt reached a node with another derivation key."""
+    if stored_hash != derived_hash:
+        raise LatticeError(
+            ErrorCode.VERSION_CONFLICT,
+            "the call has applied, but this node cannot derive its secret; make a new call",
+        )
 
 
 def hash_request(request_id: str | None, *arguments: object) -> str | None:

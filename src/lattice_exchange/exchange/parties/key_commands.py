@@ -7,6 +7,7 @@ from lattice_exchange.exchange.parties.directory import (
     LogEntry,
     Precondition,
     build_action,
+    require_same_secret,
 )
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_access import ApiKey, ApiKeyRequest, CreatedApiKey
@@ -57,6 +58,7 @@ async def create_key(
 
     caller = Caller(directory, creator, creator_secret and hash_secret(creator_secret), approval_id)
     entry = await directory.append_entry(build_entry, None, request_hash, caller.require_access)
+    require_same_secret(entry.keys[0].key_hash, key_hash)
     return CreatedApiKey(entry.keys[0].key, None if request.key_hash else secret)
 
 

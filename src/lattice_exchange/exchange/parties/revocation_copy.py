@@ -7,11 +7,14 @@ from pathlib import Path
 import msgspec
 import structlog
 
+from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.parties.directory import Directory, LogEntry, build_action
 from lattice_exchange.exchange.parties.party_access import PartyAccess
+from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.store.base import Store
 
 _logger = structlog.get_logger()
 
@@ -65,10 +68,14 @@ class RevocationCopy:
 
     async def synchronize_revocations(self) -> None:
         """Refresh the directory, and add to the file and the log what only the other one has."""
-        directory = self._directory
-        await directory.refresh_state()
+        await self._directory.refresh_state()
         with suppress_error(ErrorCode.OUTCOME_UNKNOWN):
             await self.save_copy()
+        await self.log_lost_revocations()
+
+    async def log_lost_revocations(self) -> None:
+        """Append to the directory's log what only the copy has."""
+        directory = self._directory
         if self._list_revived_hashes():
             with suppress_error(ErrorCode.VERSION_CONFLICT):
                 await directory.append_entry(self._build_entry)
@@ -100,3 +107,12 @@ class RevocationCopy:
         except (OSError, ValueError, LatticeError) as error:  # The log replaces a damaged file.
             _logger.error("revocation_copy_unreadable", path=str(self._path), error=str(error))
         return _RevokedKeys(frozenset())
+
+
+async def restore_revocations(store: Store, config_file: Path) -> None:
+    """Log what the node of `config_file` has copied, before a node that missed it can serve."""
+    if "data_directory" in read_config_file(config_file, dict[str, object]):
+        config = load_config(config_file)
+        directory = Directory(store, config.operator_key_hash)
+        await directory.refresh_state()
+        await RevocationCopy(config.data_directory, directory).log_lost_revocations()

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.parties.accounts import build_account_id
 from lattice_exchange.exchange.parties.approvals import build_failure, is_final_refusal
 from lattice_exchange.exchange.parties.callers import Caller
-from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.directory import Directory, LogEntry
 from lattice_exchange.exchange.parties.transfer_log import log_transfer
 from lattice_exchange.exchange.settlement.confirmations import Confirmations, report_unknown_outcome
 from lattice_exchange.ledger.authorization import Authorization
@@ -21,7 +21,7 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol.api_access import Approval
 from lattice_exchange.protocol.api_operator import TransferRequest
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors, suppress_error
 
 
 @dataclass(kw_only=True)
@@ -58,19 +58,22 @@ class WithdrawalService:
                 authorization=authorization,
             )
 
+        def build_entry() -> LogEntry:
+            if directory.approvals.has_completed_duplicate(planned := plan_approval()):
+                raise LatticeError(ErrorCode.VERSION_CONFLICT, "the request has been completed")
+            return directory.build_request_entry(planned)
+
         try:
             transfer = await caller.commit_command(submit)
         except LatticeError as refusal:
             if refusal.code is ErrorCode.APPROVAL_REQUIRED:
-                with prefix_errors(refusal.message):
-                    await directory.append_entry(
-                        lambda: directory.build_request_entry(plan_approval()),
-                        precondition=caller.require_access,
-                    )
-            elif approval.status == "approved" and is_final_refusal(refusal):
+                with prefix_errors(refusal.message), suppress_error(ErrorCode.VERSION_CONFLICT):
+                    await directory.append_entry(build_entry, precondition=caller.require_access)
+                return await caller.commit_command(submit)  # It returns the stored transfer.
+            if approval.status == "approved" and is_final_refusal(refusal):
                 await self._end_approval(build_failure(approval, refusal))
             raise
-        if approval.status == "approved":
+        if directory.approvals.is_open(approval.approval_id):  # It may have needed no approval.
             await directory.end_approval(await self._describe_outcome(approval, transfer))
         return transfer
 
@@ -79,17 +82,23 @@ class WithdrawalService:
         rejected = replace(approval, status="rejected", decided_by=caller.identity.key_name)
         await caller.commit_command(partial(self._end_approval, rejected))
 
-    async def reconcile_approvals(self) -> None:
-        """End each approved withdrawal that the ledger has decided, or that has expired."""
-        await self.directory.refresh_state()
-        for approval in self.directory.approvals.list_approved_withdrawals():
-            request = decode_request(approval)
-            if not self.directory.approvals.is_usable(approval) or (
-                await self.ledger.has_transfer_outcome(
-                    self._get_account_id(request), request.idempotency_key
-                )
-            ):
-                await self._end_approval(replace(approval, status="expired"))
+    async def reconcile_approvals(self, approval_id: str | None = None) -> None:
+        """End the withdrawals that the ledger has decided or that have expired, or only one."""
+        directory = self.directory
+        await directory.refresh_state()
+        approvals = directory.approvals.list_open_withdrawals()
+        approvals = [x for x in approvals if approval_id in (None, x.approval_id)]
+        requests = map(decode_request, approvals)
+        has_outcomes = await self.ledger.check_transfer_outcomes(
+            [(self._get_account_id(request), request.idempotency_key) for request in requests]
+        )
+        for approval, has_outcome in zip(approvals, has_outcomes, strict=True):
+            expired = replace(approval, status="expired")
+            is_usable = directory.approvals.is_usable(approval)
+            if has_outcome or (approval.status == "approved" and not is_usable):
+                await self._end_approval(expired)
+            elif not is_usable:
+                await directory.end_approval(expired, expected_status="pending")
 
     async def _end_approval(
         self, ended: Approval, authorization: Authorization | None = None
@@ -123,7 +132,8 @@ class WithdrawalService:
             await self.confirmations.confirm_transfer(entry)
         await log_transfer(self.directory, entry)
         is_same_key = entry.details.get("key_name") == approval.requested_by
-        if is_same_key and entry.timestamp <= approval.expires_at:
+        is_duplicate = self.directory.approvals.has_completed_duplicate(approval)
+        if is_same_key and not is_duplicate and entry.timestamp <= approval.expires_at:
             return replace(approval, status="completed")
         message = f"another request has already withdrawn with idempotency_key={entry.reference!r}"
         return build_failure(approval, LatticeError(ErrorCode.IDEMPOTENCY_CONFLICT, message))

@@ -8,10 +8,10 @@ import base64
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.network.certificates import is_issued_by
 from lattice_exchange.protocol.network.tls import TlsFiles
 
 SUCCESSION_HEADER = "Lattice-Authority-Succession"
@@ -58,11 +58,7 @@ def _is_succeeded_by(
 
 def _is_issued_by(certificate: x509.Certificate, issuer: x509.Certificate) -> bool:
     """A member's certificate has another subject than its issuer, so it is never a successor."""
-    try:
-        certificate.verify_directly_issued_by(issuer)
-    except (InvalidSignature, TypeError, ValueError):
-        return False
-    return certificate.subject == issuer.subject
+    return is_issued_by(certificate, issuer) and certificate.subject == issuer.subject
 
 
 def _read_certificates(path: str) -> list[x509.Certificate]:

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Self
 
 from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -62,6 +62,12 @@ class CertificateAuthority:
             )
             write_private_file(directory / "ca.pem", certificate)
         return cls.load_files(directory)
+
+    def read_unreplaced_certificates(self) -> list[x509.Certificate]:
+        """Return the certificates of `certificate_file`, without this authority's former ones."""
+        certificates = x509.load_pem_x509_certificates(self.certificate_file.read_bytes())
+        subject = self.certificate.subject
+        return [self.certificate, *(x for x in certificates if x.subject != subject)]
 
     def issue_files(
         self, directory: Path, role: Role, name: str, hosts: Sequence[str] = LOOPBACK_HOSTS
@@ -284,6 +290,15 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
         return x509.DNSName(host)
+
+
+def is_issued_by(certificate: x509.Certificate, issuer: x509.Certificate) -> bool:
+    """Return whether the key of `issuer` has signed `certificate`."""
+    try:
+        certificate.verify_directly_issued_by(issuer)
+    except (InvalidSignature, TypeError, ValueError):
+        return False
+    return True
 
 
 def hash_certificate_key(certificate: x509.Certificate) -> str:
