@@ -12,4 +12,4 @@ it has the unreadable part: by a marker of the last commit, or by having that co
 **Test.** `test_archiver_continues_after_a_damaged_recent_commit`. `test_gap_is_refused_and_the_state_before_it_restores` expected the refusal of a current store, and
 now expects that of a stale one.
 
-**Cost.** The search for a readable state reads up to about 2,000 commits (not timed). A running archiver compares a buyer store only with that state.
+**Cost.** The search for a readable state reads up to about 2,000 commits (not timed).

@@ -24,6 +24,7 @@ from testing.archives import open_backup, restore_backup, write_backup
 from testing.waiting import await_with_timeout
 from tests.ledger import test_service
 from tests.ledger.test_archive import follow_stores, record_deposits, write_config
+from tests.ledger.test_archive_losses import invoke_command
 
 pytestmark = [pytest.mark.anyio, pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)]
 ledger, spare_store = test_service.ledger, test_service.spare_store
@@ -219,3 +220,32 @@ async def test_backup_reads_the_whole_store_if_only_its_change_log_times_out(
             await write_backup(store, path)
     else:
         assert (await write_backup(store, path)).entry_count == 1
+
+
+@pytest.mark.xfail(
+    raises=StoreError, strict=True, reason="a restore repeats only the batches of its copy"
+)
+async def test_restore_outlasts_a_timeout_after_its_last_batch(
+    store, spare_store, tmp_path, monkeypatch
+):
+    await record_deposits(store, "first")
+    await write_backup(store, path := tmp_path / "archive")
+    import_documents, failures = spare_store.import_documents, iter([raise_timeout])
+
+    async def import_after_timeout(documents):
+        is_last_write = list(documents) == ["ledger/head"]
+        await (next(failures, import_documents) if is_last_write else import_documents)(documents)
+
+    monkeypatch.setattr(spare_store, "import_documents", import_after_timeout)
+
+    assert (await restore_backup(spare_store, path)).entry_count == 1
+
+
+async def test_backup_saves_the_ledger_beside_an_absent_buyer_store(store, tmp_path):
+    await record_deposits(store, "first")
+    buyer_stores = {"east": {"kind": "sqlite", "path": "east.sqlite3"}}
+    config = write_config(tmp_path, "store", archive="archive", buyer_stores=buyer_stores)
+
+    assert "buyer_stores.east" in str((await invoke_command("backup", *config)).exception)
+
+    assert archiver.read_saved_head(open_backup(tmp_path / "archive")).journal_sequence == 1

@@ -11,6 +11,7 @@ from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.exchange.settlement.transfer_copies import read_transfer_copies
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.cli import call_lattice
 from testing.clusters import create_buyer_task, create_test_cluster
 from testing.waiting import wait_until
 
@@ -92,3 +93,29 @@ def test_model_is_copied_and_its_provenance_waits(cluster, receipt_directory, tm
         receipt_directory.unlink()
         cluster.start_process("archiver-0")
         assert buyer.get_provenance(payment).payment_id == payment.payment_id
+
+
+def test_restore_reports_an_archive_without_its_last_commits(cluster, receipt_directory):
+    """It is the last test, because it replaces the store."""
+    node, archive = cluster.state.get_process("exchange-0"), cluster.state.archivers[0]
+    end_file, commit_directory = receipt_directory / "archive-end", Path(archive.data_directory)
+    with cluster.create_operator_client() as operator:
+        for process in cluster.state.list_processes("seller"):  # They could extend the journal.
+            cluster.stop_process(process.id)
+        earlier_commits = set(commit_directory.glob("commits/*/*/*/*"))
+        for key in ("lost-first", "lost-second"):
+            earlier_end = end_file.exists() and end_file.read_bytes()
+            operator.record_withdrawal("b0001", 1, idempotency_key=key)
+            wait_until(
+                lambda end=earlier_end: end_file.exists() and end_file.read_bytes() != end,
+                "the node has recorded the archive's end",
+            )
+    for process in (node, archive):
+        cluster.kill_process(process.id)
+    for path in set(commit_directory.glob("commits/*/*/*/*")) - earlier_commits:
+        path.unlink()
+    shutil.rmtree(cluster.state_directory / "store")
+
+    restore = call_lattice("ledger", "restore", "--config", node.config_file, "--json")
+
+    assert (restore.returncode, "its last commits are lost" in restore.stdout) == (1, True)

@@ -27,6 +27,7 @@ from lattice_exchange.exchange.recovery.node_import import (
     read_own_writes,
 )
 from lattice_exchange.exchange.recovery.receipt_import import ImportResult
+from lattice_exchange.exchange.settlement.archive_end import describe_lost_archive_end
 from lattice_exchange.exchange.settlement.sold_documents import (
     repair_buyer_store,
 )
@@ -35,7 +36,7 @@ from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.journal_replay import VerificationReport
 from lattice_exchange.ledger.recovery.archiver import write_backup
 from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
-from lattice_exchange.ledger.recovery.daemon import run_archiver
+from lattice_exchange.ledger.recovery.daemon import open_ledger_store, run_archiver
 from lattice_exchange.ledger.recovery.history import (
     compare_with_archive,
     read_saved_head,
@@ -125,10 +126,8 @@ def archive_stores(
     """Copy each change of the stores into an archive, until SIGTERM or SIGINT."""
     location = _require_location(location, config_file)
     if is_single_update:
-        update = partial(
-            _update_archive, config_file, location, accepts_data_loss, scrubs_archive=False
-        )
-        snapshot = _run_on_stores(config_file, update)
+        update = _update_archive(config_file, location, accepts_data_loss, scrubs_archive=False)
+        snapshot = asyncio.run(update)
         head = read_saved_head(snapshot)
         summary = {"entry_count": head.journal_sequence, "journal_hash": head.journal_hash}
         print_result(summary | {"archived_at": snapshot.archived_at}, as_json=as_json)
@@ -143,13 +142,8 @@ def back_up_stores(
     config_file: ConfigOption, location: OutputOption = None, as_json: JsonOption = False
 ) -> None:
     """Bring an archive up to date once while the stores are in use, and verify it."""
-    output_location = _require_location(location, config_file)
-
-    async def save_stores(stores: Stores) -> VerificationReport:
-        snapshot = await _update_archive(config_file, output_location, False, stores)
-        return await asyncio.to_thread(verify_saved_market, snapshot)
-
-    _print_report(_run_on_stores(config_file, save_stores), as_json)
+    update = _update_archive(config_file, _require_location(location, config_file), False)
+    _print_report(verify_saved_market(asyncio.run(update)), as_json)
 
 
 @app.command("verify-backup")
@@ -201,6 +195,8 @@ def restore_backup(
         )
 
     report = _run_on_stores(config_file, load_stores, may_create=True)
+    if archive_location and restores_latest and buyer_store_name is None:
+        report = add_problems(report, describe_lost_archive_end(config_file, saved))
     if until is not None and isinstance(saved, Snapshot):
         report = add_problems(report, describe_skipped_commit(saved, _parse_time(until)))
     if saved.archived_at:
@@ -235,21 +231,18 @@ def import_receipts(
 
 
 async def _update_archive(
-    config_file: Path,
-    location: str,
-    accepts_data_loss: bool,
-    stores: Stores,
-    *,
-    scrubs_archive: bool = True,
+    config_file: Path, location: str, accepts_data_loss: bool, *, scrubs_archive: bool = True
 ) -> Snapshot:
-    if names := set((await read_store_assignments(stores[""])).values()) - stores.keys():
-        raise _build_missing_store_error(config_file, min(names))
-    return await write_backup(
-        stores,
-        open_objects(location),
-        accepts_data_loss=accepts_data_loss,
-        scrubs_archive=scrubs_archive,
-    )
+    async with open_ledger_store(configs := load_store_configs(config_file)) as (store, openers):
+        if names := set((await read_store_assignments(store)).values()) - configs.keys():
+            raise _build_missing_store_error(config_file, min(names))
+        return await write_backup(
+            {"": store},
+            open_objects(location),
+            accepts_data_loss=accepts_data_loss,
+            scrubs_archive=scrubs_archive,
+            buyer_store_openers=openers,
+        )
 
 
 async def _restore_market(

@@ -115,6 +115,11 @@ class ArchiveMonitor:
         subject = f"the archive of {describe_store(name)}" if name else "the archive"
         return f"{subject} is {lag_seconds:.0f} s behind; see the archiver's log"
 
+    def get_archived_sequence(self) -> int | None:
+        """Return the last journal entry of the archive at `location`, if both are known."""
+        progress = self._progress.get("")
+        return progress.journal_sequence if progress and self._location else None
+
     def is_stalled(self) -> bool:
         """Return whether a wait for the ledger's store has timed out since its last progress."""
         return "" in self._stalled_names

@@ -65,6 +65,7 @@ from lattice_exchange.exchange.quotes.simulated_quotes import SimulatedQuoteServ
 from lattice_exchange.exchange.quotes.valuation_jobs import PENDING_PREFIX, ValuationJobService
 from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
 from lattice_exchange.exchange.settlement import suspensions
+from lattice_exchange.exchange.settlement.archive_end import ArchiveEndRecorder
 from lattice_exchange.exchange.settlement.confirmations import Confirmations
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
@@ -615,6 +616,10 @@ async def open_node(
             ),
             run_periodically(
                 node.archive.follow_progress, archive_monitor.REFRESH_INTERVAL_SECONDS
+            ),
+            run_periodically(
+                ArchiveEndRecorder(node.archive, config.data_directory).save_end,
+                archive_monitor.REFRESH_INTERVAL_SECONDS,
             ),
             run_periodically(
                 node.nodes.log_certificate_warning, node_registry.CERTIFICATE_CHECK_INTERVAL_SECONDS

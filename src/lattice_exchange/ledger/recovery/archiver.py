@@ -86,6 +86,13 @@ class Archiver:
         self._writer = ArchiveWriter(objects)
         # Only `follow_stores` logs these, because a single update's output may be JSON.
         self._unlogged_errors: list[DamagedArchiveError] = []
+        self._opened_snapshot = self._writer.snapshot
+        # The stores that may lack a part of the archive which was unreadable when it was opened.
+        self._unproven_names: set[str] = set()
+        if self._writer.load_error is not None:
+            self._unlogged_errors.append(self._writer.load_error)
+            if not accepts_data_loss:
+                self._unproven_names = {"", *self._opened_snapshot.commit.stores}
         try:
             self._head = read_saved_head(self._writer.snapshot)
         except DamagedArchiveError as error:
@@ -116,7 +123,7 @@ class Archiver:
 
         Args:
             accepts_data_loss: Follow a store that is behind, and replace the nodes' archive.
-            buyer_store_openers: Further stores, which `follow_stores` opens after each failure.
+            buyer_store_openers: Further stores. `follow_stores` opens one again after a failure.
         """
         openers = buyer_store_openers or {}
         archiver = await asyncio.to_thread(cls, stores, objects, accepts_data_loss, openers)
@@ -131,10 +138,6 @@ class Archiver:
                 raise build_replacement_error(objects.location)
             archive = msgspec.structs.replace(replaced, archive_id=snapshot.commit.archive_id)
             archiver._replacement_puts = [Put(NODES_ARCHIVE_KEY, msgspec.msgpack.encode(archive))]
-        if (damage := archiver._writer.load_error) is not None:
-            archiver._unlogged_errors.append(damage)
-            for name in () if accepts_data_loss else stores:
-                await require_unreadable_history(snapshot, name, stores[name], damage)
         return archiver
 
     @property
@@ -172,7 +175,7 @@ class Archiver:
         """Return whether each store's state was read after that commit. It blocks."""
         if self._writer.load_error is not None:
             return False
-        for name in self._stores:
+        for name in ("", *self._buyer_store_names):
             marker = find_saved_document(self._writer.snapshot, name, self._build_marker_key(name))
             if marker is None or marker.is_damaged:
                 return False
@@ -307,6 +310,8 @@ class Archiver:
         errors = []
         for name in buyer_store_names:
             try:
+                if name not in self._stores:
+                    self._stores[name] = await self._openers[name]()
                 await self._stores[name].flush_insertions()
                 capture = self._captures.pop(name, None)
                 self._captures[name] = await self._capture_store(name, capture)
@@ -318,6 +323,9 @@ class Archiver:
     async def _capture_store(self, name: str, capture: StoreCapture | None) -> StoreCapture:
         """Continue `capture`, which has what was read since the last commit."""
         store = self._stores[name]
+        if (damage := self._writer.load_error) and name in self._unproven_names:
+            await require_unreadable_history(self._opened_snapshot, name, store, damage)
+            self._unproven_names.remove(name)
         if name not in self._marker_conditions:
             # The read of the changes then confirms that this marker is of the archived history.
             self._marker_conditions[name] = await self._read_marker_condition(name)
@@ -412,12 +420,19 @@ async def write_backup(
     *,
     accepts_data_loss: bool = False,
     scrubs_archive: bool = True,
+    buyer_store_openers: Mapping[str, StoreOpener] | None = None,
 ) -> Snapshot:
     """Bring the archive in `objects` up to date once, and return its new state.
 
     Without `scrubs_archive`, it repairs only damage in the objects that the update reads.
     """
-    open_archiver = partial(Archiver.open, stores, objects, accepts_data_loss=accepts_data_loss)
+    open_archiver = partial(
+        Archiver.open,
+        stores,
+        objects,
+        accepts_data_loss=accepts_data_loss,
+        buyer_store_openers=buyer_store_openers,
+    )
     archiver = await open_archiver()
     if scrubs_archive:
         await asyncio.to_thread(archiver.scrub_archive)

@@ -2,13 +2,14 @@
 
 import asyncio
 import signal
-from contextlib import AsyncExitStack, suppress
+from collections.abc import AsyncIterator, Mapping
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 import structlog
 
-from lattice_exchange.ledger.recovery.archiver import Archiver
+from lattice_exchange.ledger.recovery.archiver import Archiver, StoreOpener
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.administration import open_stores
 from lattice_exchange.store.archive.locations import load_archive_location, open_objects
@@ -45,6 +46,19 @@ async def follow_configured_stores(config_file: Path, location: str) -> None:
         _logger.info("archived_stores_changed", config_file=str(config_file))
 
 
+@asynccontextmanager
+async def open_ledger_store(
+    configs: Mapping[str, StoreConfig],
+) -> AsyncIterator[tuple[Store, dict[str, StoreOpener]]]:
+    """Yield the ledger's store and the openers of the buyer stores, any of which may be absent."""
+    async with AsyncExitStack() as stack:
+        openers: dict[str, StoreOpener] = {
+            name: partial(_reopen_store, await stack.enter_async_context(AsyncExitStack()), config)
+            for name, config in configs.items()
+        }
+        yield await openers.pop("")(), openers
+
+
 async def _run_until_signal(config_file: Path, location: str) -> None:
     if (task := asyncio.current_task()) is not None:
         for signal_number in (signal.SIGINT, signal.SIGTERM):
@@ -70,14 +84,7 @@ async def _follow_stores(
     """After any failure, start again from the archive's last commit, as after a crash."""
     while True:
         try:
-            async with AsyncExitStack() as stack:
-                openers = {
-                    name: partial(
-                        _reopen_store, await stack.enter_async_context(AsyncExitStack()), x
-                    )
-                    for name, x in configs.items()
-                }
-                store = await openers.pop("")()
+            async with open_ledger_store(configs) as (store, openers):
                 archiver = await Archiver.open({"": store}, objects, buyer_store_openers=openers)
                 await archiver.follow_stores(node_location)
         except (LatticeError, OSError) as error:
