@@ -13,4 +13,5 @@ now counts against the budget that the exchange expects.
 
 **Tests.** `test_audit_reads_the_batches_of_its_solo_pilot`.
 
-**Cost.** None measured. A node that has lost the pilot's session in a restore still reads every committed batch.
+**Cost.** None measured. A node that has lost the pilot's session in a restore reads
+the batches that were committed at that restore.

@@ -14,3 +14,5 @@ count by 100.
 **Tests.** `test_merged_patients_outdate_the_pilots`.
 
 **Cost.** That of [the test](changed-training-rows-keep-pilots.md). The clinic is not quoted until its node has run it.
+In the finder's case, where 327 patients held two classes, the new pilots ended but no quote sold them, so the clinic was
+paid only for its sketch. I suspect the comparison of their class shares with the sketch's, and did not confirm that.

@@ -285,3 +285,41 @@ def test_node_agrees_with_the_model(tmp_path, seed):
             step = step if history.model.stored else History.add_export
             step(history)
             history.check_invariants(is_connected=step is History.release_pilot)
+
+
+class TrainingOnlyHistory(History):
+    """Only the first release has a sketch, so later batches are read on earlier ones' budgets."""
+
+    def release_pilot(self):
+        accountant = Accountant(self.state)
+        batches = [x for x in self.state.get_all(Batch) if x.is_committed and not x.is_withdrawn]
+        if not (paying_ids := [batch.batch_id for batch in batches if batch.buffered_delta]):
+            return super().release_pilot()
+        accountant.charge_batches(
+            dict.fromkeys(paying_ids, compute_gaussian_curve(PILOT_RHO)), "pilot"
+        )
+        source_ids = [batch.batch_id for batch in batches]
+        labels = RecordStore(self.state, SCHEMA).select_labels(source_ids, paying_ids)
+        for key, row in zip(self.model.stored, self.find_stored_rows(), strict=True):
+            self.released_rhos[key] += PILOT_RHO * (labels[row] >= 0)
+        return None
+
+    def rename_patient(self):
+        """Move a record to a new patient, or to one that an earlier call has created."""
+        key = self.random.choice(sorted(self.model.stored))
+        file = {key: self.model.stored[key]._replace(patient=f"new{self.random.randrange(20)}")}
+        source = self.write_file(file)
+        self.compare_outcomes(
+            lambda: self.model.correct_records(file),
+            lambda: correct_records(self.state, source, SimilarityOptions()),
+        )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_records_without_a_sketch_keep_their_spending(tmp_path, seed):
+    with closing(TrainingOnlyHistory(tmp_path, seed)) as history:
+        steps = [history.add_export, history.commit_batches, history.release_pilot]
+        changes = [history.rename_patient] * 3 + [history.link_patients, history.erase_record]
+        for step in [*steps, *steps, *history.random.choices(steps + changes, k=40)]:
+            step()
+            history.check_invariants(is_connected=True)

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.privacy.table_changes import TABLE_TEST_RHO
 from lattice_exchange.protocol.gateway.training_messages import (
@@ -9,7 +10,7 @@ from lattice_exchange.protocol.gateway.training_messages import (
     derive_pilot_id,
     name_outcome_pilot,
 )
-from lattice_exchange.seller.state.documents import TrainingSession
+from lattice_exchange.seller.state.documents import TrainingBaseline, TrainingSession
 from tests.seller.harness import (
     add_new_records,
     build_open_request,
@@ -119,3 +120,29 @@ def test_training_only_records_keep_their_budget_under_new_patients(clinic):
     correct_by_sheet(clinic.state, record_id=LATER_IDS[:9], patient_id=10_000 + np.arange(9))
 
     assert set(list_budget_numbers(clinic.state)) == {1}
+
+
+def test_large_change_outdates_the_sessions_that_a_restore_has_lost(clinic, node, gateway):
+    node.kill()
+    with clinic.state.open_transaction():
+        for session in clinic.state.get_all(TrainingSession):
+            clinic.state.delete_document(TrainingSession, session.request.pilot_id)
+        clinic.state.put_document(replace(gateway.checkpoint, answered_round_count=0))
+    node.start()
+    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id)
+
+    erase_selection(clinic.state, batch_numbers=[2])
+
+    assert list_retained_ids(clinic, gateway) == []
+
+
+def test_erasure_of_a_batch_by_the_previous_release_outdates_its_pilots(clinic, node, gateway):
+    node.kill()
+    erase_selection(clinic.state, batch_numbers=[2])
+    for baseline in clinic.state.get_all(TrainingBaseline):
+        clinic.state.delete_document(TrainingBaseline, baseline.key)
+
+    node.start()
+
+    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id)
+    assert list_retained_ids(clinic, gateway) == ["solo-first"]

@@ -71,7 +71,8 @@ class ListingService:
                 self._state, welcome.revision_id, is_supported=welcome.supports_revisions
             )
             # Release 0.4.0 withdrew a batch without the pilots that had no segment of it.
-            if pilot_ids := revisions.list_withdrawn_pilot_ids(self._state):
+            pilot_ids = revisions.list_withdrawn_pilot_ids(self._state)
+            if pilot_ids := pilot_ids + revisions.list_untested_pilot_ids(self._state):
                 revisions.start_revision(self._state, pilot_ids)
 
     def has_unpublished_segment(self) -> bool:

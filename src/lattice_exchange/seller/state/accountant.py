@@ -39,8 +39,13 @@ from lattice_exchange.seller.state.documents import (
     UnreportedBatches,
     generate_batch_id,
 )
-from lattice_exchange.seller.state.revisions import discard_threshold_noise
-from lattice_exchange.seller.state.segments import abandon_enrollment, cancel_commit
+from lattice_exchange.seller.state.revisions import discard_threshold_noise, record_lost_sessions
+from lattice_exchange.seller.state.segments import (
+    abandon_enrollment,
+    cancel_commit,
+    list_source_batch_ids,
+    list_training_batches,
+)
 from lattice_exchange.seller.state.sessions import close_sessions
 from lattice_exchange.seller.state.sketch_costs import compute_size_cost
 
@@ -283,6 +288,11 @@ class Accountant:
             close_sessions(self._state)
             self._state.delete_document(CountedRows, "")
             discard_threshold_noise(self._state)
+            if other.answered_round_count > local.answered_round_count:
+                batch_ids = list_training_batches(
+                    self._state, self._state.list_segments("verified")
+                )
+                record_lost_sessions(self._state, batch_ids, list_source_batch_ids(self._state))
             self._discard_enrollment(local.spending, spending, paid_ids)
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)

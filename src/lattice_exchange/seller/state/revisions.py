@@ -8,6 +8,8 @@ name, and so also of those whose sessions a restore of the node has lost.
 import secrets
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from lattice_exchange.protocol.gateway.seller_messages import (
     MAX_RETAINED_PILOT_COUNT,
     TrainingRevision,
@@ -27,6 +29,10 @@ from lattice_exchange.seller.state.documents import (
     TrainingBaseline,
     TrainingSession,
 )
+
+# Starts the ID of a session that stands for those which a restore has lost.
+_LOST_PILOT_PREFIX = "lost-"
+_MAX_UNIT_COUNT_RATIO = 1.25
 
 
 def get_revision_status(state: SellerState) -> RevisionStatus:
@@ -56,8 +62,9 @@ def list_continued_batch_ids(state: SellerState, request: OpenTraining) -> tuple
 
 
 def find_audited_session(state: SellerState, audit: OpenTraining) -> TrainingSession | None:
-    """Return the solo pilot that the outcome audit `audit` repeats on the same table."""
-    for session in state.get_all(TrainingSession):
+    """Return the solo pilot that `audit` repeats on the same table, or else the lost sessions."""
+    sessions = state.get_all(TrainingSession)
+    for session in sessions:
         solo = session.request
         if (
             solo.pilot_id.startswith(SOLO_PILOT_PREFIX)
@@ -66,7 +73,57 @@ def find_audited_session(state: SellerState, audit: OpenTraining) -> TrainingSes
             name = name_outcome_pilot(solo.pilot_id, solo.commitment_id)
             if derive_pilot_id(name, solo.hidden_units) == audit.pilot_id.partition(".")[0]:
                 return session
-    return None
+    lost_sessions = (x for x in sessions if _is_lost(x) and not x.is_outdated)
+    return next(lost_sessions, None)
+
+
+def record_lost_sessions(
+    state: SellerState, batch_ids: Collection[int], source_batch_ids: Collection[int]
+) -> None:
+    """Assume that sessions which a restore has lost read all of today's `source_batch_ids`.
+
+    A large change then starts a revision, which does not retain them.
+    """
+    for segment in state.list_segments("verified")[:1]:
+        pilot_id = _LOST_PILOT_PREFIX + secrets.token_hex(8)
+        session = TrainingSession(
+            OpenTraining(pilot_id, segment.segment_id or "", "pilot", 0, 1, 1, 1.0, 1.0, 1.0),
+            tuple(batch_ids),
+            unit_count=0,
+            rho=0.0,
+            next_round_index=1,
+            is_closed=True,
+            later_batch_ids=tuple(key for key in source_batch_ids if key not in batch_ids),
+            erasure_count=state.get_settings().erasure_count,
+        )
+        for earlier in filter(_is_lost, state.get_all(TrainingSession)):
+            is_same = replace(earlier, request=session.request) == session
+            if is_same and earlier.request.commitment_id == segment.segment_id:
+                return
+        state.put_document(session, pilot_id)
+
+
+def list_untested_pilot_ids(state: SellerState) -> list[str]:
+    """Return the sessions whose batches or units changed under release 0.4.0, without a test."""
+    tested_ids = {key for x in state.get_all(TrainingBaseline) for key in x.pilot_ids}
+    erased_ids = {batch.batch_id for batch in state.get_all(Batch) if batch.is_erased}
+    counts, segment_ids, unit_count = {}, [], 0
+    for segment in state.list_segments("verified"):
+        segment_ids.append(segment.segment_id or "")
+        unit_count += sum(segment.unit_counts.values())
+        counts[derive_table_id(segment_ids)] = unit_count
+
+    def has_changed(session: TrainingSession) -> bool:
+        smaller, larger = sorted((session.unit_count, counts[session.request.commitment_id]))
+        is_regrouped = not erased_ids and larger > _MAX_UNIT_COUNT_RATIO * smaller
+        return is_regrouped or not erased_ids.isdisjoint(session.later_batch_ids)
+
+    return [
+        session.request.pilot_id
+        for session in list_current_sessions(state)
+        if session.next_round_index and session.request.pilot_id not in tested_ids
+        if not _is_lost(session) and has_changed(session)
+    ]
 
 
 def start_revision(state: SellerState, outdated_pilot_ids: Collection[str] = ()) -> None:
@@ -114,7 +171,7 @@ def build_revision(state: SellerState) -> TrainingRevision | None:
     if status.revision_id is None or not status.is_supported:
         return None
     sessions = sorted(list_current_sessions(state), key=lambda x: x.request.purpose != "pilot")
-    pilot_ids = tuple(session.request.pilot_id for session in sessions)
+    pilot_ids = tuple(session.request.pilot_id for session in sessions if not _is_lost(session))
     return TrainingRevision(status.revision_id, pilot_ids[:MAX_RETAINED_PILOT_COUNT])
 
 
@@ -134,6 +191,10 @@ def discard_threshold_noise(state: SellerState) -> None:
     for baseline in state.get_all(TrainingBaseline):
         baseline.threshold_noise = None
         state.put_document(baseline, baseline.key)
+
+
+def _is_lost(session: TrainingSession) -> bool:
+    return session.request.pilot_id.startswith(_LOST_PILOT_PREFIX) and not session.rho
 
 
 def _list_influencing_batch_ids(session: TrainingSession) -> tuple[int, ...]:
