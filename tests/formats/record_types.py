@@ -48,6 +48,7 @@ DOCUMENT_TYPES = {
     "archive/nodes-archive": markers.NodesArchive,
     "archiver/node-location": markers.NodeLocation,
     "archiver/progress": markers.ArchiveProgress,
+    "audit/cleared-failures/*": reports._ClearedFailures,
     "audit/log-end/*": audit_log.AuditLogEnd,
     "audit/log/*": audit_log.AuditLogItem,
     "audit/outcome/*": outcome._StoredVerdict,

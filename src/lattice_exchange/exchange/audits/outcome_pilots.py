@@ -12,6 +12,7 @@ from enum import Enum, auto
 
 import msgspec
 
+from lattice_exchange.exchange.audits.reports import is_pilot_discarded
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
 from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAuditEntry
@@ -177,16 +178,17 @@ class OutcomePilots:
     async def _find_attempt(self, line: QuoteLine, plan: PilotPlan) -> PilotResult | PilotPlan:
         """Return the first complete attempt at `plan`, or else `plan` with an unused ID.
 
-        An attempt that trained on a segment which is no longer listed does not count.
+        An attempt that trained on a segment which is no longer listed does not count, nor does one
+        that the operator's review has discarded.
         """
-        attempt, indices = plan, itertools.count(1)
+        store, attempt, indices = self.runner.store, plan, itertools.count(1)
         while (entry := self.evidence.get_pilot_entry(attempt.pilot_id)) is not None:
             if entry.has_checkpoints and all(
                 self.evidence.is_evidence_for(key, line.commitment_id)
                 for key in entry.commitment_ids
             ):
                 (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
-                if result.is_complete:
+                if result.is_complete and not await is_pilot_discarded(store, result.pilot_id):
                     return result
             attempt = msgspec.structs.replace(plan, pilot_id=f"{plan.pilot_id}.{next(indices)}")
         return attempt

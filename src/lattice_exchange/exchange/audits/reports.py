@@ -3,7 +3,7 @@
 import hashlib
 import secrets
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -18,10 +18,19 @@ from lattice_exchange.store.base import Document, Put, Store
 _FAILURE_PREFIX = "audit/failure/"
 _COUNTED_PREFIX = "audit/counted-failure/"
 _REVIEW_PREFIX = "audit/review/"
+_CLEARED_PREFIX = "audit/cleared-failures/"
+_DISCARDED_PREFIX = "audit/discarded-pilot/"
 
 
 class _StoredReport(msgspec.Struct, frozen=True):
     report: AuditReport
+    format_version: int = 1
+
+
+class _ClearedFailures(msgspec.Struct, frozen=True):
+    """The kind of each failure that one audit's reinstatement has stopped counting, by audit ID."""
+
+    kinds: dict[str, str]
     format_version: int = 1
 
 
@@ -105,6 +114,11 @@ async def get_failed_report(store: Store, audit_id: str) -> AuditReport:
     return (await _get_failure_document(store, audit_id)).decode(_StoredReport).report
 
 
+async def is_pilot_discarded(store: Store, pilot_id: str) -> bool:
+    """Return whether a reinstatement has discarded the outcome pilot `pilot_id`."""
+    return await store.get_document(_DISCARDED_PREFIX + pilot_id) is not None
+
+
 async def review_failure(
     store: Store,
     audit_id: str,
@@ -113,10 +127,13 @@ async def review_failure(
     request_hash: str | None = None,
     key_name: str | None = None,
     condition: Mapping[str, str | None] | None = None,
+    *,
+    discarded_pilot_ids: Sequence[str] = (),
 ) -> AuditReport:
     """Record and log `review`, unless the audit has had other than `review_count` reviews.
 
-    Reinstating stops counting this failure and the seller's earlier ones, so that it can enroll.
+    Reinstating stops counting this failure and the seller's earlier ones, so that it can enroll,
+    and upholding counts them again. No later audit reuses one of `discarded_pilot_ids`.
     A delayed request can therefore undo neither a later review nor a later failure. A repeated
     `request_hash` returns its first result. `condition` has further expected revisions.
     """
@@ -128,12 +145,9 @@ async def review_failure(
         review_note=review.note,
         review_count=previous.review_count + 1,
     )
-    deletes = []
-    if review.decision == "reinstate":
-        prefix = _build_counted_prefix(report.seller_id)
-        failures = await store.scan_documents(prefix)
-        deletes = [failure.key for failure in failures if failure.key <= prefix + audit_id]
-    puts = [
+    puts, deletes = await _plan_count_changes(store, report)
+    puts += [
+        *(Put(_DISCARDED_PREFIX + pilot_id, b"") for pilot_id in discarded_pilot_ids),
         *build_report_puts(report, counts_against_seller=False),
         build_action_put(
             store.read_time(),
@@ -157,6 +171,27 @@ async def review_failure(
     raise LatticeError(
         ErrorCode.VERSION_CONFLICT, f"{audit_id=} has been reviewed since {review_count=}"
     )
+
+
+async def _plan_count_changes(store: Store, report: AuditReport) -> tuple[list[Put], list[str]]:
+    """Return the puts and the deletes that make the counted failures follow a review."""
+    prefix, key = _build_counted_prefix(report.seller_id), _CLEARED_PREFIX + report.audit_id
+    cleared = await store.get_object(key, _ClearedFailures) or _ClearedFailures({})
+    if report.review_decision == "reinstate":
+        failures = [
+            x for x in await store.scan_documents(prefix) if x.key <= prefix + report.audit_id
+        ]
+        kinds = cleared.kinds | {x.key.removeprefix(prefix): x.value.decode() for x in failures}
+        return [Put(key, msgspec.msgpack.encode(_ClearedFailures(kinds)))], [
+            x.key for x in failures
+        ]
+    puts = [
+        Put(prefix + audit_id, kind.encode())
+        for audit_id, kind in cleared.kinds.items()
+        if audit_id == report.audit_id
+        or (await get_failed_report(store, audit_id)).review_decision != "reinstate"
+    ]
+    return puts, [key]
 
 
 async def _get_failure_document(store: Store, audit_id: str) -> Document:

@@ -5,7 +5,8 @@ from typing import Annotated
 
 from litestar.params import Parameter
 
-from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.audits import reports, reviews
+from lattice_exchange.exchange.audits.locks import delist_if_locked
 from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
     Cursor,
@@ -64,10 +65,18 @@ async def review_audit(
 ) -> AuditReport:
     """Uphold a failed audit, or reinstate its seller so that it can enroll a new commitment."""
     request_hash = hash_request(request_id, audit_id, data)
-    store, key_name = call.services.store, call.identity.key_name
-    return await call.caller.commit_write(
-        partial(reports.review_failure, store, audit_id, data, review_count, request_hash, key_name)
+    services, key_name = call.services, call.identity.key_name
+    store, evidence = services.store, services.evidence
+    failure = await reports.get_failed_report(store, audit_id)
+    pilot_ids = await reviews.list_discarded_pilot_ids(evidence, failure, data)
+    arguments = store, audit_id, data, review_count, request_hash, key_name
+    report = await call.caller.commit_write(
+        partial(reports.review_failure, *arguments, discarded_pilot_ids=pilot_ids)
     )
+    if pilot_ids:
+        await reviews.release_withheld_pilots(evidence, report.seller_id)
+    await delist_if_locked(services.config.market, store, services.ledger, report.seller_id)
+    return report
 
 
 ENDPOINTS = [

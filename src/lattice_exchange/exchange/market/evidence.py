@@ -411,7 +411,11 @@ class EvidenceStore:
 
     def has_outcome_pilot(self, commitment_id: str) -> bool:
         """Return whether segments of `commitment_id` have completed an outcome audit's pilot."""
-        return bool(self._list_pilot_ids("outcome", commitment_id))
+        return bool(self.list_outcome_pilot_ids(commitment_id))
+
+    def list_outcome_pilot_ids(self, commitment_id: str) -> tuple[str, ...]:
+        """Return the outcome pilots that segments of `commitment_id` have completed."""
+        return self._list_pilot_ids("outcome", commitment_id)
 
     def list_due_audits(self, seller_id: str) -> list[OutcomeAuditEntry]:
         """Return the outcome audits of `seller_id` that have begun and have not been scored."""
