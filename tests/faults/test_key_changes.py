@@ -13,20 +13,18 @@ from msgspec.structs import replace
 from lattice_exchange import LatticeError
 from lattice_exchange.client import verify_provenance, verify_quote, verify_receipt
 from lattice_exchange.client.network import transport
-from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.market_keys import MarketKeys
-from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
-from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.signatures import decode_document
-from lattice_exchange.simulation.cluster import processes, readiness
-from testing.cli import run_lattice, run_lattice_json
+from lattice_exchange.simulation.cluster import processes
+from testing.cli import run_lattice
 from testing.clusters import create_buyer_task
 from testing.faults.checker import check_history
 from testing.faults.history import HISTORY_FILE_NAME, read_history
 from testing.faults.local_run import HANG_TIMEOUT_SECONDS
 from testing.faults.workload import Workload
+from testing.key_changes import load_node_signer, restart_with_new_keys, run_key_command
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 from tests.faults.harness import WORKLOAD, create_fault_cluster
 
@@ -85,37 +83,6 @@ def buyer(cluster, history):
 
 def is_receipted(call):
     return call.payment is not None and call.payment.receipt is not None
-
-
-def load_node_signer(cluster, node_id):
-    config = load_config(Path(cluster.state.get_process(node_id).config_file))
-    return KeyFiles.locate_files(config).load_signer()
-
-
-def run_key_command(cluster, *arguments):
-    state = cluster.state
-    environment = {
-        "LATTICE_API_URLS": " ".join(state.api_urls),
-        "LATTICE_API_KEY": state.operator_api_key,
-        "LATTICE_CA_FILE": state.ca_file,
-    }
-    root_key = ("--root-key", cluster.state_directory / "keys" / "signing.key")
-    return run_lattice_json("operator", *arguments, *root_key, environment=environment)
-
-
-def restart_with_new_keys(cluster, *node_ids):
-    """Do what `lattice exchange init` and a restart do."""
-    keys = MarketKeys.load_or_create(cluster.state_directory / "keys")
-    for node_id in node_ids:
-        cluster.stop_process(node_id)
-    for node_id in node_ids:
-        config_file = Path(cluster.state.get_process(node_id).config_file)
-        config = load_config(config_file)
-        endpoint = NodeEndpoint("127.0.0.1", config.api_port, config.gateway_port, "127.0.0.1")
-        settings = msgspec.toml.decode(config_file.read_bytes())
-        provision_node(config_file.parent, node_id, endpoint, keys, config.store, settings)
-        cluster.start_process(node_id)
-    readiness.wait_for_nodes(cluster.state)
 
 
 def request_priced_quote(client, task):

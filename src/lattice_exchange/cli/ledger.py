@@ -14,6 +14,7 @@ import typer
 from lattice_exchange.cli.file_options import KeyRingOption
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.parties.revocation_copy import restore_revocations
 from lattice_exchange.exchange.recovery.market_verification import (
     read_store_assignments,
     verify_market,
@@ -186,7 +187,7 @@ def restore_backup(
     async def load_stores(stores: Stores) -> VerificationReport:
         if (name := buyer_store_name) is None:
             writes = read_own_writes(config_file) if restores_latest else ConfirmedWrites()
-            return await _restore_market(stores, saved, writes)
+            return await _restore_market(config_file, stores, saved, writes)
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
         repair_store = partial(_repair_and_report_losses, stores[""], name, stores[name])
@@ -246,10 +247,11 @@ async def _update_archive(
 
 
 async def _restore_market(
-    stores: Stores, saved: SavedStores, writes: ConfirmedWrites
+    config_file: Path, stores: Stores, saved: SavedStores, writes: ConfirmedWrites
 ) -> VerificationReport:
     async def finish_restore(report: VerificationReport) -> VerificationReport:
         await migrate_stores(stores[""], [stores[key] for key in stores if key])
+        await restore_revocations(stores[""], config_file)
         refusals = await _import_lost_writes(stores, writes)
         for store in stores.values():
             await postpone_purges(store)
