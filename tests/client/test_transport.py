@@ -10,7 +10,7 @@ import msgspec
 import pytest
 from yarl import URL
 
-from lattice_exchange import Client, ErrorCode, OperatorClient
+from lattice_exchange import Client, ErrorCode, LatticeError, OperatorClient
 from lattice_exchange.client import (
     AccessError,
     InputError,
@@ -19,13 +19,16 @@ from lattice_exchange.client import (
     RateLimitError,
     UnavailableError,
     buyer,
+    chunk_upload,
     polling,
 )
 from lattice_exchange.client.network import connections, transport
-from lattice_exchange.client.network.messages import Failure, Response, decode_failure
+from lattice_exchange.client.network.messages import Failure, Request, Response, decode_failure
+from lattice_exchange.exchange.http.middleware import UPLOAD_GRACE_SECONDS
+from lattice_exchange.protocol.api import MIN_UPLOAD_BYTES_PER_SECOND, UPLOAD_CHUNK_BYTES
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_payments import Delivery, Payment
-from lattice_exchange.protocol.api_routes import GET_READINESS
+from lattice_exchange.protocol.api_routes import CREATE_TASK, GET_READINESS, UPLOAD_TASK_CHUNK
 from lattice_exchange.protocol.signatures import SignedDocument
 from testing.cli import call_lattice
 from testing.virtual_time import VirtualTimeLoop
@@ -346,7 +349,7 @@ def test_gateway_port_is_named_as_the_cause_of_its_refusal(network):
 
 def test_urls_that_all_lead_to_another_server_are_refused_without_waiting(network):
     with pytest.raises(InputError, match="answered HTTP 404"):
-        network.create_client(build_proxy_page(404)).settle_quote(SIGNED_QUOTE, "key")
+        network.create_client(build_proxy_page(404)).get_account()
 
     assert (len(network.requests), network.monotonic()) == (len(API_URLS), 0)
 
@@ -367,3 +370,68 @@ def test_exit_status_tells_an_unknown_outcome_from_a_refusal(
     )
 
     assert result.returncode == expected_status
+
+
+def test_node_with_an_internal_error_is_left(network):
+    client = network.create_client(build_refusal(500, "internal_error"), ACCOUNT)
+
+    client.get_account()
+    client.get_account()
+
+    first_port, *other_ports = (request.url.port for request in network.requests)
+    assert first_port not in other_ports
+
+
+def test_internal_error_of_every_node_is_raised_after_one_round(network):
+    with pytest.raises(LatticeError, match="internal_error"):
+        network.create_client(build_refusal(500, "internal_error")).get_account()
+
+    assert len(network.requests) == len(API_URLS)
+
+
+def test_dead_node_does_not_hide_a_used_up_quota(network):
+    refusal = build_refusal(429, "rate_limited", retry_after="86400")
+    client = network.create_client(refusal, CONNECTION_REFUSED, api_urls=API_URLS[:2])
+
+    with pytest.raises(RateLimitError):
+        client._transport.submit_request(Request(CREATE_TASK, "/", b"task")).result()
+
+
+def test_refusal_of_an_exchange_of_0_3_0_keeps_its_code(network):
+    with pytest.raises(LatticeError) as error:
+        network.create_client(build_refusal(409, "already_purchased")).settle_quote(SIGNED_QUOTE)
+
+    assert error.value.code == "already_purchased"
+
+
+@pytest.mark.parametrize("has_slow_probes", [False, True])
+@pytest.mark.parametrize("bytes_per_second", [MIN_UPLOAD_BYTES_PER_SECOND, 40_000, 70_000])
+def test_chunks_arrive_on_a_link_with_the_minimum_rate(
+    network, monkeypatch, bytes_per_second, has_slow_probes
+):
+    """The bodies share the link, and each node applies its minimum rate to each body."""
+    busy_urls = []
+
+    async def send_request(_pool, api_url, request, _timeout_seconds, *, reuse_connection):
+        if request.route is GET_READINESS:
+            await asyncio.sleep(2 if has_slow_probes and api_url in busy_urls else 0.01)
+            return Response(b"")
+        busy_urls.append(api_url)
+        try:
+            received_bytes, deadline = 0, network.monotonic() + UPLOAD_GRACE_SECONDS
+            while received_bytes < len(request.content):
+                await asyncio.sleep(0.5)
+                received_bytes += 0.5 * bytes_per_second / len(busy_urls)
+                if network.monotonic() > deadline + received_bytes / MIN_UPLOAD_BYTES_PER_SECOND:
+                    return build_refusal(400, "limit_exceeded")
+            return Response(b"")
+        finally:
+            busy_urls.remove(api_url)
+
+    monkeypatch.setattr(connections.ConnectionPool, "send_request", send_request)
+    monkeypatch.setattr(chunk_upload, "time", network)
+    chunks = iter([memoryview(bytes(UPLOAD_CHUNK_BYTES))] * 4)
+
+    chunk_upload.upload_chunks(network.create_client()._transport, UPLOAD_TASK_CHUNK, chunks)
+
+    assert next(chunks, None) is None

@@ -15,9 +15,9 @@ from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.chunks import hash_chunk, split_request
 from lattice_exchange.protocol.errors import ErrorCode, suppress_error
 
-# Concurrent chunks hide each one's round trips. On a slow link, many would each fall below the
+# Concurrent chunks hide each one's round trips. On a slow link, even two would each fall below the
 # exchange's minimum rate.
-_MIN_WINDOW_SIZE, _MAX_WINDOW_SIZE = 2, 8
+_MIN_WINDOW_SIZE, _MAX_WINDOW_SIZE = 1, 8
 _SLOW_CHUNK_SECONDS = 5.0
 
 

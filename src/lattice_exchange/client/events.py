@@ -9,7 +9,7 @@ from lattice_exchange.protocol.api_events import Event, EventPage
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 POLL_INTERVAL_SECONDS = 1.0
-_TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.RATE_LIMITED)
+_TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.RATE_LIMITED, ErrorCode.INTERNAL_ERROR)
 
 
 def iterate_events(transport: Transport, cursor: str | None, *, follow: bool) -> Iterator[Event]:
@@ -28,7 +28,9 @@ def _iterate_pages(transport: Transport, page: EventPage, *, follow: bool) -> It
         try:
             page = _fetch_page(transport, page.next_cursor)
         except LatticeError as error:
-            if not (follow and error.code in _TRANSIENT_CODES):
+            # A gateway without a backend may answer with a code of its own.
+            is_transient = error.code in _TRANSIENT_CODES or not isinstance(error.code, ErrorCode)
+            if not (follow and is_transient):
                 raise
             page = EventPage([], page.next_cursor, has_more=False)
 

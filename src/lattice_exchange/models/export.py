@@ -7,6 +7,7 @@ is folded into that layer.
 
 import io
 import zipfile
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +20,8 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 MODEL_FORMAT_VERSION = 1
+# A damaged header may claim that a member is encrypted or compressed.
+_ARCHIVE_ERRORS = (EOFError, RuntimeError, zipfile.BadZipFile, zlib.error)
 
 Layer = tuple[FloatArray, FloatArray]
 
@@ -98,7 +101,7 @@ def decode_model(source: bytes | str | Path) -> ExportedModel:
         has_integers = bool(arrays.get("has_integer_columns", False))
         model = ExportedModel(class_names, layers, feature_names, has_text_labels, has_integers)
         _validate_shapes(model)
-    except (OSError, KeyError, TypeError, ValueError, EOFError, zipfile.BadZipFile) as error:
+    except (OSError, KeyError, TypeError, ValueError, *_ARCHIVE_ERRORS) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"not a model file: {error!r}") from None
     return model
 

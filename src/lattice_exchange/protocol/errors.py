@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import StrEnum
+from http import HTTPStatus
 
 
 class ErrorCode(StrEnum):
@@ -48,6 +49,36 @@ class ErrorCode(StrEnum):
     UNAVAILABLE = "unavailable"
     OUTCOME_UNKNOWN = "outcome_unknown"
     INTERNAL_ERROR = "internal_error"
+
+
+_STATUS_BY_CODE = {
+    ErrorCode.UNAUTHENTICATED: HTTPStatus.UNAUTHORIZED,
+    ErrorCode.INSUFFICIENT_FUNDS: HTTPStatus.PAYMENT_REQUIRED,
+    ErrorCode.SPENDING_LIMIT_EXCEEDED: HTTPStatus.PAYMENT_REQUIRED,
+    ErrorCode.FORBIDDEN: HTTPStatus.FORBIDDEN,
+    ErrorCode.APPROVAL_REQUIRED: HTTPStatus.FORBIDDEN,
+    ErrorCode.ACCOUNT_SUSPENDED: HTTPStatus.FORBIDDEN,
+    ErrorCode.NOT_FOUND: HTTPStatus.NOT_FOUND,
+    ErrorCode.SELLER_UNAVAILABLE: HTTPStatus.CONFLICT,
+    ErrorCode.TASK_PENDING: HTTPStatus.CONFLICT,
+    ErrorCode.QUOTE_EXPIRED: HTTPStatus.CONFLICT,
+    ErrorCode.COMMITMENT_REPLACED: HTTPStatus.CONFLICT,
+    ErrorCode.QUOTE_OUTDATED: HTTPStatus.CONFLICT,
+    ErrorCode.IDEMPOTENCY_CONFLICT: HTTPStatus.CONFLICT,
+    ErrorCode.VERSION_CONFLICT: HTTPStatus.CONFLICT,
+    ErrorCode.SETTLEMENT_PAUSED: HTTPStatus.CONFLICT,
+    ErrorCode.BODY_TOO_LARGE: HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
+    ErrorCode.NUMERICAL_FAILURE: HTTPStatus.UNPROCESSABLE_ENTITY,
+    ErrorCode.RATE_LIMITED: HTTPStatus.TOO_MANY_REQUESTS,
+    ErrorCode.INTERNAL_ERROR: HTTPStatus.INTERNAL_SERVER_ERROR,
+    ErrorCode.UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
+    ErrorCode.OUTCOME_UNKNOWN: HTTPStatus.SERVICE_UNAVAILABLE,
+}
+
+
+def get_http_status(code: ErrorCode) -> HTTPStatus:
+    """Return the status for `code`. Refusals of the input are 400."""
+    return _STATUS_BY_CODE.get(code, HTTPStatus.BAD_REQUEST)
 
 
 class LatticeError(Exception):

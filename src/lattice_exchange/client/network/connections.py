@@ -17,8 +17,18 @@ from yarl import URL
 
 from lattice_exchange.client.errors import InputError, classify_errors
 from lattice_exchange.client.network.event_loop import get_loop_time
-from lattice_exchange.client.network.messages import Failure, Request, Response, decode_failure
-from lattice_exchange.client.network.quote_stream import QuoteStream, WebSocket
+from lattice_exchange.client.network.messages import (
+    Failure,
+    Request,
+    Response,
+    decode_failure,
+    find_body_failure,
+)
+from lattice_exchange.client.network.quote_stream import (
+    QuoteStream,
+    UnansweredStreamError,
+    WebSocket,
+)
 from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, TASK_NODE_HEADER, TIMEOUT_HEADER
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS
 from lattice_exchange.protocol.errors import ErrorCode
@@ -46,7 +56,7 @@ _UNSENT_ERRORS = (
 
 
 class _UpgradeDroppedError(Exception):
-    """A WebSocket upgrade got no response from an address that answers HTTP requests."""
+    """A WebSocket or its upgrade got no response from an address that answers HTTP requests."""
 
 
 class _SessionKey(NamedTuple):
@@ -217,8 +227,12 @@ class ConnectionPool:
                     timeout=_STREAM_CLOSE_TIMEOUT,
                     autoping=False,
                 )
-            async with websocket:
-                yield websocket
+            try:
+                async with websocket:
+                    yield websocket
+            except UnansweredStreamError:
+                async with self._detect_dropped_upgrade(api_url):
+                    raise
 
     @asynccontextmanager
     async def _detect_dropped_upgrade(self, api_url: str) -> AsyncIterator[None]:
@@ -262,6 +276,9 @@ class ConnectionPool:
             trace_request_ctx={"report_progress": report_progress},
         ) as response:
             content = await response.read()
+        is_success = response.status // 100 == 2
+        if is_success and (failure := find_body_failure(api_url, request.route, content)):
+            return failure
         task_node_url = response.headers.get(TASK_NODE_HEADER, "")
         retry_after = response.headers.get("Retry-After", "")
         return _build_result(api_url, response.status, content, retry_after, task_node_url)

@@ -28,6 +28,7 @@ from lattice_exchange.client.network.messages import (
     Request,
     Response,
     build_final_error,
+    classify_failure,
 )
 from lattice_exchange.client.network.quote_limiter import WaitLimit
 from lattice_exchange.client.network.retry_policy import (
@@ -37,6 +38,7 @@ from lattice_exchange.client.network.retry_policy import (
     RetryBudget,
 )
 from lattice_exchange.client.network.routing import Node, NodeHealth, select_node
+from lattice_exchange.protocol.api import MIN_UPLOAD_BYTES_PER_SECOND, UPLOAD_CHUNK_BYTES
 from lattice_exchange.protocol.api_routes import (
     CREATE_PRICE_CURVE,
     CREATE_QUOTE,
@@ -49,6 +51,8 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 PROBE_TIMEOUT_SECONDS = 5.0
 INITIAL_HEDGE_DELAY_SECONDS = 2.0
 INITIAL_RANKING_HEDGE_DELAY_SECONDS = 15.0
+# A chunk fits the socket's buffers, so only its response shows how long it is in transit.
+_INITIAL_CHUNK_HEDGE_DELAY_SECONDS = UPLOAD_CHUNK_BYTES / MIN_UPLOAD_BYTES_PER_SECOND
 # How often a waiting call reads the health of its nodes. This causes no I/O, but without a limit
 # for all calls together, a backlog would take the processor time that is needed to drain it.
 _MIN_POLL_INTERVAL_SECONDS = 0.15
@@ -144,10 +148,12 @@ class Dispatcher:
     def _get_latency_estimator(self, request: Request) -> LatencyEstimator:
         key = request.route.method, request.route.path
         if key not in self._latencies:
-            is_bulk = request.route in (RANK_SELLERS, CREATE_PRICE_CURVE)
-            self._latencies[key] = LatencyEstimator(
-                INITIAL_RANKING_HEDGE_DELAY_SECONDS if is_bulk else INITIAL_HEDGE_DELAY_SECONDS
-            )
+            delay_seconds = INITIAL_HEDGE_DELAY_SECONDS
+            if request.route in (RANK_SELLERS, CREATE_PRICE_CURVE):
+                delay_seconds = INITIAL_RANKING_HEDGE_DELAY_SECONDS
+            elif request.route.is_upload and not request.route.is_large_upload:
+                delay_seconds = _INITIAL_CHUNK_HEDGE_DELAY_SECONDS
+            self._latencies[key] = LatencyEstimator(delay_seconds)
         return self._latencies[key]
 
     async def _probe_node(self, api_url: str, reuse_connection: bool) -> bool:
@@ -192,6 +198,7 @@ class _Call:
         self._attempt_count = 0
         self._extended_at = -math.inf
         self._failed_transfer_count = 0
+        self._is_link_saturated = False
         self._round_failures: dict[Node, Failure] = {}
         self._last_failure = Failure(ErrorCode.UNAVAILABLE, "timeout_seconds elapsed")
         self._is_ambiguous = False
@@ -222,6 +229,11 @@ class _Call:
                     advanced_at = self._request.upload_progress.advanced_at
                     if advanced_at - attempt.started_at >= _MIN_LONG_TRANSFER_SECONDS:
                         self._failed_transfer_count += 1
+                    if is_upload and self._attempts and result.code is ErrorCode.LIMIT_EXCEEDED:
+                        # Copies that share the link can each be below the minimum rate.
+                        self._is_link_saturated = True
+                        continue
+                    result = classify_failure(self._request.route, result)
                     self._record_failure(attempt.node, result)
                 if self._attempts and get_loop_time() < self._deadline:
                     self._hedge_attempts()
@@ -249,7 +261,7 @@ class _Call:
 
         def can_hedge() -> bool:
             is_advancing = len(self._attempts) == 1 and progress.is_advancing(get_loop_time())
-            return is_advancing and not monitor.overload.is_suspected()
+            return is_advancing and not (self._is_link_saturated or monitor.overload.is_suspected())
 
         while True:
             await asyncio.sleep(_LINK_COMPARISON_INTERVAL_SECONDS)
@@ -305,22 +317,33 @@ class _Call:
                 await self._acquire_quote_slot()
             else:
                 failures = self._round_failures.values()
-                if all(x.is_proxy_refusal for x in failures) and not self._is_ambiguous:
+                self._last_failure = next(filter(self._is_final, failures), failure)
+                has_worked = any(x.succeeded_at > -math.inf for x in self._dispatcher.nodes)
+                if all(x.is_proxy_refusal for x in failures) and not (
+                    has_worked or self._is_ambiguous
+                ):
                     # No URL leads to the exchange, so the caller has to correct them.
                     self._last_failure = replace(failure, code=ErrorCode.INVALID_REQUEST)
                     raise self._build_error()
                 is_untrusted = all(x.is_certificate_error for x in failures)
-                if is_untrusted or get_loop_time() + delay_seconds > self._retry_deadline:
+                is_late = get_loop_time() + delay_seconds > self._retry_deadline
+                if is_untrusted or is_late or self._is_final(self._last_failure):
                     raise self._build_error()
                 await asyncio.sleep(delay_seconds)
             self._round_failures.clear()
             node = self._select_unused_node()
         return node
 
+    def _is_final(self, failure: Failure) -> bool:
+        """Return whether another round would end with `failure` again."""
+        if failure.code is ErrorCode.RATE_LIMITED:
+            return get_loop_time() + failure.retry_after_seconds > self._retry_deadline
+        return failure.code is ErrorCode.INTERNAL_ERROR
+
     def _hedge_attempts(self) -> None:
         """Add an attempt if a healthier node exists, or if the latest attempt is an outlier."""
         now, attempts = get_loop_time(), list(self._attempts.values())
-        if self._request.upload_progress.is_advancing(now):
+        if self._is_link_saturated or self._request.upload_progress.is_advancing(now):
             return  # The upload itself delays the probes, and a copy would halve its bandwidth.
         for attempt in attempts:
             if now - attempt.started_at >= PROMPT_RESPONSE_SECONDS:
@@ -411,8 +434,10 @@ class _Call:
     def _record_failure(self, node: Node, failure: Failure) -> None:
         monitor = self._dispatcher.monitor
         self._last_failure = self._round_failures[node] = failure
+        self._is_link_saturated = False
         self._is_ambiguous |= failure.is_ambiguous
-        if failure.code not in RETRYABLE_CODES and not failure.is_seller_unconfirmed:
+        is_node_failure = failure.code in (*RETRYABLE_CODES, ErrorCode.INTERNAL_ERROR)
+        if not (is_node_failure or failure.is_seller_unconfirmed):
             raise self._build_error()
         if failure.code is ErrorCode.RATE_LIMITED:
             node.refused_at = get_loop_time()

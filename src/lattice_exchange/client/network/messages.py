@@ -2,8 +2,8 @@
 
 import math
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
-from dataclasses import dataclass, field
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field, replace
 from typing import Any, cast
 from urllib.parse import urlencode
 
@@ -16,12 +16,18 @@ from lattice_exchange.client.errors import (
     build_error,
     classify_errors,
 )
+from lattice_exchange.models.export import decode_model
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import ErrorResponse, RequestBody
 from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
 from lattice_exchange.protocol.api_routes import ResponseT, Route
 from lattice_exchange.protocol.chunks import ChunkReader, derive_task_id
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import (
+    ErrorCode,
+    LatticeError,
+    get_http_status,
+    suppress_error,
+)
 from lattice_exchange.protocol.later_releases import decode_open_json
 
 Query = Mapping[str, str | float]
@@ -40,6 +46,8 @@ _INCONCLUSIVE_CODES = (
     # Release 0.2.0 ignores `request_id`, so there a retry conflicts with its own applied attempt.
     ErrorCode.VERSION_CONFLICT,
 )
+# Only an exchange of 0.3.0 or earlier refuses a payment with these.
+_RETIRED_REFUSALS = ((409, "already_purchased"), (409, "purchase_refunded"))
 _PROXY_CODES_BY_STATUS = {413: ErrorCode.BODY_TOO_LARGE, 429: ErrorCode.RATE_LIMITED}
 # With these, as with a server error, a proxy may have forwarded the request.
 _PROXY_TIMEOUT_STATUSES = (408, 499)
@@ -102,6 +110,7 @@ class Failure:
         is_ambiguous: The node may have acted on the request.
         is_silent: No HTTP response arrived.
         is_proxy_refusal: A server other than the exchange refused the request, as with HTTP 404.
+        is_foreign: The response does not have one of the exchange's codes with that code's status.
     """
 
     code: ErrorCode
@@ -111,6 +120,7 @@ class Failure:
     retry_after_seconds: float = 0.0
     is_certificate_error: bool = False
     is_proxy_refusal: bool = False
+    is_foreign: bool = False
     seller_id: str | None = None
     payment_id: str | None = None
     task_node_url: str = ""
@@ -174,14 +184,34 @@ def decode_response(route: Route[ResponseT], content: bytes) -> ResponseT:
         raise build_final_error(route, failure, is_ambiguous=True) from None
 
 
+def find_body_failure(api_url: str, route: Route[Any], content: bytes) -> Failure | None:
+    """Describe a successful response that is truncated, or is a proxy's own page."""
+    try:
+        if route is api_routes.GET_MODEL:
+            # The archive has a checksum for each array. A later format is saved as it is.
+            with suppress_error(ErrorCode.UNSUPPORTED_VERSION):
+                decode_model(content)
+        elif route.response_type is not bytes:
+            msgspec.json.decode(content, type=msgspec.Raw)
+    except (LatticeError, msgspec.DecodeError):
+        message = f"{api_url} answered {route.path} with {len(content)} bytes that are no result"
+        return Failure(ErrorCode.UNAVAILABLE, message, is_ambiguous=True, is_foreign=True)
+    return None
+
+
 def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) -> Failure:
     """Describe an error response, whose `Retry-After` header is `retry_after`."""
     is_ambiguous, is_proxy_refusal = status >= 500 or status in _PROXY_TIMEOUT_STATUSES, False
-    try:
+    error = None
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
         error = decode_open_json(content, ErrorResponse)
-    except (msgspec.DecodeError, UnicodeDecodeError):  # A proxy answered instead of the exchange.
+    is_foreign = error is None or not _is_exchange_error(status, error.code)
+    is_transient = is_ambiguous or status in _PROXY_CODES_BY_STATUS
+    # Any other unknown code may be a refusal of a later release, so the caller gets it.
+    if error is None or (is_foreign and (is_transient or isinstance(error.code, ErrorCode))):
         code = _PROXY_CODES_BY_STATUS.get(status, ErrorCode.UNAVAILABLE)
         hint = "; use the API's port, not the gateway's" if status == 426 else ""
+        hint += "" if error is None else f" ({error.code}: {error.message})"
         error = ErrorResponse(code, f"{api_url} answered HTTP {status}{hint}")
         is_proxy_refusal = code is ErrorCode.UNAVAILABLE and not is_ambiguous
     return Failure(
@@ -189,10 +219,27 @@ def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) 
         error.message,
         is_ambiguous=is_ambiguous,
         is_proxy_refusal=is_proxy_refusal,
+        is_foreign=is_foreign,
         retry_after_seconds=float(retry_after) if retry_after.isdecimal() else 0.0,
         seller_id=error.seller_id,
         payment_id=error.payment_id,
     )
+
+
+def _is_exchange_error(status: int, code: ErrorCode | str) -> bool:
+    if isinstance(code, ErrorCode):
+        return status == get_http_status(code)
+    return (status, code) in _RETIRED_REFUSALS
+
+
+def classify_failure(route: Route[Any], failure: Failure) -> Failure:
+    """Leave a change in doubt after a foreign response, which may have replaced its success."""
+    if not (failure.is_foreign and route.may_apply_on_failure):
+        return failure
+    if isinstance(failure.code, ErrorCode):
+        return replace(failure, code=ErrorCode.UNAVAILABLE, is_ambiguous=True)
+    message = f"{failure.code}: {failure.message}"
+    return replace(failure, code=ErrorCode.UNAVAILABLE, message=message, is_ambiguous=True)
 
 
 def build_final_error(route: Route[Any], failure: Failure, is_ambiguous: bool) -> LatticeError:

@@ -20,8 +20,14 @@ PING_DELAY_SECONDS = 0.25
 MIN_PONG_TIMEOUT_SECONDS = 0.75
 # While all nodes are late, a new connection would only make its node discard and repeat the work.
 _OVERLOAD_PONG_TIMEOUT_SECONDS = 30.0
+# A busy node may be late on one new connection.
+_MAX_UNANSWERED_CONNECTION_COUNT = 3
 
 WebSocket = aiohttp.ClientWebSocketResponse
+
+
+class UnansweredStreamError(aiohttp.ClientConnectionError):
+    """No message followed the handshake, as if a proxy relays it but tunnels nothing."""
 
 
 class QuoteStream:
@@ -67,14 +73,23 @@ class QuoteStream:
             await asyncio.wait([self._task])
 
     async def _run_connections(self) -> None:
-        pong_timeout_seconds = MIN_PONG_TIMEOUT_SECONDS
+        pong_timeout_seconds, unanswered_count = MIN_PONG_TIMEOUT_SECONDS, 0
         try:
             while self._pending:
-                started_at = get_loop_time()
+                started_at, received_count = get_loop_time(), self._received_count
                 async with self._connect() as websocket:
                     # The handshakes take several round trips, and a ping only one.
-                    handshake_seconds = get_loop_time() - started_at
-                    await self._run_connection(websocket, pong_timeout_seconds + handshake_seconds)
+                    timeout_seconds = pong_timeout_seconds + get_loop_time() - started_at
+                    try:
+                        await self._run_connection(websocket, timeout_seconds)
+                    except aiohttp.ClientConnectionError as error:
+                        if self._received_count > received_count:
+                            raise
+                        raise UnansweredStreamError(str(error)) from error
+                    is_silent = bool(self._pending) and self._received_count == received_count
+                    unanswered_count = unanswered_count + 1 if is_silent else 0
+                    if unanswered_count == _MAX_UNANSWERED_CONNECTION_COUNT:
+                        raise UnansweredStreamError("the quote stream answers no ping")
                 pong_timeout_seconds *= 2
         except Exception as error:
             while self._pending:
@@ -105,7 +120,7 @@ class QuoteStream:
 
     async def _receive_responses(self, websocket: WebSocket) -> None:
         async for message in websocket:
-            self._received_count += 1
+            self._received_count += message.type is not aiohttp.WSMsgType.ERROR
             if message.type is aiohttp.WSMsgType.PING:
                 await websocket.pong(message.data)
             elif message.type is aiohttp.WSMsgType.TEXT:

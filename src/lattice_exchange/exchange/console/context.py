@@ -21,10 +21,9 @@ from lattice_exchange.exchange.http import middleware
 from lattice_exchange.exchange.http.app import ENDPOINTS
 from lattice_exchange.exchange.http.endpoints import ApiCall
 from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
-from lattice_exchange.exchange.http.responses import get_http_status
 from lattice_exchange.protocol.api_quotes import MAX_CANDIDATE_COUNT
 from lattice_exchange.protocol.api_routes import Route
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, get_http_status
 
 ResponseT = TypeVar("ResponseT")
 AnyRequest = Request[Any, Any, Any]

@@ -14,12 +14,11 @@ from litestar.utils.scope.state import ScopeState
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.metrics import NodeMetrics
-from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES, Identity
+from lattice_exchange.protocol.api import MIN_UPLOAD_BYTES_PER_SECOND, UPLOAD_CHUNK_BYTES, Identity
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # A body must keep this average rate after the grace period. A stalled one would otherwise hold its
 # share of the upload budget, or of its buyer's pending requests, for ever.
-MIN_UPLOAD_BYTES_PER_SECOND = 32_768
 UPLOAD_GRACE_SECONDS = 30.0
 RESPONSE_HEADERS_KEY = "response_headers"
 _RESERVE_FUNCTION_KEY = "reserve_upload_bytes"

@@ -17,12 +17,12 @@ from lattice_exchange.exchange.http.requests import authorize_key, decode_json_b
 from lattice_exchange.exchange.http.responses import (
     build_error_headers,
     convert_handler_error,
-    get_http_status,
 )
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.protocol.api import TASK_NODE_HEADER, ErrorResponse
 from lattice_exchange.protocol.api_quotes import QuoteRequest
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE
+from lattice_exchange.protocol.errors import get_http_status
 from lattice_exchange.protocol.quote_stream import QUOTE_STREAM_PATH, StreamRequest, StreamResponse
 from lattice_exchange.protocol.signatures import SignedDocument
 

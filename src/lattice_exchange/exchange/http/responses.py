@@ -12,31 +12,8 @@ from litestar.types import Send
 
 from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
 from lattice_exchange.protocol.api import ErrorResponse
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, get_http_status
 
-_STATUS_BY_CODE = {
-    ErrorCode.UNAUTHENTICATED: HTTPStatus.UNAUTHORIZED,
-    ErrorCode.INSUFFICIENT_FUNDS: HTTPStatus.PAYMENT_REQUIRED,
-    ErrorCode.SPENDING_LIMIT_EXCEEDED: HTTPStatus.PAYMENT_REQUIRED,
-    ErrorCode.FORBIDDEN: HTTPStatus.FORBIDDEN,
-    ErrorCode.APPROVAL_REQUIRED: HTTPStatus.FORBIDDEN,
-    ErrorCode.ACCOUNT_SUSPENDED: HTTPStatus.FORBIDDEN,
-    ErrorCode.NOT_FOUND: HTTPStatus.NOT_FOUND,
-    ErrorCode.SELLER_UNAVAILABLE: HTTPStatus.CONFLICT,
-    ErrorCode.TASK_PENDING: HTTPStatus.CONFLICT,
-    ErrorCode.QUOTE_EXPIRED: HTTPStatus.CONFLICT,
-    ErrorCode.COMMITMENT_REPLACED: HTTPStatus.CONFLICT,
-    ErrorCode.QUOTE_OUTDATED: HTTPStatus.CONFLICT,
-    ErrorCode.IDEMPOTENCY_CONFLICT: HTTPStatus.CONFLICT,
-    ErrorCode.VERSION_CONFLICT: HTTPStatus.CONFLICT,
-    ErrorCode.SETTLEMENT_PAUSED: HTTPStatus.CONFLICT,
-    ErrorCode.BODY_TOO_LARGE: HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
-    ErrorCode.NUMERICAL_FAILURE: HTTPStatus.UNPROCESSABLE_ENTITY,
-    ErrorCode.RATE_LIMITED: HTTPStatus.TOO_MANY_REQUESTS,
-    ErrorCode.INTERNAL_ERROR: HTTPStatus.INTERNAL_SERVER_ERROR,
-    ErrorCode.UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
-    ErrorCode.OUTCOME_UNKNOWN: HTTPStatus.SERVICE_UNAVAILABLE,
-}
 # Litestar reports a client that hangs up during its request as a server error, with this text.
 _DISCONNECTED_DETAIL = "client disconnected prematurely"
 
@@ -70,11 +47,6 @@ async def send_error_response(error: LatticeError, send: Send) -> None:
         }
     )
     await send({"type": "http.response.body", "body": body, "more_body": False})
-
-
-def get_http_status(code: ErrorCode) -> HTTPStatus:
-    """Return the status for `code`. Refusals of the input are 400."""
-    return _STATUS_BY_CODE.get(code, HTTPStatus.BAD_REQUEST)
 
 
 def build_error_headers(error: LatticeError) -> dict[str, str]:
