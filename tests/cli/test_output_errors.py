@@ -2,6 +2,8 @@
 
 import errno
 import os
+import subprocess
+import sys
 from contextlib import suppress
 from unittest.mock import Mock
 
@@ -11,8 +13,15 @@ from lattice_exchange import Client, LatticeError
 from lattice_exchange.cli import buyer
 from testing.cli import call_lattice
 
+PAYMENT_PROGRAM = """
+from unittest.mock import Mock
+from lattice_exchange.cli import buyer, main
 
-@pytest.mark.xfail(raises=OSError, strict=True, reason="An OSError without a file name escapes")
+buyer.connect_client = Mock()
+main.main()
+"""
+
+
 def test_settled_payment_is_not_reported_as_refused(monkeypatch):
     client = Mock(**{"settle_quote.return_value.status": "settled"})
     monkeypatch.setattr(buyer, "connect_client", lambda *_: client)
@@ -21,7 +30,6 @@ def test_settled_payment_is_not_reported_as_refused(monkeypatch):
     assert call_lattice("buyer", "pay", "quote").returncode != 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="The rename replaces any target")
 def test_download_does_not_replace_a_fifo(tmp_path):
     os.mkfifo(path := tmp_path / "model.npz")
     descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
@@ -32,3 +40,18 @@ def test_download_does_not_replace_a_fifo(tmp_path):
 
     os.close(descriptor)
     assert path.is_fifo()
+
+
+@pytest.mark.parametrize("is_unbuffered", ["", "1"])
+def test_full_disk_under_stdout_gives_outcome_unknown(is_unbuffered):
+    with open("/dev/full", "w") as output:
+        process = subprocess.run(
+            [sys.executable, "-c", PAYMENT_PROGRAM, "buyer", "pay", "quote", "--id-only"],
+            stdout=output,
+            stderr=subprocess.PIPE,
+            text=True,
+            env=os.environ | {"PYTHONUNBUFFERED": is_unbuffered},
+        )
+
+    assert process.returncode == 4
+    assert process.stderr.startswith("error: outcome_unknown: No space left on device")

@@ -13,9 +13,12 @@ from lattice_exchange import BoostingSpec, ModelSpec
 from lattice_exchange.client import InputError, build_model_spec
 from lattice_exchange.client.estimators import SUPPORTED_PARAMETERS
 
+# scikit-learn 1.10 adds the first, and removes the others.
+VERSIONED_NAMES = {"alpha", "penalty", "n_jobs"}
+ABSENT_NAMES = {LogisticRegression: VERSIONED_NAMES - set(LogisticRegression().get_params())}
 # A value other than the default for every parameter, by what the exchange must do with it.
 HONORED_VALUES = {
-    LogisticRegression: {"C": 0.25, "class_weight": "balanced"},
+    LogisticRegression: {"C": 0.25, "alpha": 4.0, "class_weight": "balanced"},
     MLPClassifier: {"hidden_layer_sizes": 32, "alpha": 0.5, "batch_size": 256},
     HistGradientBoostingClassifier: {
         **{"learning_rate": 0.3, "max_iter": 20, "max_leaf_nodes": 8, "max_depth": 3},
@@ -59,7 +62,12 @@ IRRELEVANT_VALUES = {
 
 
 def list_cases(values_by_type):
-    return [(type_, *item) for type_, values in values_by_type.items() for item in values.items()]
+    return [
+        (type_, name, value)
+        for type_, values in values_by_type.items()
+        for name, value in values.items()
+        if name not in ABSENT_NAMES.get(type_, ())
+    ]
 
 
 def build_pipeline(step):
@@ -78,7 +86,9 @@ def test_every_parameter_is_classified(step_type):
     tested_names = {name for table in tables for name in table.get(step_type, ())}
     names = set(step_type().get_params())
 
-    assert set(SUPPORTED_PARAMETERS[step_type.__name__]) == names
+    assert set(SUPPORTED_PARAMETERS[step_type.__name__]) == names | ABSENT_NAMES.get(
+        step_type, set()
+    )
     assert names - tested_names == ({"random_state"} if step_type is MLPClassifier else set())
 
 
@@ -168,3 +178,20 @@ def test_boosted_trees_need_no_scaler():
 def test_different_model_is_refused_with_its_cause(estimator, expected_cause):
     with pytest.raises(InputError, match=expected_cause):
         build_spec(estimator)
+
+
+@pytest.mark.parametrize(
+    ("parameters", "l2_penalty"), [({}, 1.0), ({"alpha": 10}, 10.0), ({"C": 0.1}, 10.0)]
+)
+def test_penalty_has_the_names_of_scikit_learn_1_10(parameters, l2_penalty):
+    """The stand-in has that release's signature, so that every installed version runs this."""
+
+    class LogisticRegression:
+        __module__ = "sklearn.linear_model"
+
+        def __init__(self, alpha=1.0, C="deprecated", solver="auto", class_weight=None):  # noqa: N803
+            self.alpha, self.C, self.solver, self.class_weight = alpha, C, solver, class_weight
+
+    spec = build_spec(Pipeline([("a", StandardScaler()), ("b", LogisticRegression(**parameters))]))
+
+    assert spec == ModelSpec(l2_penalty=l2_penalty)

@@ -9,9 +9,6 @@ from lattice_exchange.protocol.api_quotes import QuoteRequest
 from lattice_exchange.protocol.api_routes import CANCEL_VALUATION
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="Only an interruption of the polling cancels the job"
-)
 def test_interrupted_submission_cancels_the_job():
     routes = []
 

@@ -5,19 +5,15 @@ import inspect
 from contextlib import suppress
 from unittest.mock import AsyncMock
 
-import pytest
-
 from lattice_exchange import LatticeError
 from lattice_exchange.exchange.http.payment_routes import list_credits
 from lattice_exchange.exchange.paging import scan_page
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Credits are always one page")
 def test_credit_list_takes_a_limit():
     assert "limit" in inspect.signature(list_credits.handler).parameters
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="An empty cursor is the lowest key")
 def test_empty_cursor_is_refused_or_ignored():
     store = AsyncMock(**{"scan_documents.return_value": []})
 

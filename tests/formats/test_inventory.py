@@ -66,7 +66,9 @@ RAW_DECODER_COUNTS = {
     "datasets.sources.arrow_sources": 1,
     "datasets.class_lists": 1,
     # The HTTP API: this file.
+    "client.network.messages": 1,
     "client.network.quote_stream": 1,
+    "datasets.name_lists": 1,
     "exchange.http.quote_stream": 1,
     "exchange.http.requests": 2,
     # The gateway's frames: `tests/protocol/test_seller_channel.py`.

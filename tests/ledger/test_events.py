@@ -183,6 +183,17 @@ async def test_cached_entries_of_another_history_are_discarded(store, ledger, sp
     assert [event.reference for event in page.items] == ["a", "b", "c", "d"]
 
 
+async def test_audit_event_has_one_cursor_whatever_was_read_before(store, ledger):
+    _, saved_cursor = await read_events(store, SELLER)
+    await ledger.record_deposit("buyer:other", 7, idempotency_key="other")
+    _, later_cursor = await read_events(store, SELLER, saved_cursor)
+    await record_audit(store, "aud_1")
+
+    (event,), _ = await read_events(store, SELLER, later_cursor)
+
+    assert (await read_events(store, SELLER, saved_cursor))[0] == [event]
+
+
 async def test_refused_write_adds_no_audit_event(store, ledger):
     assert await record_audit(store, "aud_1", expected_revision="other") is None
 

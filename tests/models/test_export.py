@@ -54,8 +54,8 @@ def rewrite_archive(model_file, save=np.savez, **changes):
         (("-1", "0"), [-1, 0]),
         (("2_3", "0_1"), ["2_3", "0_1"]),
         (("True", "False"), [True, False]),
-        (("true", "false"), ["true", "false"]),
-        (("TRUE", "FALSE"), ["TRUE", "FALSE"]),
+        (("true", "false"), [True, False]),
+        (("TRUE", "FALSE"), [True, False]),
     ],
 )
 def test_estimator_reproduces_the_network(tmp_path, hidden_units, class_names, labels):
@@ -77,6 +77,7 @@ def test_estimator_reproduces_the_network(tmp_path, hidden_units, class_names, l
         (("0.5", "0"), False, [0.5, 0.0]),
         (("10", "-0.25", "2.5", "1e-05"), False, [10.0, -0.25, 2.5, 1e-05]),
         (("0.5", "1.5"), True, ["0.5", "1.5"]),
+        (("TRUE", "FALSE"), True, ["TRUE", "FALSE"]),
         (("250.1", "250.10"), False, ["250.1", "250.10"]),
         (("0.5", "inf"), False, ["0.5", "inf"]),
         (("0.5", "9007199254740993"), False, ["0.5", "9007199254740993"]),

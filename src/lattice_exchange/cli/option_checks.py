@@ -7,6 +7,7 @@ from typing import Any
 import typer
 from typer.core import TyperCommand, TyperOption
 
+from lattice_exchange.cli.output import report_output_errors
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
@@ -26,7 +27,8 @@ class CheckedCommand(TyperCommand):
         """Replace each backticked parameter name in an error with this command's option."""
         try:
             require_exclusive_options(ctx, "id_only", "as_json")
-            return super().invoke(ctx)
+            with report_output_errors():
+                return super().invoke(ctx)
         except LatticeError as error:
             options = {x.name: x.opts[0] for x in self.params if isinstance(x, TyperOption)}
             error.message = re.sub(

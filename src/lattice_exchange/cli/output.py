@@ -5,7 +5,7 @@ Results go to stdout. Progress and errors go to stderr, so that stdout can be pi
 
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import PurePath
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -15,7 +15,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeElapsedColumn
 from rich.table import Table
 
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.formatting import format_time, write_statement_csv
 
 if TYPE_CHECKING:  # The wire types import NumPy, which would slow the start of every command.
@@ -79,6 +79,30 @@ def print_error(error: LatticeError, *, as_json: bool) -> None:
     else:
         text = f"error: {error}"
     print(text, file=sys.stderr)
+
+
+@contextmanager
+def report_output_errors() -> Iterator[None]:
+    """Raise `outcome_unknown` for a failed write, as to a full disk, since it is no refusal."""
+    try:
+        try:
+            yield
+        except typer.Exit:
+            sys.stdout.flush()
+            raise
+        sys.stdout.flush()
+    except OSError as error:
+        if error.filename is not None:
+            raise
+        try:
+            sys.stdout.flush()
+        except OSError:  # The interpreter would flush it again, and exit with 120.
+            with suppress(OSError):
+                sys.stdout.close()
+        if isinstance(error, BrokenPipeError):  # A reader such as `head` needs no message.
+            raise typer.Exit(4) from None
+        message = f"{error.strerror or error}; the command may have applied"
+        raise LatticeError(ErrorCode.OUTCOME_UNKNOWN, message) from None
 
 
 @contextmanager

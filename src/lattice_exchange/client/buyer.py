@@ -3,7 +3,8 @@
 import asyncio
 import time
 import uuid
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
 from numbers import Real
 from pathlib import Path
@@ -53,6 +54,7 @@ from lattice_exchange.protocol.api_quotes import (
     ValuationJob,
     ValuationJobRequest,
 )
+from lattice_exchange.protocol.api_routes import ResponseT
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, encode_schema_version
@@ -150,7 +152,9 @@ class Client(AccountHolderClient):
         )
         query = {"has_text_labels": "true"} if spelling.has_text_labels else {}
         if spelling.feature_name_pattern:
-            query["feature_name_pattern"] = spelling.feature_name_pattern
+            names = {"feature_name_pattern": spelling.feature_name_pattern}
+            with _suppress_unknown_option("feature_name_pattern"):  # 0.4.0 takes no list of names.
+                return upload_task(self._transport, request, query | names)
         return upload_task(self._transport, request, query)
 
     def get_task(self, task_id: str) -> Task:
@@ -281,8 +285,8 @@ class Client(AccountHolderClient):
         Of over 40 sellers, those after the first `exact_count` have `is_approximate` and no price.
         The default is all of `seller_ids`, or 8 of the whole market.
         """
-        request = _build_ranking_request(task, seller_ids, exact_count)
-        return self._transport.call_route(api_routes.RANK_SELLERS, request)
+        send_request = partial(self._transport.call_route, api_routes.RANK_SELLERS)
+        return _send_ranking_request(send_request, task, seller_ids, exact_count)
 
     def submit_quote_job(
         self,
@@ -326,9 +330,12 @@ class Client(AccountHolderClient):
         idempotency_key: str | None = None,
     ) -> ValuationJob:
         """Start `rank_sellers` as a job that survives the loss of the client or of a node."""
-        request = _build_ranking_request(task, seller_ids, exact_count)
-        job_request = ValuationJobRequest(_ensure_key(idempotency_key), ranking=request)
-        return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
+
+        def submit_job(request: RankingRequest) -> ValuationJob:
+            job_request = ValuationJobRequest(_ensure_key(idempotency_key), ranking=request)
+            return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
+
+        return _send_ranking_request(submit_job, task, seller_ids, exact_count)
 
     def request_price_curve(
         self,
@@ -564,12 +571,27 @@ def _build_curve_request(
     )
 
 
-def _build_ranking_request(
-    task: Task | str, seller_ids: Iterable[str] | None, exact_count: int | None
-) -> RankingRequest:
+def _send_ranking_request(
+    send_request: Callable[[RankingRequest], ResponseT],
+    task: Task | str,
+    seller_ids: Iterable[str] | None,
+    exact_count: int | None,
+) -> ResponseT:
+    task_id = _get_id(task, "task_id")
     if exact_count is None and seller_ids is None:
-        exact_count = DEFAULT_EXACT_COUNT
-    return RankingRequest(_get_id(task, "task_id"), _list_seller_ids(seller_ids), exact_count)
+        with _suppress_unknown_option("exact_count"):  # 0.3.0 ranks every seller exactly.
+            return send_request(RankingRequest(task_id, exact_count=DEFAULT_EXACT_COUNT))
+    return send_request(RankingRequest(task_id, _list_seller_ids(seller_ids), exact_count))
+
+
+@contextmanager
+def _suppress_unknown_option(name: str) -> Iterator[None]:
+    """Ignore an older exchange's refusal of the option `name`, which the caller has not set."""
+    try:
+        yield
+    except InputError as error:
+        if error.code is not ErrorCode.INVALID_REQUEST or name not in error.message:
+            raise
 
 
 def _list_seller_ids(sellers: Iterable[str] | None) -> list[str] | None:

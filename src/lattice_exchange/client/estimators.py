@@ -36,13 +36,23 @@ SUPPORTED_PARAMETERS: dict[str, dict[str, tuple[str, _Check]]] = {
         **_accept_any_value("copy"),
     },
     "LogisticRegression": {
-        "C": ("a finite, positive number", lambda value: 0 < value < math.inf),
+        "C": ("a finite, positive number", lambda x: x == "deprecated" or 0 < x < math.inf),
+        "alpha": ("a finite, positive number", lambda value: 0 < value < math.inf),
         "class_weight": _accept_values(None, "balanced"),
         "penalty": _accept_values("l2"),
         "l1_ratio": _accept_values(0, None),
         "fit_intercept": _accept_values(True),
         # liblinear penalizes the intercept. The other solvers find the same minimum.
-        "solver": _accept_values("lbfgs", "newton-cg", "newton-cholesky", "sag", "saga"),
+        "solver": _accept_values(
+            "auto",
+            "lbfgs",
+            "newton-cd",
+            "newton-cd-gram",
+            "newton-cg",
+            "newton-cholesky",
+            "sag",
+            "saga",
+        ),
         "dual": _accept_values(False),
         # The exchange trains to convergence, so only an earlier stop gives another model.
         "max_iter": ("at least 100", lambda value: value >= 100),
@@ -105,12 +115,13 @@ def load_estimator(
     Its last step is a `LogisticRegression` or an `MLPClassifier`. It takes arrays in the schema's
     order, and selects the columns of a data frame by name. Its `classes_` are sorted, as
     scikit-learn's metrics expect. They are strings if the uploaded labels were. Otherwise they are
-    numbers if every class name is one, booleans for `True` and `False`, and else the names.
+    numbers if every class name is one, booleans for `True` and `False` in any letter case, and
+    else the names.
 
     Args:
         source: The file's content or path.
         feature_names: The feature columns of your data frames, in any order. Defaults to the task's
-            numbered columns, or else the schema's names, or else `f0`, `f1` and so on.
+            own columns, or else the schema's names, or else `f0`, `f1` and so on.
     """
     from lattice_exchange.client.fitted_estimators import build_estimator
 
@@ -155,7 +166,16 @@ def build_model_spec(estimator: Any, *, train_row_count: int) -> ModelSpec:
     with classify_errors():
         if type_name == "MLPClassifier":
             return _build_mlp_spec(classifier, train_row_count)
-        return ModelSpec(l2_penalty=float(1 / classifier.C), class_weight=classifier.class_weight)
+        return ModelSpec(l2_penalty=_get_penalty(classifier), class_weight=classifier.class_weight)
+
+
+def _get_penalty(classifier: Any) -> float:
+    """scikit-learn 1.10 replaces `C` with its inverse `alpha`, and accepts one of the two."""
+    if getattr(classifier, "C", "deprecated") == "deprecated":
+        return float(classifier.alpha)
+    if getattr(classifier, "alpha", 1.0) != 1.0:
+        raise _build_error("LogisticRegression has both alpha and C; set only alpha")
+    return float(1 / classifier.C)
 
 
 def _iterate_steps(estimator: Any) -> Iterator[Any]:

@@ -32,6 +32,10 @@ def build_estimator(model: ExportedModel, feature_names: Iterable[str] | None = 
     elif labels is not None:
         names = list(map(str, labels))
         names = [names[index] for index in find_feature_order(names, width, model.feature_names)]
+        if all(isinstance(label, int | np.integer) for label in labels):
+            steps = _build_label_conversion(list(map(int, names)))
+    elif model.has_integer_names:
+        steps = _build_label_conversion(list(map(int, names)))
     steps += [
         ("columns", _build_column_selector(width, names)),
         ("classifier", _build_classifier(model)),
@@ -39,16 +43,17 @@ def build_estimator(model: ExportedModel, feature_names: Iterable[str] | None = 
     return Pipeline(steps)
 
 
-def _build_label_conversion() -> list[tuple[str, Any]]:
+def _build_label_conversion(labels: list[int] | None = None) -> list[tuple[str, Any]]:
     """Return steps that convert integer column labels to the strings that scikit-learn requires.
 
     They discard the names of a Polars frame, so a model with named features must not have them.
+    `labels` select a frame's columns, and name an array's.
     """
     if find_spec("pandas") is None:  # Only pandas has integer column labels.
         return []
     frame_type = import_module("pandas").DataFrame
     steps = {
-        "frame": FunctionTransformer(frame_type),
+        "frame": FunctionTransformer(frame_type, kw_args={"columns": labels}),
         "labels": FunctionTransformer(frame_type.rename, kw_args={"columns": str}),
     }
     return [(name, step.set_output(transform="default")) for name, step in steps.items()]
@@ -90,9 +95,9 @@ def _build_classifier(model: ExportedModel) -> LogisticRegression | MLPClassifie
 
 
 def _convert_labels(class_names: Sequence[str]) -> NDArray[Any]:
-    """Return booleans or numbers only if their own spelling is each of `class_names`."""
-    if set(class_names) == {"False", "True"}:
-        return np.array([name == "True" for name in class_names])
+    """Return booleans in any letter case, or numbers whose own spellings are `class_names`."""
+    if sorted(keys := list(map(str.lower, class_names))) == ["false", "true"]:
+        return np.array([key == "true" for key in keys])
     if all(re.fullmatch(r"0|-?[1-9][0-9]{0,19}", name) for name in class_names):
         for integer_type in (np.int64, np.uint64):
             with suppress(OverflowError):

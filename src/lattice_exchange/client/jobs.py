@@ -6,10 +6,15 @@ import uuid
 from collections.abc import Callable
 from contextlib import suppress
 
-from lattice_exchange.client.errors import build_error
+from lattice_exchange.client.errors import InputError, build_error
 from lattice_exchange.client.network.transport import Transport, limit_call_time
 from lattice_exchange.client.polling import LAST_RESPONSE_SECONDS, compute_poll_delay, poll_state
-from lattice_exchange.protocol.api_quotes import QuoteRequest, ValuationJob, ValuationJobRequest
+from lattice_exchange.protocol.api_quotes import (
+    QuoteRequest,
+    ValuationJob,
+    ValuationJobRequest,
+    derive_job_id,
+)
 from lattice_exchange.protocol.api_routes import CANCEL_VALUATION, GET_VALUATION, SUBMIT_VALUATION
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -52,11 +57,13 @@ def run_quote_job(
     job_request = ValuationJobRequest(uuid.uuid4().hex, request)
     # An older exchange ignores an unknown query parameter, but would refuse an unknown field.
     query = {"is_exact_mix": "true"} if is_exact_mix else None
-    job = transport.call_route(SUBMIT_VALUATION, job_request, query=query)
     try:
+        job = transport.call_route(SUBMIT_VALUATION, job_request, query=query)
         job = poll_job(transport, job.job_id, _QUOTE_TIMEOUT_SECONDS, on_progress)
+    except InputError:  # The exchange has refused the job.
+        raise
     except BaseException:
-        _try_cancel_job(transport, job.job_id)
+        _try_cancel_job(transport, job_request)
         raise
     return get_signed_quote(job)
 
@@ -66,14 +73,16 @@ async def run_quote_job_async(
 ) -> SignedDocument:
     """Like `run_quote_job`, for asyncio. Cancelling the call cancels the job."""
     start_time, job_request = time.monotonic(), ValuationJobRequest(uuid.uuid4().hex, request)
-    job = await transport.call_route_async(SUBMIT_VALUATION, job_request)
     try:
+        job = await transport.call_route_async(SUBMIT_VALUATION, job_request)
         while job.status not in _FINAL_STATUSES:
             await asyncio.sleep(compute_poll_delay(job.status, start_time, _QUOTE_TIMEOUT_SECONDS))
             job = await transport.call_route_async(GET_VALUATION, job_id=job.job_id)
             _report_progress(job, on_progress)
+    except InputError:
+        raise
     except BaseException:
-        await asyncio.to_thread(_try_cancel_job, transport, job.job_id)
+        await asyncio.to_thread(_try_cancel_job, transport, job_request)
         raise
     return get_signed_quote(job)
 
@@ -84,6 +93,6 @@ def _report_progress(job: ValuationJob, on_progress: ProgressCallback | None) ->
     return job
 
 
-def _try_cancel_job(transport: Transport, job_id: str) -> None:
+def _try_cancel_job(transport: Transport, request: ValuationJobRequest) -> None:
     with suppress(LatticeError), limit_call_time(LAST_RESPONSE_SECONDS):
-        transport.call_route(CANCEL_VALUATION, job_id=job_id)
+        transport.call_route(CANCEL_VALUATION, job_id=derive_job_id(request.idempotency_key))

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Literal
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lattice_exchange.client import key_changes
 from lattice_exchange.client.base import BaseClient
@@ -145,7 +145,7 @@ class OperatorClient(BaseClient):
 
         See `get_directory_version` for `directory_version`.
         """
-        update = PartyUpdate(status, paused, quota)
+        update = PartyUpdate(status, paused, _omit_default_limits(quota))
         return self._apply_change(
             api_routes.UPDATE_PARTY,
             update,
@@ -192,6 +192,7 @@ class OperatorClient(BaseClient):
         self, update: SettingsUpdate, *, directory_version: int | None = None
     ) -> MarketSettings:
         """Change the settings that `update` sets. See also `get_directory_version`."""
+        update = replace(update, default_quota=_omit_default_limits(update.default_quota))
         return self._apply_change(
             api_routes.UPDATE_SETTINGS, update, self._get_precondition(directory_version)
         )
@@ -301,3 +302,11 @@ class OperatorClient(BaseClient):
         return self._transport.call_route(
             route, body, query={**precondition, "request_id": secrets.token_hex(16)}, **path
         )
+
+
+class _SparseQuota(Quota, frozen=True, omit_defaults=True):
+    """Omits default limits, because an older exchange refuses fields that it does not know."""
+
+
+def _omit_default_limits(quota: Quota | None) -> Quota | None:
+    return _SparseQuota(**asdict(quota)) if isinstance(quota, Quota) else quota

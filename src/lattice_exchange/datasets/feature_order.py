@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from lattice_exchange.datasets.columns import format_names, list_included_indices, normalize_name
+from lattice_exchange.datasets.name_lists import decode_name_list
 from lattice_exchange.datasets.table import (
     ColumnNames,
     ColumnUsage,
@@ -166,6 +167,8 @@ def expand_name_pattern(pattern: str, width: int) -> tuple[str, ...]:
 
 def validate_name_pattern(pattern: str) -> None:
     """Refuse an untrusted `pattern` that no upload can have."""
+    if decode_name_list(pattern) is not None:
+        return
     if pattern not in ("", INTEGER_COLUMN_PATTERN) and not (
         len(pattern) <= _MAX_PATTERN_LENGTH + 1 and expand_name_pattern(pattern, 1)
     ):

@@ -23,8 +23,9 @@ from lattice_exchange.datasets.feature_order import (
 )
 from lattice_exchange.datasets.labels import normalize_label
 from lattice_exchange.datasets.limits import require_at_most
+from lattice_exchange.datasets.name_lists import encode_name_list, has_integer_names
 from lattice_exchange.datasets.reader import has_separate_labels, read_table, stream_table
-from lattice_exchange.datasets.table import ColumnNames, ColumnUsage
+from lattice_exchange.datasets.table import ColumnNames, ColumnUsage, Table
 from lattice_exchange.protocol.api import (
     MAX_ROW_COUNT,
     MAX_TASK_BYTES,
@@ -78,7 +79,7 @@ def read_task_datasets(
         for block in stream_table(source, columns=columns, keeps_float16=True):
             if block.first_row_index == 0:
                 column_names.update(block.usage.names)
-                name_pattern = name_pattern or find_name_pattern(block.usage.feature_sources)
+                name_pattern = name_pattern or _describe_columns(block, source, get_cached_schema)
                 if record_class_list is not None and block.class_list is not None:
                     record_class_list(name, block.class_list)
             new_labels = block.labels.astype(str).tolist()
@@ -124,9 +125,27 @@ def read_task_datasets(
             ErrorCode.INVALID_REQUEST,
             "train has a third array of groups, but gains by group need it in validation",
         )
-    if name_pattern == "{0}" and any(map(_has_integer_columns, (train, validation))):
-        name_pattern = INTEGER_COLUMN_PATTERN
     return train_dataset, validation_dataset, TaskSpelling(has_text_labels, name_pattern)
+
+
+def _describe_columns(
+    block: Table, source: DataSource, get_schema: Callable[[], SchemaInfo]
+) -> str:
+    """Return the `feature_name_pattern` by which a delivered model selects the same columns."""
+    names = block.usage.feature_sources
+    if len(set(names)) < max(len(names), 2):
+        return ""  # An array, or a column of vectors.
+    if block.feature_names:
+        schema = get_schema()
+        require_enough_features(block.usage, len(names), schema.input_width)
+        order = find_feature_order(names, schema.input_width, schema.feature_names)
+        if (names := tuple(names[index] for index in order)) == tuple(schema.feature_names):
+            return ""
+    pattern = find_name_pattern(names)
+    if _has_integer_columns(source) and has_integer_names(names):
+        is_default = pattern == "{0}"
+        return INTEGER_COLUMN_PATTERN if is_default else encode_name_list(names, has_integers=True)
+    return pattern or encode_name_list(names, has_integers=False)
 
 
 def _has_integer_columns(source: DataSource) -> bool:

@@ -13,7 +13,7 @@ async def scan_page(
     store: Store, prefix: str, item_type: type[ItemT], cursor: str | None, limit: int
 ) -> Page[ItemT]:
     """Return documents in descending key order. No `cursor` can reach outside `prefix`."""
-    after = None if cursor is None else prefix + cursor
+    after = prefix + cursor if cursor else None
     documents = await store.scan_documents(prefix, after=after, limit=limit + 1, reverse=True)
     next_cursor = documents[limit - 1].key.removeprefix(prefix) if documents[limit:] else None
     return Page([document.decode(item_type) for document in documents[:limit]], next_cursor)

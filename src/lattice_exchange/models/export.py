@@ -36,6 +36,7 @@ class ExportedModel:
         feature_names: The name of each input, or empty if the market's features are only numbered.
         has_text_labels: The labels are strings, even if `class_names` spell numbers or booleans.
         has_integer_columns: The task's data frames had the column labels 0, 1 and so on.
+        has_integer_names: They had other integers as labels, which `feature_names` spell.
     """
 
     class_names: tuple[str, ...]
@@ -43,6 +44,7 @@ class ExportedModel:
     feature_names: tuple[str, ...] = ()
     has_text_labels: bool = False
     has_integer_columns: bool = False
+    has_integer_names: bool = False
 
     def compute_logits(self, features: FloatArray) -> FloatArray:
         """Return logits of shape (class_count, row_count)."""
@@ -71,6 +73,8 @@ def encode_model(model: ExportedModel) -> bytes:
         arrays["has_text_labels"] = np.array(True)
     if model.has_integer_columns:
         arrays["has_integer_columns"] = np.array(True)
+    if model.has_integer_names:
+        arrays["has_integer_names"] = np.array(True)
     for index, (weights, biases) in enumerate(model.layers):
         arrays |= {f"weights_{index}": weights, f"biases_{index}": biases}
     buffer = io.BytesIO()
@@ -97,9 +101,9 @@ def decode_model(source: bytes | str | Path) -> ExportedModel:
         )
         feature_names = tuple(map(str, arrays.get("feature_names", ())))
         class_names = tuple(map(str, arrays["class_names"]))
-        has_text_labels = bool(arrays.get("has_text_labels", False))
-        has_integers = bool(arrays.get("has_integer_columns", False))
-        model = ExportedModel(class_names, layers, feature_names, has_text_labels, has_integers)
+        flag_names = ("has_text_labels", "has_integer_columns", "has_integer_names")
+        flags = {name: bool(arrays.get(name, False)) for name in flag_names}
+        model = ExportedModel(class_names, layers, feature_names, **flags)
         _validate_shapes(model)
     except (OSError, KeyError, TypeError, ValueError, *_ARCHIVE_ERRORS) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"not a model file: {error!r}") from None

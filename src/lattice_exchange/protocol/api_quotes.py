@@ -1,5 +1,6 @@
 """HTTP wire types for tasks, quotes, rankings and accepted valuations."""
 
+import hashlib
 import math
 from collections.abc import Callable, Sequence
 from typing import Annotated, ClassVar, Literal, NamedTuple
@@ -160,7 +161,8 @@ class Task(msgspec.Struct, frozen=True):
         has_text_labels: The latest upload's labels are strings, even if they spell numbers or
             booleans. It is not part of `task_id`.
         feature_name_pattern: That upload's first numbered column, with the number in braces, such
-            as `emb_{0}`. The delivered model has these names. It is not part of `task_id` either.
+            as `emb_{0}`, or the SDK's encoded list of other names. The delivered model has these
+            names. It is not part of `task_id` either.
     """
 
     task_id: str
@@ -673,6 +675,11 @@ class ValuationJobRequest(RequestBody, frozen=True):
     def is_simulated(self) -> bool:
         """Whether the job runs a simulation."""
         return self.quote is not None and self.quote.estimate == "simulated"
+
+
+def derive_job_id(idempotency_key: str) -> str:
+    """Return the ID of the job with `idempotency_key`, which a client knows before a response."""
+    return f"job_{hashlib.sha256(idempotency_key.encode()).hexdigest()[:32]}"
 
 
 class ValuationJob(msgspec.Struct, frozen=True):

@@ -1,5 +1,6 @@
 """Durable file writes."""
 
+import errno
 import os
 import sys
 import tempfile
@@ -8,6 +9,8 @@ from pathlib import Path
 
 def write_private_file(path: Path, content: bytes) -> None:
     """Atomically and durably replace `path` with a file that only its owner can read."""
+    if path.exists() and not (path.is_file() or path.is_dir()):  # Such as a FIFO or a device.
+        raise OSError(errno.EINVAL, "Not a regular file", str(path))
     path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=path.name)
     try:

@@ -9,6 +9,7 @@ from lattice_exchange.exchange.http.endpoints import (
 )
 from lattice_exchange.exchange.http.requests import TypedRequest, decode_json_body, get_api_key
 from lattice_exchange.exchange.http.services import ApiServices
+from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.settlement.confirmations import report_unknown_outcome
 from lattice_exchange.exchange.settlement.receipt_copies import require_receipted_state
@@ -65,10 +66,13 @@ async def list_payments(
 
 
 @implement_route(api_routes.LIST_CREDITS)
-async def list_credits(call: ApiCall) -> Page[Credit]:
-    """List the caller's credit with each seller that it has paid, in one page."""
+async def list_credits(
+    call: ApiCall, cursor: Cursor = None, limit: PageSize = 1_000
+) -> Page[Credit]:
+    """List the caller's credit with each seller that it has paid, by seller ID."""
     credit = await call.services.ledger.get_credit(call.identity.party_id)
-    return Page([Credit(*item) for item in sorted(credit.cents_by_seller.items())], None)
+    credits = [Credit(*item) for item in sorted(credit.cents_by_seller.items())]
+    return slice_page(credits, lambda item: item.seller_id, cursor, limit)
 
 
 @implement_route(api_routes.GET_DELIVERY)

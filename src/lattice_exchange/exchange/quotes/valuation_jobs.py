@@ -1,7 +1,6 @@
 """Accepted valuations: stored before they are acknowledged, and finished by any node."""
 
 import asyncio
-import hashlib
 import uuid
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
@@ -20,7 +19,12 @@ from lattice_exchange.exchange.quotes.quote_service import (
 )
 from lattice_exchange.exchange.quotes.simulated_quotes import SimulatedQuoteService
 from lattice_exchange.protocol.api import ErrorResponse
-from lattice_exchange.protocol.api_quotes import QuoteRequest, ValuationJob, ValuationJobRequest
+from lattice_exchange.protocol.api_quotes import (
+    QuoteRequest,
+    ValuationJob,
+    ValuationJobRequest,
+    derive_job_id,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store.base import Fence, Put, Store
@@ -75,7 +79,7 @@ class ValuationJobService:
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST, "is_exact_mix needs a simulated quote with seller_ids"
             )
-        job_id = f"job_{hashlib.sha256(request.idempotency_key.encode()).hexdigest()[:32]}"
+        job_id = derive_job_id(request.idempotency_key)
         name = f"{buyer_id}/{job_id}"
         while (record := await self._store.get_object(_JOB_PREFIX + name, _JobRecord)) is None:
             await self._validate_request(buyer_id, request)

@@ -87,11 +87,22 @@ class EventFeed:
         audits = [item for item in audits if item.journal_sequence <= head.journal_sequence]
         items: list[HashedEntry | AuditLogItem] = sorted([*entries, *audits], key=_get_sequence)
         archived_count = await self._count_archived_items(items)
-        events, cursor = _describe_items(items[: min(limit, archived_count)], caller, cursor)
+        page_items = items[: min(limit, archived_count)]
+        entry_hashes = await self._get_entry_hashes(page_items, cursor)
+        events, cursor = _describe_items(page_items, caller, cursor, entry_hashes)
         has_more = archived_count > limit
         if not has_more and archived_count == len(items):
             cursor = cursor.advance_journal(head.journal_sequence, head.journal_hash)
         return EventPage(events, str(cursor), has_more)
+
+    async def _get_entry_hashes(
+        self, items: list[HashedEntry | AuditLogItem], cursor: _Cursor
+    ) -> dict[int, str]:
+        """Return the hash of each entry after `cursor` that an audit among `items` follows."""
+        sequences = {x.journal_sequence for x in items if isinstance(x, AuditLogItem)}
+        later = sorted(x for x in sequences if x > cursor.journal_sequence)
+        entries = await self._ledger.get_entries(later) if later else []
+        return {item.entry.sequence: item.entry_hash for item in entries}
 
     async def _count_archived_items(self, items: list[HashedEntry | AuditLogItem]) -> int:
         """Return the index of the first entry that moves funds and that a restore could undo."""
@@ -174,11 +185,17 @@ def _get_sequence(item: HashedEntry | AuditLogItem) -> int:
 
 
 def _describe_items(
-    items: list[HashedEntry | AuditLogItem], caller: Identity, cursor: _Cursor
+    items: list[HashedEntry | AuditLogItem],
+    caller: Identity,
+    cursor: _Cursor,
+    entry_hashes: dict[int, str],
 ) -> tuple[list[Event], _Cursor]:
     events = []
     for item in items:
         if isinstance(item, AuditLogItem):
+            # Its cursor must not depend on how far an earlier page has advanced the reader's.
+            if (sequence := item.journal_sequence) > cursor.journal_sequence:
+                cursor = cursor.advance_journal(sequence, entry_hashes[sequence])
             cursor = cursor._replace(audit_number=item.number, audit_nonce=item.nonce)
             events.append(_describe_audit(item, str(cursor)))
             continue

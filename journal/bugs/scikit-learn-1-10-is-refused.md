@@ -1,0 +1,13 @@
+# scikit-learn 1.10's `LogisticRegression()` was refused
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** A new installation on Python 3.12 or 3.13 gets that release, whose `C` defaults to `"deprecated"`.
+
+**Cause.** The SDK knew only `C`, and no test ran with versions above the lock's.
+
+**Fix.** It reads `alpha`, and knows the new solvers. `scripts/test-newest` runs the SDK's tests on Python 3.13 with a lock file of its own.
+
+**Test.** `test_penalty_has_the_names_of_scikit_learn_1_10`, and that script.
+
+**Cost.** One more environment in CI.
