@@ -82,7 +82,7 @@ from lattice_exchange.exchange.settlement.withdrawals import WithdrawalService
 from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.signing.ring_store import RING_PREFIX
-from lattice_exchange.exchange.tasks import chunk_repair
+from lattice_exchange.exchange.tasks import chunk_repair, file_cache
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory
 from lattice_exchange.exchange.tasks.chunk_holders import ChunkHolders
 from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
@@ -264,7 +264,7 @@ class ExchangeNode:
         )
         self.chunk_replicator = ChunkReplicator(chunk_store, holders, budget, self.archive)
         self.chunk_repairer = chunk_repair.ChunkRepairer(
-            files, chunk_store, holders, self.chunk_replicator, self.clock, self.metrics.registry
+            files, chunk_store, holders, self.chunk_replicator, self.clock
         )
 
     def _build_placement(self) -> None:
@@ -502,6 +502,7 @@ class ExchangeNode:
             schemas=self.schemas,
             market_caches=self.market_caches,
             tasks=self.tasks,
+            chunk_repairer=self.chunk_repairer,
             nodes=self.nodes,
             selector=self.selector,
             quotes=self.quotes,
@@ -687,6 +688,7 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(
                 node.chunk_repairer.repair_if_due, chunk_repair.CHECK_INTERVAL_SECONDS
             ),
+            run_periodically(node.tasks.free_disk_space, file_cache.CHECK_INTERVAL_SECONDS),
             run_periodically(node.chunk_repairer.scrub_chunks, chunk_repair.SCRUB_INTERVAL_SECONDS),
             run_periodically(
                 node.chunk_repairer.copy_chunks_to_store, chunk_repair.COPY_INTERVAL_SECONDS

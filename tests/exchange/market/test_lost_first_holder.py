@@ -1,7 +1,5 @@
 """A chunk reaches the store whichever of its two holders is lost."""
 
-import pytest
-
 from lattice_exchange.exchange.tasks import chunk_repair, store_budget
 from tests.exchange.market.harness import run_with_market
 from tests.exchange.market.test_chunk_replication import (
@@ -13,7 +11,6 @@ from tests.exchange.market.test_chunk_replication import (
 )
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the first holder copies")
 @run_with_market()
 async def test_second_holder_copies_to_the_store_after_the_first_is_lost(market, monkeypatch):
     monkeypatch.setattr(store_budget, "BURST_SECONDS", 0.0)

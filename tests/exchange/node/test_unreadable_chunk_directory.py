@@ -3,12 +3,9 @@
 import os
 from pathlib import Path
 
-import pytest
-
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, ChunkId
 
 
-@pytest.mark.xfail(raises=PermissionError, strict=True, reason="one directory aborts the pass")
 def test_chunks_are_listed_beside_an_unreadable_lost_and_found(tmp_path, monkeypatch):
     chunk, list_directory = ChunkId("mercy", "0" * 64), os.listdir
     (tmp_path / "lost+found").mkdir()

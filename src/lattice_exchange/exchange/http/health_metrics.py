@@ -24,8 +24,17 @@ async def collect_health_metrics(services: ApiServices) -> CollectorRegistry:
     await asyncio.gather(
         _add_store_gauges(registry, {"": services.store, **services.buyer_stores}),
         _add_market_gauges(registry, services),
+        _add_chunk_gauge(registry, services),
     )
     return registry
+
+
+async def _add_chunk_gauge(registry: CollectorRegistry, services: ApiServices) -> None:
+    Gauge(
+        "lattice_degraded_chunks",
+        "Chunks on this node without a confirmed second copy.",
+        registry=registry,
+    ).set(await services.chunk_repairer.count_degraded_chunks())
 
 
 async def _add_store_gauges(registry: CollectorRegistry, stores: Mapping[str, Store]) -> None:

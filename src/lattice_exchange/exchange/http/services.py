@@ -30,6 +30,7 @@ from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.withdrawals import WithdrawalService
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
+from lattice_exchange.exchange.tasks.chunk_repair import ChunkRepairer
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
@@ -61,6 +62,7 @@ class ApiServices:
     schemas: SchemaRegistry
     market_caches: MarketCaches
     tasks: TaskService
+    chunk_repairer: ChunkRepairer
     nodes: NodeRegistry
     selector: SellerSelector
     quotes: QuoteStore

@@ -3,7 +3,6 @@
 import asyncio
 from collections import Counter
 from collections.abc import Mapping, MutableMapping, Sequence
-from pickle import PickleBuffer
 from weakref import WeakValueDictionary
 
 from lattice_exchange.exchange.background import map_concurrently
@@ -22,7 +21,7 @@ from lattice_exchange.exchange.workers.cache_files import (
     CacheFile,
     FilePath,
     read_object,
-    save_object,
+    save_bytes,
 )
 from lattice_exchange.exchange.workers.fair_slots import FairSlots
 from lattice_exchange.protocol.api import MAX_TASK_BYTES, UPLOAD_CHUNK_BYTES
@@ -91,7 +90,7 @@ class ChunkCache:
         file = self._cache_directory.allocate_file("chunk")
 
         def write_file() -> str:
-            save_object(PickleBuffer(content), file)
+            save_bytes(content, file)
             return chunk_hash or hash_chunk(content)
 
         chunk_hash = await asyncio.to_thread(write_file)
@@ -149,11 +148,12 @@ class ChunkCache:
         try:
             async with self._transfer_slots.acquire_slot(buyer_id):
                 content = await asyncio.to_thread(_read_content, file)
-                await self._quota.charge_bytes(buyer_id, max(len(content), _MIN_COUNTED_BYTES))
-                expires_at = self._clock() + self._retention_seconds
-                await self._replicator.write_chunk(
-                    ChunkId(buyer_id, chunk_hash), content, expires_at
-                )
+                byte_count = max(len(content), _MIN_COUNTED_BYTES)
+                async with self._quota.reserve_bytes(buyer_id, byte_count):
+                    expires_at = self._clock() + self._retention_seconds
+                    await self._replicator.write_chunk(
+                        ChunkId(buyer_id, chunk_hash), content, expires_at
+                    )
         finally:
             self._pending_counts[buyer_id] -= 1
 

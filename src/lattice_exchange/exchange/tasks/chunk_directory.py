@@ -4,10 +4,12 @@ import os
 import shutil
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
+
+import msgspec
 
 from lattice_exchange.protocol.api import Identifier, Sha256
 from lattice_exchange.protocol.chunks import hash_chunk
@@ -27,9 +29,18 @@ class ChunkId(NamedTuple):
 
 
 class ChunkDirectory:
-    """Blocking and thread-safe. A file's modification time is the earliest time of its deletion."""
+    """Blocking and thread-safe. A file's modification time is the earliest time of its deletion.
+
+    Attributes:
+        write_count: The number of files that this process has written.
+        damage_count: The number of times that this process has found a new damaged file.
+    """
 
     def __init__(self, path: Path) -> None:
+        self.write_count = 0
+        self.damage_count = 0
+        # These are listed until they are replaced or no longer needed, even without a file.
+        self._damaged_chunks: set[ChunkId] = set()
         self._path = path
         self._temporary_path = path / _TEMPORARY_DIRECTORY_NAME
         # Orders the replacement of a file and its deletion.
@@ -52,6 +63,8 @@ class ChunkDirectory:
                 os.fsync(descriptor)
             with self._lock:
                 os.replace(temporary_path, path)
+                self._damaged_chunks.discard(chunk)
+                self.write_count += 1
         except OSError:
             Path(temporary_path).unlink(missing_ok=True)
             raise
@@ -65,18 +78,34 @@ class ChunkDirectory:
             file = path.open("rb")
         except FileNotFoundError:
             return None
+        except OSError:  # The error may be transient, so the file is not deleted.
+            with self._lock:
+                self._record_damage(chunk)
+            raise
         with file:
             with suppress(OSError):
                 if hash_chunk(content := file.read()) == chunk.chunk_hash:
+                    self.forget_damage(chunk)
                     return content
-            with self._lock, suppress(FileNotFoundError):
+            with self._lock, suppress(OSError):
                 if os.path.samestat(path.stat(), os.fstat(file.fileno())):
+                    self._record_damage(chunk)
                     path.unlink()
         return None
 
     def has_chunk(self, chunk: ChunkId) -> bool:
-        """Return whether the file exists, without reading it."""
-        return self._get_path(chunk).exists()
+        """Return whether the file exists and has no known damage, without reading it."""
+        return chunk not in self._damaged_chunks and os.path.exists(self._get_path(chunk))
+
+    def verify_if_modified(self, chunk: ChunkId) -> None:
+        """Read the file if its modification time is no future expiry, as after a foreign write."""
+        if (status := self._get_path(chunk).stat()).st_mtime <= status.st_ctime:
+            self.read_chunk(chunk)
+
+    def forget_damage(self, chunk: ChunkId) -> None:
+        """Stop listing a damaged chunk that needs no replacement."""
+        with self._lock:
+            self._damaged_chunks.discard(chunk)
 
     def postpone_deletion(self, chunk: ChunkId, expires_at: float) -> None:
         """Keep the file at least until `expires_at`."""
@@ -92,12 +121,24 @@ class ChunkDirectory:
             if path.stat().st_mtime <= market_time:
                 path.unlink()
 
-    def iterate_batches(self, max_chunk_count: int) -> Iterator[list[ChunkId]]:
-        """Yield all chunks, in batches that each belong to one buyer."""
-        for directory in sorted(self._path.glob("[!.]*/")):
-            names = sorted(os.listdir(directory))
-            for start in range(0, len(names), max_chunk_count):
-                yield [ChunkId(directory.name, x) for x in names[start : start + max_chunk_count]]
+    def iterate_batches(
+        self, max_chunk_count: int, on_error: Callable[[OSError], None] = lambda _: None
+    ) -> Iterator[list[ChunkId]]:
+        """Yield all chunks, including the damaged ones, in batches that each belong to one buyer.
+
+        A directory that cannot be listed is skipped, and its error is passed to `on_error`.
+        """
+        for buyer_id in sorted(_list_names(self._path, Identifier, on_error)):
+            names = _list_names(self._path / buyer_id, Sha256, on_error)
+            with self._lock:
+                names |= {x.chunk_hash for x in self._damaged_chunks if x.buyer_id == buyer_id}
+            chunks = [ChunkId(buyer_id, name) for name in sorted(names)]
+            for start in range(0, len(chunks), max_chunk_count):
+                yield chunks[start : start + max_chunk_count]
+
+    def _record_damage(self, chunk: ChunkId) -> None:
+        self.damage_count += chunk not in self._damaged_chunks
+        self._damaged_chunks.add(chunk)
 
     def _create_directories(self, *paths: Path) -> None:
         with self._directory_lock:
@@ -108,3 +149,17 @@ class ChunkDirectory:
 
     def _get_path(self, chunk: ChunkId) -> Path:
         return self._path / chunk.buyer_id / chunk.chunk_hash
+
+
+def _list_names(path: Path, name_type: object, on_error: Callable[[OSError], None]) -> set[str]:
+    """Return the entries of `path` that match `name_type`, which excludes `lost+found`."""
+    names: set[str] = set()
+    try:
+        for name in os.listdir(path):
+            with suppress(ValueError):
+                names.add(msgspec.convert(name, name_type))
+    except (FileNotFoundError, NotADirectoryError):
+        pass
+    except OSError as error:
+        on_error(error)
+    return names

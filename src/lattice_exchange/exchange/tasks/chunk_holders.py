@@ -4,8 +4,10 @@ import asyncio
 import hashlib
 import math
 import time
+import uuid
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from typing import Literal, NamedTuple
 
@@ -29,6 +31,9 @@ _TIMEOUT_SECONDS = 5.0
 # A holder that did not answer gets no further copy for this long.
 _SUSPICION_SECONDS = 5.0
 _FULL_RETRY_SECONDS = 30.0
+# A scrape of the metrics waits for the probes.
+_PROBE_TIMEOUT_SECONDS = 2.0
+_PROBE_CHUNK = ChunkId("probe", "0" * 64)
 
 _Action = Literal["write", "read", "find"]
 
@@ -36,7 +41,8 @@ _Action = Literal["write", "read", "find"]
 class _Query(msgspec.Struct, frozen=True):
     """The reply is None if the disk is full (`write`) or lacks the chunk (`read`).
 
-    For `find`, it has one byte for each chunk, which is 1 if the holder has it.
+    For `find`, it has one byte for each chunk, which is 1 if the holder has it. If `is_probe`,
+    it is the holder's process token instead. A node of 0.4.0 ignores that field.
     """
 
     node_id: str
@@ -44,6 +50,7 @@ class _Query(msgspec.Struct, frozen=True):
     chunks: Sequence[ChunkId]
     expires_at: float = 0.0
     format_version: int = 1
+    is_probe: bool = False
 
 
 class _Holder(NamedTuple):
@@ -53,7 +60,12 @@ class _Holder(NamedTuple):
 
 
 class ChunkHolders:
-    """A node is a holder if it has a `failure_domain`. Any node can call the holders."""
+    """A node is a holder if it has a `failure_domain`. Any node can call the holders.
+
+    Attributes:
+        generation: Increases when another holder starts, stops or changes its reply to a probe.
+            A check of that holder's copies is then outdated, because its disk may be empty.
+    """
 
     def __init__(
         self,
@@ -64,6 +76,10 @@ class ChunkHolders:
         peers: Peers,
     ) -> None:
         self.node_id = presence.node_id
+        self.generation = 0
+        self._process_token = uuid.uuid4().bytes
+        self._process_ids: set[str] = set()
+        self._probe_replies: dict[str, bytes | None] = {}
         self._directory = directory
         self._presence = presence
         self._transfers = transfers
@@ -87,12 +103,28 @@ class ChunkHolders:
             if node.chunk_holder is not None
         }
         self._holders |= live_holders
+        process_ids = {k for k, x in self._presence.peer_announcements.items() if x.chunk_holder}
+        self.generation += process_ids != self._process_ids
+        self._process_ids = process_ids
         return list(live_holders)
 
-    def list_process_ids(self) -> set[str]:
-        """Return the processes of the other live holders. A restart changes the result."""
-        self.refresh_holders()
-        return {key for key, x in self._presence.peer_announcements.items() if x.chunk_holder}
+    async def probe_holders(self) -> bool:
+        """Return whether all other live holders answer now, and update `generation`.
+
+        Announcements show a stopped holder for many seconds, and a restarted one late.
+        """
+
+        async def probe_holder(node_id: str) -> bool:
+            query, reply = _Query(node_id, "find", [_PROBE_CHUNK], is_probe=True), None
+            with suppress(LatticeError, TimeoutError):
+                async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
+                    reply = await self._send_query(query, b"", has_alternative=False)
+            self.generation += reply != self._probe_replies.get(node_id)
+            self._probe_replies[node_id] = reply
+            return reply is not None
+
+        node_ids = [x for x in self.refresh_holders() if x != self.node_id]
+        return all(await asyncio.gather(*map(probe_holder, node_ids)))
 
     def measure_absence(self, node_id: str) -> float:
         """Return the seconds for which this process has not seen the holder."""
@@ -107,20 +139,23 @@ class ChunkHolders:
         """Return whether the live holders could take `COPY_COUNT` copies."""
         return self.count_domains(self.refresh_holders()) >= COPY_COUNT
 
-    async def write_copies(self, chunk: ChunkId, content: bytes, expires_at: float) -> list[str]:
+    async def write_copies(
+        self, chunk: ChunkId, content: bytes, expires_at: float, *, has_local_copy: bool = False
+    ) -> list[str]:
         """Return the holders of `COPY_COUNT` copies in distinct failure domains, or else none.
+
+        If this node `has_local_copy`, that counts and is not written, so its disk may be full.
 
         Raises:
             RateLimitError: Too few copies were written, and `COPY_COUNT` disks or more are full.
         """
         ranked_ids, full_ids = self._rank_holders(chunk), []
-        if self.count_domains(ranked_ids) < COPY_COUNT:
+        kept_ids = [self.node_id] if has_local_copy and self.node_id in self._holders else []
+        used_domains = {self._holders[x].failure_domain for x in kept_ids}
+        if (domain_count := self.count_domains([*kept_ids, *ranked_ids])) < COPY_COUNT:
             return []
-        used_domains: set[str] = set()
         # One domain remains for a copy whose holder is silent.
-        call_holder = partial(
-            self._call_holder, has_alternative=self.count_domains(ranked_ids) > COPY_COUNT
-        )
+        call_holder = partial(self._call_holder, has_alternative=domain_count > COPY_COUNT)
 
         def iterate_candidates() -> Iterator[str]:
             while node_id := next(
@@ -140,8 +175,8 @@ class ChunkHolders:
                     full_ids.append(node_id)
             return None
 
-        results = await asyncio.gather(*(write_copy() for _ in range(COPY_COUNT)))
-        if len(holder_ids := list(filter(None, results))) == COPY_COUNT:
+        results = await asyncio.gather(*(write_copy() for _ in range(COPY_COUNT - len(kept_ids))))
+        if len(holder_ids := [*kept_ids, *filter(None, results)]) == COPY_COUNT:
             return holder_ids
         if len(full_ids) >= COPY_COUNT:
             message = f"the nodes {sorted(full_ids)} have no disk space for uploads"
@@ -198,22 +233,27 @@ class ChunkHolders:
         self, query: _Query, content: bytes = b"", *, has_alternative: bool = False
     ) -> bytes | None:
         """If the caller `has_alternative`, an unanswered probe ends the call before its timeout."""
-        if (holder := self._holders.get(query.node_id)) is None:
+        if query.node_id not in self._holders:
             raise LatticeError(ErrorCode.UNAVAILABLE, f"node {query.node_id} is not a holder")
         try:
-            if query.node_id == self.node_id:
-                return await self._run_query(query, content)
-            url, encoded_query = holder.gateway_url, msgspec.msgpack.encode(query)
-            sending = self._transfers.call_peer(
-                url, _SERVICE_NAME, encoded_query, content, timeout_seconds=_TIMEOUT_SECONDS
-            )
-            async with start_subtask(sending) as call:
-                if has_alternative:
-                    await self._peers.watch_call(url, call, self._peers.silent_urls)
-                return await call
+            return await self._send_query(query, content, has_alternative=has_alternative)
         except LatticeError:
             self._suspected_ids[query.node_id] = None
             raise
+
+    async def _send_query(
+        self, query: _Query, content: bytes, *, has_alternative: bool
+    ) -> bytes | None:
+        if query.node_id == self.node_id:
+            return await self._run_query(query, content)
+        url, encoded_query = self._holders[query.node_id].gateway_url, msgspec.msgpack.encode(query)
+        sending = self._transfers.call_peer(
+            url, _SERVICE_NAME, encoded_query, content, timeout_seconds=_TIMEOUT_SECONDS
+        )
+        async with start_subtask(sending) as call:
+            if has_alternative:
+                await self._peers.watch_call(url, call, self._peers.silent_urls)
+            return await call
 
     async def _answer_peer(self, encoded_query: bytes, content: bytes) -> bytes | None:
         if (query := decode_record(encoded_query, _Query)).node_id != self.node_id:
@@ -227,7 +267,8 @@ class ChunkHolders:
                 return b"" if directory.write_chunk(chunk, content, query.expires_at) else None
             if query.action == "read":
                 return directory.read_chunk(chunk)
-            return bytes(map(directory.has_chunk, query.chunks))
+            flags = bytes(map(directory.has_chunk, query.chunks))
+            return self._process_token if query.is_probe else flags
 
         try:
             async with asyncio.timeout(_TIMEOUT_SECONDS):

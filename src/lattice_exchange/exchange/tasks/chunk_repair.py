@@ -6,37 +6,61 @@ The surviving copy of a chunk repairs the other, so the work is divided between 
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
 
 import structlog
-from prometheus_client import CollectorRegistry, Gauge
 
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, ChunkId
 from lattice_exchange.exchange.tasks.chunk_holders import ChunkHolders
 from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
 from lattice_exchange.exchange.tasks.chunk_store import ChunkRecord, ChunkStore
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
+from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import MarketClock
 
 CHECK_INTERVAL_SECONDS = 1.0
 COPY_INTERVAL_SECONDS = 30.0
-SCRUB_INTERVAL_SECONDS = 3_600.0
+SCRUB_INTERVAL_SECONDS = 60.0
 # A holder that is absent for longer is replaced. A restart thus copies nothing.
 MAX_ABSENCE_SECONDS = 600.0
 
-_PASS_INTERVAL_SECONDS = 300.0
+_PASS_INTERVAL_SECONDS = 240.0
 # After a pass that left a chunk with one copy.
 _RETRY_INTERVAL_SECONDS = 10.0
 _BATCH_SIZE = 256
 # A pass pauses for this multiple of its working time, which leaves the rest to requests.
 _PAUSE_RATIO = 9.0
 _MAX_PAUSE_SECONDS = 2.0
+# For a chunk of `UPLOAD_CHUNK_BYTES`, and in proportion for a smaller one.
 _SCRUB_SECONDS_PER_CHUNK = 0.5
 # A new copy is kept this long, within which its holder's pass finds the chunk's own expiry.
 _MIN_RETENTION_SECONDS = 3_600.0
 
 _logger = structlog.get_logger()
+
+
+@dataclass
+class _RepairPass:
+    """The counters of `ChunkHolders` and `ChunkDirectory` at a pass's start, and its findings."""
+
+    generation: int
+    damage_count: int
+    write_count: int
+    chunk_count: int = 0
+    unreadable_directory_count: int = 0
+    degraded_chunks: set[ChunkId] = field(default_factory=set)
+    # The store has their content, or does not name this node as a holder.
+    redundant_chunks: set[ChunkId] = field(default_factory=set)
+
+    @property
+    def degraded_count(self) -> int:
+        return len(self.degraded_chunks) + self.unreadable_directory_count
+
+    def record_listing_error(self, error: OSError) -> None:
+        _logger.warning("chunk_directory_unreadable", error=str(error))
+        self.unreadable_directory_count += 1
 
 
 @dataclass
@@ -48,96 +72,146 @@ class ChunkRepairer:
     holders: ChunkHolders
     replicator: ChunkReplicator
     clock: MarketClock
-    registry: CollectorRegistry
 
     def __post_init__(self) -> None:
         self._next_pass_at = -math.inf
-        self._process_ids: set[str] = set()
-        self._degraded_gauge = Gauge(
-            "lattice_degraded_chunks",
-            "Chunks on this node without a confirmed second copy, in its latest pass.",
-            registry=self.registry,
-        )
+        # Until the first pass ends, the number of chunks is unknown and must not count as 0.
+        self._latest_pass = _RepairPass(-1, 0, 0, chunk_count=1)
+
+    async def count_degraded_chunks(self) -> int:
+        """Return the number of this node's chunks without a confirmed second copy now.
+
+        All of them count while a live holder does not answer or the latest pass is outdated. That
+        includes the chunks written since that pass, whose other holder is unknown.
+        """
+        if await self.holders.probe_holders() and not self._is_pass_outdated():
+            return self._latest_pass.degraded_count
+        latest = self._latest_pass
+        new_chunk_count = self.directory.write_count - latest.write_count
+        return latest.chunk_count + new_chunk_count + latest.unreadable_directory_count
 
     async def repair_if_due(self) -> None:
-        """Run a pass periodically, and when a holder starts or stops. Its disk may be empty."""
-        process_ids = self.holders.list_process_ids()
-        if process_ids != self._process_ids or time.monotonic() >= self._next_pass_at:
+        """Run a pass periodically, after damage, and when a holder starts or stops."""
+        if self._is_pass_outdated() or time.monotonic() >= self._next_pass_at:
             degraded_count = await self.repair_chunks()
             interval_seconds = _RETRY_INTERVAL_SECONDS if degraded_count else _PASS_INTERVAL_SECONDS
-            self._process_ids, self._next_pass_at = process_ids, time.monotonic() + interval_seconds
+            self._next_pass_at = time.monotonic() + interval_seconds
 
     async def repair_chunks(self) -> int:
         """Run one pass. Return the number of chunks that remain without a confirmed second copy."""
-        degraded_count = 0
-        async for chunks in self._iterate_batches():
+        await self.holders.probe_holders()
+        directory = self.directory
+        result = _RepairPass(self.holders.generation, directory.damage_count, directory.write_count)
+        async for chunks in self._iterate_batches(result.record_listing_error):
             started_at = time.monotonic()
+            result.chunk_count += len(chunks)
             try:
-                degraded_count += await self._repair_batch(chunks)
+                await self._repair_batch(chunks, result)
             except LatticeError as error:  # Another buyer's store may be available.
                 _logger.warning("chunk_repair_failed", error=str(error))
-                degraded_count += len(chunks)
+                result.degraded_chunks.update(set(chunks) - result.redundant_chunks)
             await _pause_after_work(started_at)
-        self._degraded_gauge.set(degraded_count)
-        return degraded_count
+        self._latest_pass = result
+        return result.degraded_count
 
     async def copy_chunks_to_store(self) -> None:
-        """Copy each chunk of which this node is the first holder, as the store's budget allows."""
+        """Copy each chunk of which this node is the first or only holder, as the budget allows."""
         async for chunks in self._iterate_batches():
             started_at, buyer_id = time.monotonic(), chunks[0].buyer_id
-            with suppress_error(ErrorCode.UNAVAILABLE):  # Another buyer's store may be available.
+            try:
                 records = await self.store.get_records(buyer_id, [x.chunk_hash for x in chunks])
                 await _pause_after_work(started_at)
-                for chunk_hash, record in records.items():
-                    if record.holder_ids[:1] == (self.holders.node_id,) and not record.is_in_store:
-                        await self._copy_chunk(ChunkId(buyer_id, chunk_hash), record.expiry)
+                for chunk in chunks:
+                    if self._is_needed(record := records[chunk.chunk_hash]) and (
+                        record.holder_ids[0] == self.holders.node_id
+                        or chunk in self._latest_pass.degraded_chunks
+                    ):
+                        await self._copy_chunk(chunk, record.expiry)
+            except LatticeError as error:  # Another buyer's store may be available.
+                _logger.warning("chunk_copy_failed", error=str(error))
 
     async def scrub_chunks(self) -> None:
-        """Read every file, which deletes a damaged one. Its other holder then replaces it."""
+        """Read every file that may be needed. A damaged one starts a pass, which replaces it."""
         async for chunks in self._iterate_batches():
             for chunk in chunks:
-                await asyncio.to_thread(self.directory.read_chunk, chunk)
-                await asyncio.sleep(_SCRUB_SECONDS_PER_CHUNK)
+                if chunk not in self._latest_pass.redundant_chunks:
+                    byte_count = len(await self._read_local_copy(chunk) or b"")
+                    await asyncio.sleep(_SCRUB_SECONDS_PER_CHUNK * byte_count / UPLOAD_CHUNK_BYTES)
+
+    def _is_pass_outdated(self) -> bool:
+        self.holders.refresh_holders()
+        return (
+            self._latest_pass.generation != self.holders.generation
+            or self._latest_pass.damage_count != self.directory.damage_count
+        )
+
+    def _is_needed(self, record: ChunkRecord) -> bool:
+        return self.holders.node_id in record.holder_ids and not record.is_in_store
+
+    async def _read_local_copy(self, chunk: ChunkId) -> bytes | None:
+        with suppress(OSError):  # The directory records the file as damaged.
+            return await asyncio.to_thread(self.directory.read_chunk, chunk)
+        return None
 
     async def _copy_chunk(self, chunk: ChunkId, expiry: float) -> None:
-        if content := await asyncio.to_thread(self.directory.read_chunk, chunk):
+        if content := await self._read_local_copy(chunk):
             await self.replicator.budget.take_spare_bytes(chunk.buyer_id, len(content))
             await self.replicator.write_to_store(chunk, content, expiry)
 
-    async def _iterate_batches(self) -> AsyncIterator[list[ChunkId]]:
-        batches = self.directory.iterate_batches(_BATCH_SIZE)
+    async def _iterate_batches(
+        self, on_error: Callable[[OSError], None] = lambda _: None
+    ) -> AsyncIterator[list[ChunkId]]:
+        batches = self.directory.iterate_batches(_BATCH_SIZE, on_error)
         while chunks := await asyncio.to_thread(next, batches, None):
             yield chunks
 
-    async def _repair_batch(self, chunks: Sequence[ChunkId]) -> int:
-        buyer_id, node_id = chunks[0].buyer_id, self.holders.node_id
+    async def _repair_batch(self, chunks: Sequence[ChunkId], result: _RepairPass) -> None:
+        buyer_id = chunks[0].buyer_id
         records = await self.store.get_records(buyer_id, [x.chunk_hash for x in chunks])
-        needed = {k: x for k, x in records.items() if node_id in x.holder_ids and not x.is_in_store}
-        # An offline command has sold these, and could not fetch their content.
-        if sold_hashes := [key for key, record in needed.items() if record.expiry == math.inf]:
-            await self.replicator.retain_chunks(buyer_id, sold_hashes)
+        needed = {key: record for key, record in records.items() if self._is_needed(record)}
+        result.redundant_chunks.update(x for x in chunks if x.chunk_hash not in needed)
         await asyncio.to_thread(self._update_files, chunks, needed, self.clock())
         find_degraded_chunks = self.replicator.find_degraded_chunks
         unconfirmed = {x: needed[x] for x in await find_degraded_chunks(buyer_id, needed, 0.0)}
         for chunk_hash in await find_degraded_chunks(buyer_id, unconfirmed, MAX_ABSENCE_SECONDS):
-            chunk = ChunkId(buyer_id, chunk_hash)
-            if content := await asyncio.to_thread(self.directory.read_chunk, chunk):
-                # Without a second holder, the store could get more bytes than its disks take.
-                expiry = self.clock() + _MIN_RETENTION_SECONDS
-                if not await self.replicator.write_to_holders(chunk, content, expiry):
+            try:
+                if not await self._repair_chunk(chunk := ChunkId(buyer_id, chunk_hash)):
                     break
                 del unconfirmed[chunk_hash]
-        return len(unconfirmed)
+            except LatticeError as error:  # Another chunk may have a readable copy.
+                _logger.warning("chunk_repair_failed", error=str(error))
+                if error.code is ErrorCode.NOT_FOUND:  # Only another upload can restore it.
+                    self.directory.forget_damage(chunk)
+                elif error.code is ErrorCode.RATE_LIMITED:
+                    break
+        result.degraded_chunks.update(ChunkId(buyer_id, x) for x in unconfirmed)
+        # An offline command has sold these, and could not fetch their content.
+        if sold_hashes := [key for key, record in needed.items() if record.expiry == math.inf]:
+            await self.replicator.retain_chunks(buyer_id, sold_hashes)
+            result.degraded_chunks -= {ChunkId(buyer_id, x) for x in sold_hashes}
+
+    async def _repair_chunk(self, chunk: ChunkId) -> bool:
+        """Write the missing copy. Return False if no holder can take it."""
+        local_content = await self._read_local_copy(chunk)
+        content = local_content or await self.replicator.read_chunk(chunk)
+        # Without a second holder, the store could get more bytes than its disks take.
+        expiry = self.clock() + _MIN_RETENTION_SECONDS
+        return await self.replicator.write_to_holders(
+            chunk, content, expiry, has_local_copy=local_content is not None
+        )
 
     def _update_files(
         self, chunks: Sequence[ChunkId], needed: Mapping[str, ChunkRecord], market_time: float
     ) -> None:
         """A file outlives its last known expiry, so an empty or outdated store deletes nothing."""
         for chunk in chunks:
-            if (record := needed.get(chunk.chunk_hash)) is None:
-                self.directory.delete_if_expired(chunk, market_time)
-            elif record.expiry < math.inf:
-                self.directory.postpone_deletion(chunk, record.expiry)
+            with suppress(OSError):  # A read-only disk can still be the source of a repair.
+                if (record := needed.get(chunk.chunk_hash)) is None:
+                    self.directory.forget_damage(chunk)
+                    self.directory.delete_if_expired(chunk, market_time)
+                elif record.expiry < math.inf:
+                    self.directory.verify_if_modified(chunk)
+                    self.directory.postpone_deletion(chunk, record.expiry)
 
 
 async def _pause_after_work(started_at: float) -> None:

@@ -54,9 +54,13 @@ class ChunkReplicator:
             await self._archive.wait_for_capacity()
             await self._store.write_content(*chunk, content, expiry)
 
-    async def write_to_holders(self, chunk: ChunkId, content: bytes, expiry: float) -> bool:
+    async def write_to_holders(
+        self, chunk: ChunkId, content: bytes, expiry: float, *, has_local_copy: bool = False
+    ) -> bool:
         """Like `write_chunk`, but return False instead of writing `content` to the store."""
-        if holder_ids := await self._holders.write_copies(chunk, content, expiry):
+        if holder_ids := await self._holders.write_copies(
+            chunk, content, expiry, has_local_copy=has_local_copy
+        ):
             await self._store.write_location(*chunk, holder_ids, expiry)
         return bool(holder_ids)
 

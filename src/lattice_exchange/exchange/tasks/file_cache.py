@@ -1,9 +1,11 @@
 """A bound on the disk space of a node's tasks, whose files range from 1 MB to hundreds.
 
 The caches share the disk with the durable copies of chunks, and yield to them: when it is nearly
-full, a write to any of them shrinks each to as little as `_MIN_SHARE` of its size.
+full, each shrinks to as little as `_MIN_SHARE` of its size. They give up that share too before a
+full disk makes the node unready.
 """
 
+import asyncio
 import os
 import shutil
 from collections.abc import Callable
@@ -13,13 +15,16 @@ from weakref import WeakValueDictionary
 from cachetools import LRUCache
 
 from lattice_exchange.exchange.tasks.chunk_directory import MIN_FREE_BYTES
-from lattice_exchange.exchange.workers.cache_files import CacheFile
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 
 _Value = TypeVar("_Value")
 _MIN_ENTRY_COUNT = 4
 _MIN_SHARE = 0.25
 # The caches shrink before the node refuses chunks.
 TARGET_FREE_BYTES = MIN_FREE_BYTES + 2**30
+# Below this, no file is exempt from eviction.
+CRITICAL_FREE_BYTES = 2**28
+CHECK_INTERVAL_SECONDS = 1.0
 
 
 class FileCache(LRUCache[str, _Value]):
@@ -43,14 +48,23 @@ class FileCache(LRUCache[str, _Value]):
             for cache in (self, *_caches.values()):
                 missing_bytes -= cache._evict_files(missing_bytes)
 
-    def _evict_files(self, missing_bytes: int) -> int:
+    def _evict_files(self, missing_bytes: int, *, is_critical: bool = False) -> int:
         """Return the number of evicted bytes."""
+        min_share, min_entry_count = (0.0, 0) if is_critical else (_MIN_SHARE, _MIN_ENTRY_COUNT)
         initial_bytes = self.currsize
-        max_bytes = max(initial_bytes - missing_bytes, _MIN_SHARE * self.maxsize)
-        while self.currsize > max_bytes and len(self) > _MIN_ENTRY_COUNT:
+        max_bytes = max(initial_bytes - missing_bytes, min_share * self.maxsize)
+        while self.currsize > max_bytes and len(self) > min_entry_count:
             self.popitem()
         return int(initial_bytes - self.currsize)
 
 
 # All caches of this process, by `id`, because a mapping is not hashable.
 _caches = WeakValueDictionary[int, FileCache[Any]]()
+
+
+async def shrink_caches(directory: CacheDirectory) -> None:
+    """Evict files if another writer has filled the disk, so that no write of a cache succeeds."""
+    free_bytes = await asyncio.to_thread(directory.measure_free_bytes)
+    for target_bytes, is_critical in ((TARGET_FREE_BYTES, False), (CRITICAL_FREE_BYTES, True)):
+        for cache in list(_caches.values()):
+            free_bytes += cache._evict_files(target_bytes - free_bytes, is_critical=is_critical)

@@ -3,6 +3,8 @@
 import asyncio
 import math
 from collections import Counter, defaultdict
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from functools import partial
 
 import msgspec
@@ -42,6 +44,16 @@ class StorageQuota:
         self._clock = clock
         self._prepaid_bytes: Counter[str] = Counter()
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+
+    @asynccontextmanager
+    async def reserve_bytes(self, buyer_id: str, byte_count: int) -> AsyncIterator[None]:
+        """Call `charge_bytes`. If the block fails, the buyer's next uploads here use the charge."""
+        await self.charge_bytes(buyer_id, byte_count)
+        try:
+            yield
+        except BaseException:
+            self._prepaid_bytes[buyer_id] += byte_count
+            raise
 
     async def charge_bytes(self, buyer_id: str, byte_count: int) -> None:
         """Count `byte_count` before they are stored, or raise `limit_exceeded`."""

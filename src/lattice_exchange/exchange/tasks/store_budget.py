@@ -47,12 +47,14 @@ class StoreBudget:
         if not self._bytes_per_second:
             return False
         store, cost_seconds = await self._get_store(buyer_id), byte_count / self._bytes_per_second
+        # A full budget admits one write that exceeds `max_share`, which would otherwise never fit.
+        max_used_seconds = min(max(max_share * BURST_SECONDS, cost_seconds), BURST_SECONDS)
 
         def compute_full_at() -> float | None:
             now, full_at = self._clock(), self._known_full_at[store]
             # Only a clock that has stepped back gives a time so far ahead.
             full_at = cost_seconds + (full_at if now < full_at < now + 2 * BURST_SECONDS else now)
-            return full_at if full_at <= now + max_share * BURST_SECONDS else None
+            return full_at if full_at <= now + max_used_seconds else None
 
         async with self._locks[store]:
             while compute_full_at() is not None:

@@ -3,7 +3,6 @@
 import asyncio
 import hashlib
 from dataclasses import dataclass
-from pickle import PickleBuffer
 from typing import Self
 
 import msgspec
@@ -16,7 +15,7 @@ from lattice_exchange.exchange.workers.cache_files import (
     CacheDirectory,
     CacheFile,
     read_object,
-    save_object,
+    save_bytes,
 )
 from lattice_exchange.exchange.workers.worker_pool import LARGE_VALIDATION_ROW_COUNT
 from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
@@ -83,7 +82,7 @@ class UploadLoader:
         other_hashes = [x for x in split.request.list_chunk_hashes() if x not in files]
         files |= await self.chunks.load_files(buyer_id, other_hashes)
         request_file = self.cache_directory.allocate_file("request")
-        await asyncio.to_thread(save_object, PickleBuffer(split.encoded_request), request_file)
+        await asyncio.to_thread(save_bytes, split.encoded_request, request_file)
         return TaskUpload(request_file, files, context_file, schema.input_width, schema.class_names)
 
     async def convert_chunks(

@@ -22,7 +22,7 @@ from lattice_exchange.exchange.placement.peer_files import PeerFiles
 from lattice_exchange.exchange.placement.peers import PeerMethod
 from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
 from lattice_exchange.exchange.tasks.chunk_replication import ChunkReplicator
-from lattice_exchange.exchange.tasks.file_cache import FileCache
+from lattice_exchange.exchange.tasks.file_cache import FileCache, shrink_caches
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.storage_quota import StorageQuota
 from lattice_exchange.exchange.tasks.task_inputs import SplitRequest, UploadLoader
@@ -176,6 +176,10 @@ class TaskService:
         """Return whether this node has the task's prepared form."""
         return self._get_cached_file(build_task_key(buyer_id, task_id)) is not None
 
+    async def free_disk_space(self) -> None:
+        """Shrink the node's caches of files if their disk is nearly full."""
+        await shrink_caches(self.cache_directory)
+
     async def close(self) -> None:
         """Cancel the unfinished creations and preparations."""
         await asyncio.gather(self._creations.close(), self._preparations.close())
@@ -232,18 +236,19 @@ class TaskService:
         """Store the chunks again if their holders are lost, whichever `dtype` `split` has."""
         buyer_id, files = task.buyer_id, upload.chunk_files
         hashes = await self._task_store.get_chunk_hashes(task)
-        if not (missing_hashes := await self.chunks.find_missing_chunks(buyer_id, hashes)):
-            return
+        missing_hashes = await self.chunks.find_missing_chunks(buyer_id, hashes)
         if not files.keys() >= set(missing_hashes):
             stored = (await self._load_request(task)).request
             files = await self._loader.convert_chunks(buyer_id, split.request, upload, stored)
         await self.chunks.store_files(buyer_id, {key: files[key] for key in missing_hashes})
+        # An uploaded chunk has the default retention, but `task` may be sold.
+        await self._task_store.extend_chunks(task, hashes)
 
     async def _store_request(self, task: Task, split: SplitRequest, upload: TaskUpload) -> Task:
-        await self._storage_quota.charge_bytes(task.buyer_id, len(split.encoded_request))
-        await self.chunks.store_files(task.buyer_id, upload.chunk_files)
-        chunk_hashes = split.request.list_chunk_hashes()
-        return await self._task_store.save_request(task, split.encoded_request, chunk_hashes)
+        async with self._storage_quota.reserve_bytes(task.buyer_id, len(split.encoded_request)):
+            await self.chunks.store_files(task.buyer_id, upload.chunk_files)
+            chunk_hashes = split.request.list_chunk_hashes()
+            return await self._task_store.save_request(task, split.encoded_request, chunk_hashes)
 
     async def _validate_task(
         self, buyer_id: str, task_id: str, split: SplitRequest, upload: TaskUpload

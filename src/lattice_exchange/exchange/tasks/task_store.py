@@ -13,7 +13,7 @@ from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskSpelling
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.store.base import DamagedStoreError, Document, Put, Store
 from lattice_exchange.store.blobs import MANIFEST_PREFIX, get_blob, put_blob
 
@@ -95,12 +95,17 @@ class TaskStore:
         key = build_task_key(task.buyer_id, task.task_id)
         if task.expires_at is not None and await store.get_document(LOST_PREFIX + key):
             task = msgspec.structs.replace(task, expires_at=None)
+        await self.extend_chunks(task, chunk_hashes)
+        purge_at = self._compute_purge_time(task)
+        await put_blob(store, build_request_key(task), encoded_request, expires_at=purge_at)
+        return task
+
+    async def extend_chunks(self, task: Task, chunk_hashes: Sequence[str]) -> None:
+        """Keep the stored chunks as long as `task`, or raise `not_found`."""
         purge_at = self._compute_purge_time(task)
         if purge_at is None and self._retain_chunks is not None:
             await self._retain_chunks(task.buyer_id, chunk_hashes)
         await self._chunks.extend_chunks(task.buyer_id, chunk_hashes, purge_at)
-        await put_blob(store, build_request_key(task), encoded_request, expires_at=purge_at)
-        return task
 
     async def commit_task(self, task: Task, chunk_hashes: Sequence[str]) -> Task:
         """Store `task` if it is new, is retained, or replaces an expired one. Return the winner."""
@@ -138,10 +143,13 @@ class TaskStore:
         store = await self._get_store(buyer_id)
         if (document := await store.get_document(build_task_key(buyer_id, task_id))) is None:
             raise build_not_found_error(buyer_id, task_id)
+        chunk_hashes = document.decode(StoredTask).chunk_hashes
         if (task := document.decode(Task)).expires_at is not None:
             retained = msgspec.structs.replace(task, expires_at=None)
-            chunk_hashes = document.decode(StoredTask).chunk_hashes
             await self.save_task(retained, await self.get_request(task), chunk_hashes)
+        else:  # Another task's upload may have replaced a chunk that a restore had lost.
+            with suppress_error(ErrorCode.NOT_FOUND):
+                await self.extend_chunks(task, chunk_hashes)
 
     async def repair_incomplete_tasks(self, buyer_id: str) -> None:
         """Complete each task from what the store has, or else delete it for another upload."""

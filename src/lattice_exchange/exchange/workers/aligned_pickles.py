@@ -7,7 +7,7 @@ import copyreg
 import io
 import pickle
 import struct
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,7 +22,8 @@ Chunks = list[bytes | memoryview]
 def _reduce_array(array: NDArray[Any]) -> Any:
     """NumPy's own reduction also pickles the dtype object, which costs more than a small array."""
     if array.flags.c_contiguous and array.size and array.dtype.kind in "biuf":
-        return np.ndarray, (array.shape, array.dtype.str, pickle.PickleBuffer(array.data))
+        # Not `array.data`: see `cache_files.save_bytes`.
+        return np.ndarray, (array.shape, array.dtype.str, pickle.PickleBuffer(cast(Any, array)))
     return array.__reduce_ex__(_PROTOCOL)
 
 

@@ -20,7 +20,8 @@ import weakref
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import Any, Self
+from pickle import PickleBuffer
+from typing import Any, Self, cast
 
 import numpy as np
 from xxhash import xxh3_64, xxh3_64_intdigest
@@ -114,6 +115,12 @@ class CacheDirectory:
             self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
         return CacheFile(self._path / f"{kind}-{uuid.uuid4().hex}")
 
+    def measure_free_bytes(self) -> int:
+        """Return the free space of the directory's file system, even if it was deleted."""
+        return shutil.disk_usage(
+            next(filter(os.path.exists, [self._path, *self._path.parents]))
+        ).free
+
 
 @cache
 def compute_code_fingerprint() -> str:
@@ -126,13 +133,24 @@ def compute_code_fingerprint() -> str:
 
 
 def save_object(value: object, path: FilePath) -> None:
-    """Write `value` to `path`, followed by a checksum."""
+    """Write `value` to `path`, followed by a checksum. A failed write leaves no file."""
     checksum = xxh3_64()
-    with open(path, "wb") as file:
-        for chunk in encode_chunks(value):
-            checksum.update(chunk)
-            file.write(chunk)
-        file.write(_CHECKSUM.pack(checksum.intdigest()))
+    try:
+        with open(path, "wb") as file:
+            for chunk in encode_chunks(value):
+                checksum.update(chunk)
+                file.write(chunk)
+            file.write(_CHECKSUM.pack(checksum.intdigest()))
+    except OSError:
+        _delete_file(path)
+        raise
+
+
+def save_bytes(content: bytes | memoryview, path: FilePath) -> None:
+    """Like `save_object`, for a buffer that is loaded as a `memoryview`."""
+    # CPython crashes if it collects a reference cycle, such as an exception's, that contains a
+    # `memoryview` and a `PickleBuffer` of it. An array hides the view from the collector.
+    save_object(PickleBuffer(cast(Any, np.frombuffer(content, np.uint8))), path)
 
 
 def is_content_intact(content: bytes | memoryview) -> bool:
