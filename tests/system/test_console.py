@@ -2,6 +2,7 @@
 
 import re
 from concurrent import futures
+from contextlib import suppress
 from pathlib import Path
 
 import pandas as pd
@@ -354,7 +355,8 @@ def test_upload_counts_as_a_pending_request_while_it_is_parsed(cluster):
             futures.wait(uploads, timeout=60, return_when=futures.FIRST_COMPLETED)
         finally:
             for worker in workers:
-                worker.resume()
+                with suppress(psutil.NoSuchProcess):  # The node replaces a stopped process.
+                    worker.resume()
 
     assert sorted(upload.result() for upload in uploads) == [400, 429]
 

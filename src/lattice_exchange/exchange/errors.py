@@ -23,3 +23,7 @@ class WorkerCrashError(LatticeError):
 
     def __init__(self, message: str) -> None:
         super().__init__(ErrorCode.LIMIT_EXCEEDED, message)
+
+
+class WorkerOutOfMemoryError(WorkerCrashError):
+    """A crash that a lack of memory explains. The job may succeed later, or on another node."""

@@ -199,7 +199,7 @@ class ExchangeNode:
             self.quote_service, self.evidence, self.mixtures, cache_directory
         )
         self.valuation_jobs = ValuationJobService(
-            store, self.leases, self.quote_service, simulations
+            store, self.leases, self.quote_service, simulations, config.worker_count
         )
         self.nodes = node_registry.NodeRegistry(
             config, store, self.workers, self.metrics, self.clock, self.signer, self.cluster_version

@@ -686,6 +686,7 @@ class ValuationJob(msgspec.Struct, frozen=True):
     """An accepted valuation, which any node finishes if the accepting node fails.
 
     Attributes:
+        error: Why it failed or was cancelled. While it is pending, why its latest attempt failed.
         progress: The finished share of a simulation, from 0 to 1. Null while it waits for a worker.
     """
 

@@ -11,7 +11,7 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
-from lattice_exchange.exchange.errors import WorkerCrashError
+from lattice_exchange.exchange.errors import UnconfirmedSellerError, WorkerCrashError
 from lattice_exchange.exchange.market import peer_queries
 from lattice_exchange.exchange.market.mapped_market import report_missing_profiles
 from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
@@ -142,7 +142,9 @@ async def test_a_profile_that_crashes_workers_is_omitted_and_retried(market, mon
     count_jobs(node, crashing_name="write_profile")
     await market.add_listed_seller()
 
-    await wait_for_selection(node, expected | {"seller-4": "evidence_invalid"})
+    await wait_for_selection(node, expected | {"seller-4": "evidence_pending"})
+    with pytest.raises(UnconfirmedSellerError, match="evidence_pending"):
+        await node.selector.select_sellers(BUYER_ID, ["seller-4"])
     count_jobs(node)
     await wait_for_selection(node, expected | {"seller-4": None})
 

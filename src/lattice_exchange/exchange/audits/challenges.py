@@ -4,6 +4,7 @@ The seed is stored before it is sent and deleted only with the verdict, so a sel
 sent the same seed by whichever node it connects to next, and for whichever commitment it lists.
 """
 
+import asyncio
 import os
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -33,6 +34,7 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api_operator import AuditReport
+from lattice_exchange.protocol.errors import ErrorCode, suppress_error
 from lattice_exchange.protocol.gateway import seller_messages
 from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.store.base import MarketClock, Put, Store
@@ -162,9 +164,11 @@ class Challenger:
         if isinstance(answer, RefusedError):
             return f"the seller refused: {answer.code}"
         versions = await self.evidence.get_versions(audit.commitment_id)
-        return await self.workers.run_urgent(
-            find_proof_error, versions, audit.pending.challenge, answer
-        )
+        arguments = versions, audit.pending.challenge, answer
+        with suppress_error(ErrorCode.UNAVAILABLE):
+            return await self.workers.run_urgent(find_proof_error, *arguments)
+        # Only this node has the seller's connection, so no other one can take the audit over.
+        return await asyncio.to_thread(find_proof_error, *arguments)
 
     async def record_verdict(self, audit: StoredAudit, failure: str | None) -> None:
         """Store the report. A failure delists the seller, and draws a seed for a successor."""

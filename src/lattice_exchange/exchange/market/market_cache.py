@@ -12,7 +12,6 @@ from collections.abc import Sequence
 
 import msgspec
 
-from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.copy_tests import CopyTester
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -195,8 +194,8 @@ class MarketCache:
         try:
             return await self._profile_cache.load_file(query, prior, is_urgent=True)
         except ProfileBuildError as error:
-            if error.has_crashed:
-                raise WorkerCrashError(error.message) from error
+            if error.crash:
+                raise error.crash from None
             return None
 
     async def _rebuild_snapshot(self) -> MarketSnapshot:

@@ -16,6 +16,7 @@ import structlog
 from cachetools import TTLCache
 
 from lattice_exchange.exchange.background import map_concurrently
+from lattice_exchange.exchange.failure_backoff import FailureBackoff
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.index_entries import IndexEntry
@@ -37,6 +38,7 @@ from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE, split_i
 # A change of so few profiles takes tens of milliseconds, and a quote may be waiting for it.
 MAX_URGENT_CHANGE_COUNT = 4
 
+_MIN_CRASH_RETRY_DELAY_SECONDS = 2.0
 _CRASH_RETRY_DELAY_SECONDS = 60.0
 _MAX_CONCURRENT_BLOCK_COUNT = 4
 _MAX_CONCURRENT_ENTRY_COUNT = 8
@@ -72,6 +74,11 @@ class IndexedProfile:
     def is_valid(self) -> bool:
         """Whether the seller has a profile, and an entry in a block."""
         return self.size_bytes > 0
+
+    @property
+    def has_crashed(self) -> bool:
+        """Whether its build has lost a worker, which says nothing about the seller's evidence."""
+        return math.isfinite(self.retry_at)
 
 
 @dataclass(frozen=True)
@@ -111,6 +118,7 @@ class IndexBuilder:
         self._workers = workers
         self._directory = directory
         self._recent: TTLCache[str, bytes] = TTLCache(_MAX_RECENT_ENTRY_COUNT, _RECENT_SECONDS)
+        self._crash_backoff = FailureBackoff()
         self._productions: KeyedTasks[bytes] = KeyedTasks("produce_index_entry")
 
     async def update_index(
@@ -197,12 +205,16 @@ class IndexBuilder:
             except ProfileBuildError as error:
                 # One seller's evidence must not block the market's other quotes.
                 _logger.error("profile_failed", seller_id=seller_id, error=str(error))
-                if error.has_crashed:
-                    profile = replace(
-                        profile, retry_at=time.monotonic() + _CRASH_RETRY_DELAY_SECONDS
+                if error.crash:
+                    retry_at = self._crash_backoff.record_failure(
+                        profile.profile_id,
+                        _MIN_CRASH_RETRY_DELAY_SECONDS,
+                        _CRASH_RETRY_DELAY_SECONDS,
                     )
+                    profile = replace(profile, retry_at=retry_at)
                 entry = None
             if entry is not None:
+                self._crash_backoff.clear_failures(profile.profile_id)
                 profile = replace(
                     profile,
                     class_indices=entry.class_indices,

@@ -23,7 +23,7 @@ class ProfileBuildError(LatticeError):
 
     def __init__(self, cause: LatticeError) -> None:
         super().__init__(cause.code, cause.message)
-        self.has_crashed = isinstance(cause, WorkerCrashError)
+        self.crash = cause if isinstance(cause, WorkerCrashError) else None
 
 
 class Prior(NamedTuple):

@@ -18,6 +18,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, decode_schema_version
 from lattice_exchange.store.base import Put, Store
 from lattice_exchange.store.blobs import get_blob, put_blob
+from lattice_exchange.valuation.pilots import planning
 
 SCHEMA_KEY = "schema/current"  # That of the first schema.
 LATER_SCHEMA_PREFIX = "schema/version/"
@@ -98,6 +99,7 @@ class SchemaRegistry:
             probe_file=await schema_files.assemble_file(self._store, request.probe_chunks),
         )
         if await self.find_schema(version) is None:
+            _require_storable_pilot(schema)
             if schema.encoder_file:
                 await schema_files.require_valid_encoder(
                     self._store, self._workers, schema.encoder_file
@@ -188,6 +190,17 @@ def describe_schema(schema: Schema) -> SchemaInfo:
         probe_file=_describe_file(schema.probe_file),
         schema_version=schema.version,
     )
+
+
+def _require_storable_pilot(schema: Schema) -> None:
+    linear = planning.build_architecture(schema.transform, schema.class_count)
+    if not planning.is_state_storable(linear):
+        raise LatticeError(
+            ErrorCode.LIMIT_EXCEEDED,
+            f"{schema.input_width} features and {schema.class_count} classes give a pilot of "
+            f"{linear.parameter_count} parameters, and the limit is "
+            f"{planning.MAX_PARAMETER_COUNT}; use fewer features or fewer classes",
+        )
 
 
 def _describe_file(file: SchemaFile | None) -> SchemaFileInfo | None:

@@ -54,13 +54,19 @@ class SellerSelection:
         reported = self.omitted[:_MAX_REPORTED_SELLER_COUNT]
         causes = ", ".join(f"{seller.seller_id} ({seller.reason})" for seller in reported)
         message = f"{len(self.omitted)} sellers are unavailable: {causes}"
-        are_unconfirmed = [seller.reason in UNCONFIRMED_REASONS for seller in self.omitted]
+        are_unconfirmed = list(map(self._is_unconfirmed, self.omitted))
         if any(are_unconfirmed) and (all(are_unconfirmed) or not require_all):
             return UnconfirmedSellerError(message)
         return LatticeError(
             ErrorCode.SELLER_UNAVAILABLE,
             message if reported else "no listed seller matches the request",
         )
+
+    def _is_unconfirmed(self, seller: OmittedSeller) -> bool:
+        if seller.reason != _EVIDENCE_PENDING:
+            return seller.reason in UNCONFIRMED_REASONS
+        profile = self.snapshot.profiles.get(seller.seller_id)
+        return profile is not None and profile.has_crashed
 
 
 @dataclass
@@ -204,6 +210,8 @@ class SellerSelector:
             return reason
         profile = snapshot.find_profile(listing) if snapshot else None
         if profile is None or self._get_cache(listing).has_withheld_pilots(listing, profile):
+            return _EVIDENCE_PENDING
+        if profile.has_crashed:
             return _EVIDENCE_PENDING
         return None if profile.is_valid else "evidence_invalid"
 

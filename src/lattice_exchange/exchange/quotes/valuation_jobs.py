@@ -2,15 +2,16 @@
 
 import asyncio
 import uuid
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
-from contextlib import nullcontext
 from functools import partial
 
 import msgspec
+import structlog
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
+from lattice_exchange.exchange.failure_backoff import MAX_OUTAGE_SECONDS, FailureBackoff
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.quotes.quote_service import (
     QuoteService,
@@ -18,6 +19,7 @@ from lattice_exchange.exchange.quotes.quote_service import (
     validate_quote_request,
 )
 from lattice_exchange.exchange.quotes.simulated_quotes import SimulatedQuoteService
+from lattice_exchange.exchange.workers.fair_slots import FairSlots
 from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.api_quotes import (
     QuoteRequest,
@@ -27,31 +29,46 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.store.base import Fence, Put, Store
+from lattice_exchange.store.base import Fence, LeaseLostError, Put, Store, StoreError
 from lattice_exchange.store.leases import LeaseManager
 
 _JOB_PREFIX = "valuation/job/"
 PENDING_PREFIX = "valuation/pending/"
 MAX_PENDING_SIMULATION_COUNT = 32
+# With this many unfinished fast jobs in the market, each buyer is limited to an equal share.
+MAX_PENDING_FAST_JOB_COUNT = 1_024
+# Each running job costs the store a write every 2 s, and the other nodes as many reads.
+MIN_FAST_SLOT_COUNT = 16
+_MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 1.0, 60.0
 _SIMULATION_MARKER = b"simulated"
 _POLL_INTERVAL_SECONDS = 0.2
 _RETENTION_SECONDS = 86_400.0
 _TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 
+_logger = structlog.get_logger()
+
 
 class _JobRecord(msgspec.Struct, frozen=True):
+    """`outage` is why the latest attempt left the job pending. Release 0.4.0 ignores it."""
+
     buyer_id: str
     request: ValuationJobRequest
     job: ValuationJob
     format_version: int = 1
     is_exact_mix: bool = False
+    outage: ErrorResponse | None = None
+
+    def describe_job(self) -> ValuationJob:
+        """Return the job as its buyer sees it."""
+        return replace(self.job, error=self.outage) if self.job.status == "pending" else self.job
 
 
 class ValuationJobService:
     """Runs each job under a lease. The result is written with the lease's fence, exactly once.
 
-    A node takes a simulation's lease only once it has a free slot. So the waiting simulations of a
-    busy node move to the idle ones.
+    A node takes a job's lease only once it has a free slot. So the waiting jobs of a busy node move
+    to the idle ones, and cost the store no writes. A node that lacks disk space or workers for a
+    job records that cause, frees the lease and backs off.
     """
 
     def __init__(
@@ -60,11 +77,15 @@ class ValuationJobService:
         leases: LeaseManager,
         quotes: QuoteService,
         simulations: SimulatedQuoteService,
+        worker_count: int = 1,
     ) -> None:
         self._store = store
         self._leases = leases
         self._quotes = quotes
         self._simulations = simulations
+        self._fast_slots = FairSlots(max(MIN_FAST_SLOT_COUNT, worker_count))
+        self._fast_job_counts: Counter[str] = Counter()
+        self._backoff = FailureBackoff()
         self._running_jobs: KeyedTasks[None] = KeyedTasks("valuation_job")
         self._cancellations: KeyedTasks[ValuationJob] = KeyedTasks("cancel_valuation_job")
         self._submission_locks = defaultdict[tuple[str, bool], asyncio.Lock](asyncio.Lock)
@@ -100,14 +121,14 @@ class ValuationJobService:
             raise LatticeError(
                 ErrorCode.IDEMPOTENCY_CONFLICT, "idempotency_key was used for a different request"
             )
-        return record.job
+        return record.describe_job()
 
     async def get_job(self, buyer_id: str, job_id: str) -> ValuationJob:
         """Return the buyer's job, or raise `not_found`."""
         record = await self._store.get_object(f"{_JOB_PREFIX}{buyer_id}/{job_id}", _JobRecord)
         if record is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"buyer {buyer_id} has no job {job_id!r}")
-        return record.job
+        return record.describe_job()
 
     async def cancel_job(self, buyer_id: str, job_id: str) -> ValuationJob:
         """End the job if it is pending, and return its final state."""
@@ -136,9 +157,14 @@ class ValuationJobService:
         """Try to take over this node's share of the unfinished jobs. Return whether any exist."""
         documents = self._store.iterate_documents(PENDING_PREFIX, allow_stale=True)
         markers = {x.key.removeprefix(PENDING_PREFIX): x.value async for x in documents}
-        for name in filter(is_assigned, markers):
-            is_simulated = markers[name] == _SIMULATION_MARKER
-            self._running_jobs.start_task(name, self._take_job, name, is_simulated)
+        self._fast_job_counts = Counter(
+            _get_buyer_id(name) for name, marker in markers.items() if marker != _SIMULATION_MARKER
+        )
+        for name, marker in markers.items():
+            is_due = name not in self._running_jobs and not self._backoff.is_delayed(name)
+            if is_due and is_assigned(name):
+                is_simulated = marker == _SIMULATION_MARKER
+                self._running_jobs.start_task(name, self._take_job, name, is_simulated)
         return bool(markers)
 
     async def close(self) -> None:
@@ -171,12 +197,21 @@ class ValuationJobService:
                 f"{MAX_PENDING_SIMULATION_COUNT}",
                 retry_after_seconds=1,
             )
+        counts, fast_count = self._fast_job_counts, len(pending) - simulation_count
+        if not request.is_simulated and counts.total() >= MAX_PENDING_FAST_JOB_COUNT:
+            share_count = max(1, MAX_PENDING_FAST_JOB_COUNT // len(counts))
+            if fast_count >= share_count:
+                raise RateLimitError(
+                    f"the market has {counts.total()} unfinished jobs, and buyer {buyer_id} has "
+                    f"{fast_count}, where its share is {share_count}",
+                    retry_after_seconds=5,
+                )
 
     async def _take_job(self, name: str, is_simulated: bool) -> None:
-        buyer_id = name.rpartition("/")[0]
-        async with self._simulations.acquire_slot(buyer_id) if is_simulated else nullcontext():
-            # Another node may have finished a simulation during the wait.
-            if not is_simulated or await self._store.get_document(PENDING_PREFIX + name):
+        slots = self._simulations if is_simulated else self._fast_slots
+        async with slots.acquire_slot(_get_buyer_id(name)):
+            # Another node may have finished the job during the wait.
+            if await self._store.get_document(PENDING_PREFIX + name):
                 finish_job = partial(self._finish_job, name)
                 await self._leases.run_exclusively(f"valuation/{name}", finish_job)
 
@@ -190,20 +225,47 @@ class ValuationJobService:
             if job.status == "cancelled":
                 self._running_jobs.cancel_task(name)
 
-        await self._update_job(name, await self._run_job(record, report_progress), fence)
+        try:
+            job = await self._run_job(record, report_progress)
+        except (StoreError, LeaseLostError, RateLimitError):
+            raise  # Neither the job nor this node is at fault, so the next sweep repeats it.
+        except Exception as error:
+            await self._record_failure(name, record, error, fence)
+        else:
+            await self._update_job(name, job, fence)
+
+    async def _record_failure(
+        self, name: str, record: _JobRecord, error: Exception, fence: Fence
+    ) -> None:
+        """Fail `job`, unless `error` is an outage and the job is younger than a day."""
+        job, (cause, is_outage) = record.job, _classify_failure(error)
+        if not (is_outage or isinstance(error, LatticeError)):
+            _logger.error("valuation_job_failed", job=name, exc_info=error)
+            is_outage = cause != record.outage  # Only its repetition shows that it is the job's.
+        if is_outage and self._store.read_time() - job.created_at < MAX_OUTAGE_SECONDS:
+            _logger.warning("valuation_job_postponed", job=name, error=str(error))
+            self._backoff.record_failure(name, _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS)
+            await self._update_job(name, replace(job, progress=None), fence, cause)
+        else:
+            await self._update_job(name, replace(job, status="failed", error=cause), fence)
 
     async def _update_job(
-        self, name: str, job: ValuationJob, fence: Fence | None = None
+        self,
+        name: str,
+        job: ValuationJob,
+        fence: Fence | None = None,
+        outage: ErrorResponse | None = None,
     ) -> ValuationJob:
         """Store `job` unless the stored state is final, and return the stored state."""
         key, is_final = _JOB_PREFIX + name, job.status != "pending"
         while document := await self._store.get_document(key):
             record = document.decode(_JobRecord)
-            if record.job.status != "pending" or record.job == job:
+            updated = replace(record, job=job, outage=outage)
+            if record.job.status != "pending" or record == updated:
                 return record.job
             purge_at = self._store.read_time() + _RETENTION_SECONDS if is_final else None
             if await self._store.write_documents(
-                [Put(key, msgspec.msgpack.encode(replace(record, job=job)), purge_at)],
+                [Put(key, msgspec.msgpack.encode(updated), purge_at)],
                 [PENDING_PREFIX + name] if is_final else [],
                 expected_revisions={key: document.revision},
                 fence=fence,
@@ -214,29 +276,40 @@ class ValuationJobService:
     async def _run_job(
         self, record: _JobRecord, report_progress: Callable[[float], Awaitable[None]]
     ) -> ValuationJob:
-        """Return the finished job. An outage raises instead, which leaves the job pending."""
+        """Return the succeeded job."""
         job, request = replace(record.job, status="succeeded"), record.request
-        try:
-            await self._quotes.directory.refresh_state()
-            if request.quote and request.is_simulated:
-                signed = await self._simulations.create_quote(
-                    record.buyer_id,
-                    request.quote,
-                    report_progress,
-                    is_exact_mix=record.is_exact_mix,
-                )
-                job = replace(job, quote=signed, progress=1.0)
-            elif request.quote:
-                signed = await self._quotes.create_quote(record.buyer_id, request.quote)
-                job = replace(job, quote=signed)
-            if request.ranking:
-                ranking = await self._quotes.rank_sellers(record.buyer_id, request.ranking)
-                job = replace(job, ranking=ranking)
-            if request.price_curve:
-                curve = await self._quotes.create_price_curve(record.buyer_id, request.price_curve)
-                job = replace(job, price_curve=curve)
-        except LatticeError as error:
-            if error.code in _TRANSIENT_CODES or isinstance(error, UnconfirmedSellerError):
-                raise
-            return replace(job, status="failed", error=ErrorResponse(error.code, error.message))
+        await self._quotes.directory.refresh_state()
+        if request.quote and request.is_simulated:
+            signed = await self._simulations.create_quote(
+                record.buyer_id,
+                request.quote,
+                report_progress,
+                is_exact_mix=record.is_exact_mix,
+            )
+            job = replace(job, quote=signed, progress=1.0)
+        elif request.quote:
+            signed = await self._quotes.create_quote(record.buyer_id, request.quote)
+            job = replace(job, quote=signed)
+        if request.ranking:
+            ranking = await self._quotes.rank_sellers(record.buyer_id, request.ranking)
+            job = replace(job, ranking=ranking)
+        if request.price_curve:
+            curve = await self._quotes.create_price_curve(record.buyer_id, request.price_curve)
+            job = replace(job, price_curve=curve)
         return job
+
+
+def _get_buyer_id(job_name: str) -> str:
+    return job_name.rpartition("/")[0]
+
+
+def _classify_failure(error: Exception) -> tuple[ErrorResponse, bool]:
+    """Return the cause for the buyer, and whether another node or a later attempt may succeed."""
+    if isinstance(error, LatticeError):
+        is_outage = error.code in _TRANSIENT_CODES or isinstance(error, UnconfirmedSellerError)
+        return ErrorResponse(error.code, error.message), is_outage
+    if isinstance(error, OSError | MemoryError):
+        cause = getattr(error, "strerror", None) or type(error).__name__
+        return ErrorResponse(ErrorCode.UNAVAILABLE, f"a node could not run the job: {cause}"), True
+    message = f"the job raised {type(error).__name__}; see the log of the exchange node"
+    return ErrorResponse(ErrorCode.INTERNAL_ERROR, message), False

@@ -13,7 +13,8 @@ from dataclasses import dataclass
 
 import structlog
 
-from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
+from lattice_exchange.exchange.errors import RateLimitError, WorkerOutOfMemoryError
+from lattice_exchange.exchange.failure_backoff import MAX_OUTAGE_SECONDS
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.parties.directory import Directory
@@ -42,7 +43,7 @@ _LEASE_SECONDS = 4.0
 _RETRY_AFTER_SECONDS = 2.0
 _OUTAGE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 # A build that still lacks memory or disk space this long after the settlement never will succeed.
-_MAX_OUTAGE_SECONDS = 86_400.0
+_MAX_OUTAGE_SECONDS = MAX_OUTAGE_SECONDS
 
 _logger = structlog.get_logger()
 
@@ -188,9 +189,9 @@ class DeliveryService:
 
 def _is_outage(error: Exception, payment_age_seconds: float) -> bool:
     """Return whether `error` is a fault of the store or this node, not one of the purchase."""
-    if isinstance(error, StoreError | WorkerCrashError):
-        return isinstance(error, StoreError)
-    is_transient = isinstance(error, OSError) or (
+    if isinstance(error, StoreError):
+        return True
+    is_transient = isinstance(error, OSError | MemoryError | WorkerOutOfMemoryError) or (
         isinstance(error, LatticeError) and error.code in _OUTAGE_CODES
     )
     return is_transient and payment_age_seconds < _MAX_OUTAGE_SECONDS

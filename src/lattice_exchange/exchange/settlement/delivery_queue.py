@@ -3,15 +3,16 @@
 import asyncio
 import itertools
 import math
-import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 
+from lattice_exchange.exchange.failure_backoff import FailureBackoff
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.store.base import StoreError
 
 _FAILURE_BACKOFF_SECONDS = 15.0
+_MAX_BACKOFF_SECONDS = 120.0
 
 
 class DeliveryQueue:
@@ -38,14 +39,14 @@ class DeliveryQueue:
         self._running_counts: Counter[str] = Counter()
         self._last_turn_indices: Counter[str] = Counter()
         self._turn_indices = itertools.count(1)
-        self._retry_times: dict[str, float] = {}
+        self._backoff = FailureBackoff()
 
     def __contains__(self, payment_id: str) -> bool:
         """Return whether the payment is waiting, running or in the backoff after a failure."""
         return (
             payment_id in self._waiting
             or payment_id in self._tasks
-            or time.monotonic() < self._retry_times.get(payment_id, 0.0)
+            or self._backoff.is_delayed(payment_id)
         )
 
     def add_payments(self, payments: Iterable[Payment]) -> None:
@@ -57,7 +58,7 @@ class DeliveryQueue:
         """Drop delivered payments. A running handler continues."""
         for payment_id in payment_ids:
             self._waiting.pop(payment_id, None)
-            self._retry_times.pop(payment_id, None)
+            self._backoff.clear_failures(payment_id)
 
     async def close(self) -> None:
         """Cancel the running handlers and start no more."""
@@ -94,7 +95,9 @@ class DeliveryQueue:
         except Exception as error:
             if not isinstance(error, StoreError):
                 # The next sweep would add the payment again, and a worker may keep failing on it.
-                self._retry_times[payment.payment_id] = time.monotonic() + _FAILURE_BACKOFF_SECONDS
+                self._backoff.record_failure(
+                    payment.payment_id, _FAILURE_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS
+                )
             raise
         finally:
             self._running_counts[payment.buyer_id] -= 1

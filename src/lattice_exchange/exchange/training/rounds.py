@@ -34,6 +34,7 @@ class Federation:
 
     Attributes:
         refusals: The final refusal of each seller that has left the pilot.
+        silence_cause: Why the latest request without a final answer got none, if there was one.
     """
 
     def __init__(
@@ -50,6 +51,7 @@ class Federation:
         self._latest_round_indices: dict[str, int] = {}
         self._requests: KeyedTasks[bytes | None] = KeyedTasks("training round")
         self.refusals: dict[str, messages.RefusalCode] = {}
+        self.silence_cause: str | None = None
 
     def can_reach_quorum(self) -> bool:
         """Return whether enough participants have not refused."""
@@ -128,7 +130,8 @@ class Federation:
             update = await self._router.request_seller(
                 participant.seller_id, message, TrainingUpdate, timeout_seconds
             )
-        except SellerUnresponsiveError:
+        except SellerUnresponsiveError as error:
+            self.silence_cause = error.cause
             return None
         except RefusedError as error:
             if error.code is messages.RefusalCode.STALE_ROUND:

@@ -9,7 +9,7 @@ archive has the plan before the first round, and the result before the sellers' 
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 import msgspec
@@ -17,6 +17,7 @@ import structlog
 
 from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
+from lattice_exchange.exchange.failure_backoff import FailureBackoff
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
@@ -37,14 +38,16 @@ from lattice_exchange.protocol.gateway.message_types import TrainingPurpose
 from lattice_exchange.store.base import Fence, Store, StoreError
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.valuation.pilots import coordinator as pilots
-from lattice_exchange.valuation.pilots.planning import PilotCandidate
+from lattice_exchange.valuation.pilots.planning import PilotCandidate, is_state_storable
 
 _LEASE_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.5
+_MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 1.0, 600.0
 _MAX_PILOT_ATTEMPT_COUNT = 8
 _SOLO_STATE_INTERVAL_ROUNDS = 8
 # Attempts at one round without a quorum, after which a pilot ends with what it has. A buyer waits
-# for an outcome audit or a training job; nobody waits for a solo pilot.
+# for an outcome audit or a training job; nobody waits for a solo pilot, which is suspended instead
+# if its seller has failed to answer.
 _MAX_ROUND_ATTEMPT_COUNTS: dict[PilotKind, int] = {
     "solo": 240,
     "outcome": 40,
@@ -82,7 +85,11 @@ class PilotJob(msgspec.Struct, frozen=True):
 
 @dataclass(kw_only=True)
 class PilotRunner:
-    """Stores jobs and runs them. Any node may run any job."""
+    """Stores jobs and runs them. Any node may run any job.
+
+    Attributes:
+        solo_backoff: By seller ID, the delays of suspended solo pilots.
+    """
 
     config: MarketConfig
     store: Store
@@ -93,6 +100,7 @@ class PilotRunner:
     market_caches: MarketCaches
     router: SellerRouter
     archive: ArchiveMonitor
+    solo_backoff: FailureBackoff = field(default_factory=FailureBackoff)
 
     def build_candidate(
         self, seller_id: str, commitment_id: str, purpose: TrainingPurpose
@@ -185,8 +193,8 @@ class PilotRunner:
         """Run a stored job, or wait while another node does, and return its evidence entry.
 
         Raises:
-            SellerUnresponsiveError: The seller of an outcome pilot is silent, or `cause` is its
-                `NOT_APPROVED` refusal. The job stays stored.
+            SellerUnresponsiveError: The seller of a solo or outcome pilot is silent, or `cause` is
+                its `NOT_APPROVED` refusal of the latter. The job stays stored.
         """
         pilot_id = job.plan.pilot_id
         while True:
@@ -238,6 +246,8 @@ class PilotRunner:
                 state = await self._run_rounds(job, federation, fence)
             finally:
                 await federation.cancel_requests()
+            if job.kind == "solo":
+                await self._suspend_after_silence(job, federation, state, fence)
             result = pilots.finish_pilot(plan, state)
             if job.kind == "solo" and result.checkpoints:
                 sketch = await self._get_sketch(job)
@@ -278,6 +288,23 @@ class PilotRunner:
         await federation.close_sessions()
         await store.write_documents(deletes=[job.key, _build_state_key(plan.pilot_id)], fence=fence)
 
+    async def _suspend_after_silence(
+        self, job: PilotJob, federation: Federation, state: pilots.PilotState, fence: Fence
+    ) -> None:
+        """Raise if an outage of its seller has interrupted the solo pilot, for at most a day.
+
+        Its first round has charged the whole privacy cost, which an early end would waste.
+        """
+        seller_id, cause = job.plan.participants[0].seller_id, federation.silence_cause
+        is_ended = state.round_index >= job.plan.total_round_count or self._is_revised(job)
+        is_expired = self.solo_backoff.is_outage_expired(seller_id)
+        if cause is None or is_ended or federation.refusals or is_expired:
+            self.solo_backoff.clear_failures(seller_id)
+            return
+        await self.store.put_object(_build_state_key(job.plan.pilot_id), state, fence=fence)
+        self.solo_backoff.record_failure(seller_id, _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS)
+        raise SellerUnresponsiveError(cause)
+
     async def _run_rounds(
         self, job: PilotJob, federation: Federation, fence: Fence
     ) -> pilots.PilotState:
@@ -285,6 +312,8 @@ class PilotRunner:
         store, plan = self.store, job.plan
         state_key = _build_state_key(plan.pilot_id)
         state = await store.get_object(state_key, pilots.PilotState) or pilots.start_pilot(plan)
+        if not is_state_storable(plan.architecture):  # Release 0.4.0 has planned it.
+            return state
         timeout_seconds = plan.total_round_count * self.config.round_timeout_seconds
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         is_revised = partial(self._is_revised, job)

@@ -51,10 +51,10 @@ class SoloPilotScheduler:
         for session in self.router.sessions.values():
             if (presence := session.presence) is None:
                 continue
-            if presence.is_responsive and presence.has_pilots_due:
-                due_sessions[session] = presence.heartbeat.commitment_id
-            else:
+            if not (presence.is_responsive and presence.has_pilots_due):
                 session.tasks.cancel_task(_TASK_KEY)
+            elif not self.runner.solo_backoff.is_delayed(session.seller_id):
+                due_sessions[session] = presence.heartbeat.commitment_id
         if all(_TASK_KEY in session.tasks for session in due_sessions):
             return
         listings = (await self.ledger.get_catalogue()).listings

@@ -17,6 +17,8 @@ import traceback
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
+import psutil
+
 from lattice_exchange.exchange.workers.worker_process import (
     WorkerExitedError,
     WorkerProcess,
@@ -76,7 +78,7 @@ class ForkServer:
 
     async def _connect_server(self) -> socket.socket:
         async with self._start_lock:
-            if self._server is None or self._server[0].returncode is not None:
+            if self._server is None or not _can_fork(self._server[0]):
                 await self.aclose()
                 self._server = await self._start_server()
             return self._server[1]
@@ -90,6 +92,13 @@ class ForkServer:
                 env=build_worker_environment(),
             )
             return process, node_socket.dup()
+
+
+def _can_fork(server: asyncio.subprocess.Process) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        is_running = server.returncode is None
+        return is_running and psutil.Process(server.pid).status() != psutil.STATUS_STOPPED
+    return False
 
 
 def serve_forks(module_name: str) -> None:

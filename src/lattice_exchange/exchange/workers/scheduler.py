@@ -126,6 +126,10 @@ class Scheduler(Generic[PayloadT]):
             return sum(len(flow.jobs) for flow in self._backlogged_flows.values())
         return len(self._flows[flow_id].jobs) if flow_id in self._flows else 0
 
+    def list_queued_jobs(self) -> list[Job[PayloadT]]:
+        """Return the waiting jobs of all flows."""
+        return [job for flow in self._backlogged_flows.values() for job in flow.jobs]
+
     def estimate_delay_seconds(self, flow_id: str, now: float) -> float:
         """Estimate the wait of a new job, if other flows get at most as much time as its own.
 

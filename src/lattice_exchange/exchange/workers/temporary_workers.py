@@ -13,11 +13,16 @@ from functools import partial
 
 from lattice_exchange.exchange.workers.fork_server import ForkServer
 from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
-from lattice_exchange.exchange.workers.worker_process import WorkerProcess
+from lattice_exchange.exchange.workers.worker_process import (
+    WorkerExitedError,
+    WorkerProcess,
+    WorkerUnusableError,
+)
 
 IDLE_TIMEOUT_SECONDS = 60.0
 # Holds the results for the shortlist of one search.
 _CACHE_BYTES_PER_ROW = 4_096
+MIN_CACHED_ROW_COUNT = 16
 
 
 class TemporaryWorkers:
@@ -42,7 +47,7 @@ class TemporaryWorkers:
             self._unused_count -= 1
             try:
                 worker = self._take_idle_worker(task_key) or await self._start_worker(
-                    _CACHE_BYTES_PER_ROW * validation_row_count
+                    validation_row_count
                 )
                 with worker.stop_on_error():
                     yield worker
@@ -69,10 +74,26 @@ class TemporaryWorkers:
                 return worker
         return None
 
-    async def _start_worker(self, cache_bytes: int) -> WorkerProcess:
+    async def _start_worker(self, row_count: int) -> WorkerProcess:
+        """A failed start is the job's fault only if a worker with the smallest cache does start."""
         if len(self._idle_workers) > self._unused_count:
             self._stop_idle_worker(next(iter(self._idle_workers)))
-        with create_cache_memory(cache_bytes) as memory:
+        try:
+            return await self._fork_worker(row_count)
+        except WorkerExitedError:
+            if row_count > MIN_CACHED_ROW_COUNT and await self._can_start_worker():
+                raise
+            raise WorkerUnusableError from None
+
+    async def _can_start_worker(self) -> bool:
+        try:
+            (await self._fork_worker(MIN_CACHED_ROW_COUNT)).stop()
+        except WorkerExitedError:
+            return False
+        return True
+
+    async def _fork_worker(self, row_count: int) -> WorkerProcess:
+        with create_cache_memory(_CACHE_BYTES_PER_ROW * row_count) as memory:
             return await self._fork_server.start_worker([memory.fileno()], self._nice_increment)
 
     def _stop_idle_worker(self, worker: WorkerProcess) -> None:

@@ -23,13 +23,21 @@ import structlog
 from cachetools import LRUCache
 
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
+from lattice_exchange.exchange.errors import (
+    RateLimitError,
+    WorkerCrashError,
+    WorkerOutOfMemoryError,
+)
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.fair_slots import FairSlots
 from lattice_exchange.exchange.workers.fork_server import ForkServer
 from lattice_exchange.exchange.workers.scheduler import Job, JobKind, RequestWait, Scheduler
-from lattice_exchange.exchange.workers.temporary_workers import TemporaryWorkers
+from lattice_exchange.exchange.workers.temporary_workers import (
+    MIN_CACHED_ROW_COUNT,
+    TemporaryWorkers,
+)
 from lattice_exchange.exchange.workers.worker_process import (
+    WorkerBlockedError,
     WorkerExitedError,
     WorkerFactory,
     WorkerMemoryError,
@@ -52,6 +60,9 @@ _UPLOAD_NICE_INCREMENTS = {"new": 10, "deferred": 15, "restoration": _NICE_INCRE
 # One exit may be an accident. A second one, of a new worker, is the job's fault.
 _MAX_EXIT_COUNT = 2
 _RESTART_DELAY_SECONDS = 1.0
+# Once each worker has failed to start this often in a row, no job waits for one.
+_MAX_FAILED_START_COUNT = 3
+_NO_WORKER_MESSAGE = "the node cannot start a worker process; see its log"
 # An admitted valuation is refused after this many times `max_queue_seconds`. Without the margin,
 # many would be refused late, and their retries would wait as long again.
 _SHEDDING_FACTOR = 4
@@ -66,7 +77,7 @@ _MIN_CACHED_ROW_COUNT = 8_192
 # The largest table with 128 classes takes 7 s for each of several hundred passes on AVX2.
 LARGE_UPLOAD_TIMEOUT_SECONDS = 7_200.0
 # The jobs on an upload cache no results, so their workers get the smallest cache.
-_UPLOAD_CACHED_ROW_COUNT = 16
+_UPLOAD_CACHED_ROW_COUNT = MIN_CACHED_ROW_COUNT
 _MAX_VALUED_TASK_COUNT = 4_096
 
 _logger = structlog.get_logger()
@@ -106,6 +117,7 @@ class WorkerPool:
         self._pending_request_counts: Counter[tuple[str, bool]] = Counter()
         self._valued_task_keys: LRUCache[str, None] = LRUCache(_MAX_VALUED_TASK_COUNT)
         self._started_worker_indices: set[int] = set()
+        self._failed_start_counts = [0] * worker_count
         self._low_priority_workers: TemporaryWorkers | None = None
         self._idle_priority_workers: TemporaryWorkers | None = None
         self.idle_priority_slots = FairSlots(worker_count)
@@ -345,7 +357,6 @@ class WorkerPool:
     ) -> Any:
         queued_at, exit_count = time.monotonic(), 0
         while True:
-            started_at = None
             try:
                 async with acquire_worker() as worker:
                     started_at = time.monotonic()
@@ -353,10 +364,9 @@ class WorkerPool:
                 break
             except WorkerExitedError as error:
                 exit_count += 1
-                if started_at is None or (
-                    isinstance(error, WorkerUnusableError) and exit_count >= _MAX_EXIT_COUNT
-                ):
-                    raise LatticeError(ErrorCode.UNAVAILABLE, "a worker was unusable") from None
+                if isinstance(error, WorkerUnusableError) and exit_count >= _MAX_EXIT_COUNT:
+                    message = "the node has no usable worker process; see its log"
+                    raise LatticeError(ErrorCode.UNAVAILABLE, message) from None
                 if crash := _build_crash_error(error, function, exit_count):
                     raise crash from None
         self._metrics.record_job(
@@ -375,6 +385,8 @@ class WorkerPool:
         affinity_key: str | None = None,
         wait: RequestWait | None = None,
     ) -> Any:
+        if self._has_worker_outage():
+            raise LatticeError(ErrorCode.UNAVAILABLE, _NO_WORKER_MESSAGE)
         call = _Call(function, arguments, asyncio.get_running_loop().create_future())
         job = Job(call, flow_id, time.monotonic(), kind, affinity_key, wait=wait or RequestWait())
         if affinity_key is not None:
@@ -400,6 +412,17 @@ class WorkerPool:
             message = f"no worker was free within {self._shedding_seconds:g} s"
             job.payload.outcome.set_result(RateLimitError(message, _RETRY_AFTER_SECONDS))
 
+    def _has_worker_outage(self) -> bool:
+        return min(self._failed_start_counts) >= _MAX_FAILED_START_COUNT
+
+    def _refuse_queued_jobs(self) -> None:
+        """Their callers then free their leases, so that another node takes the work."""
+        for job in self._scheduler.list_queued_jobs():
+            self._scheduler.remove_job(job)
+            if not job.payload.outcome.done():
+                error = LatticeError(ErrorCode.UNAVAILABLE, _NO_WORKER_MESSAGE)
+                job.payload.outcome.set_result(error)
+
     def _dispatch_jobs(self) -> None:
         now = time.monotonic()
         while self._idle_workers and (
@@ -420,8 +443,12 @@ class WorkerPool:
                 if interrupted_job is not None:
                     self._requeue_job(interrupted_job)
                     interrupted_job = None
+                self._failed_start_counts[worker_index] += 1
+                if self._has_worker_outage():
+                    self._refuse_queued_jobs()
                 await asyncio.sleep(_RESTART_DELAY_SECONDS)
                 continue
+            self._failed_start_counts[worker_index] = 0
             self._started_worker_indices.add(worker_index)
             try:
                 interrupted_job = await self._execute_jobs(worker, worker_index, interrupted_job)
@@ -460,6 +487,10 @@ class WorkerPool:
                     return job
                 self._finish_job(job, crash, started_at)
                 return None
+            except MemoryError:  # The connection may hold the rest of a message.
+                message = f"the node has no memory for a call of {call.function.__name__}"
+                self._finish_job(job, LatticeError(ErrorCode.UNAVAILABLE, message), started_at)
+                return None
             except Exception:
                 _logger.exception("worker_call_not_serializable", function=call.function.__name__)
                 outcome = LatticeError(
@@ -497,15 +528,21 @@ def _build_crash_error(
     error: WorkerExitedError, function: Callable[..., Any], exit_count: int
 ) -> WorkerCrashError | None:
     """Return the final error of a job that has lost `exit_count` workers, or None to rerun it."""
+    error_type: type[WorkerCrashError] = WorkerOutOfMemoryError
     if isinstance(error, WorkerMemoryError):
         cause = "exhausted a worker's memory"
     elif exit_count < _MAX_EXIT_COUNT:
         return None
     elif isinstance(error, WorkerTimeoutError):
-        cause = f"exceeded a worker's time limit of {error.args[0]:g} s"
+        error_type, cause = (
+            WorkerCrashError,
+            f"exceeded a worker's time limit of {error.args[0]:g} s",
+        )
+    elif isinstance(error, WorkerBlockedError):
+        return WorkerCrashError(f"the job {function.__name__} hung without using CPU time")
     else:
         cause = f"ended {exit_count} workers in a row, most likely by exhausting their memory"
-    return WorkerCrashError(
+    return error_type(
         f"the job {function.__name__} {cause}; use fewer rows or a smaller model, "
         "or ask the operator for a larger node"
     )

@@ -21,6 +21,7 @@ import psutil
 from cachetools.func import ttl_cache
 
 from lattice_exchange.exchange.workers.cache_files import verify_mappings
+from lattice_exchange.exchange.workers.stall_watchdog import StallWatchdog
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _DEFAULT_TIMEOUT_SECONDS = 600.0
@@ -34,7 +35,7 @@ class WorkerExitedError(Exception):
 
 
 class WorkerUnusableError(WorkerExitedError):
-    """The worker had exited before the call, or has mapped a damaged file. No call is at fault."""
+    """The worker had exited, was stopped, or has mapped a damaged file. No call is at fault."""
 
 
 class WorkerMemoryError(WorkerExitedError):
@@ -43,6 +44,10 @@ class WorkerMemoryError(WorkerExitedError):
 
 class WorkerTimeoutError(WorkerExitedError):
     """The call exceeded the worker's `timeout_seconds`, which is the error's argument."""
+
+
+class WorkerBlockedError(WorkerExitedError):
+    """The call has neither answered nor used CPU time, as in a deadlock."""
 
 
 def _skip_setup(*_descriptors: int) -> None:
@@ -83,6 +88,7 @@ class WorkerProcess:
         if self.has_exited():
             raise WorkerUnusableError
         oom_kill_count = _read_recent_oom_kill_count()
+        watchdog = StallWatchdog(self._process, self.stop)
         try:
             async with asyncio.timeout(self.timeout_seconds):
                 self._writer.writelines([_LENGTH_PREFIX.pack(len(request)), request])
@@ -91,10 +97,16 @@ class WorkerProcess:
         except TimeoutError as error:
             raise WorkerTimeoutError(self.timeout_seconds) from error
         except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
+            if watchdog.stalled_status == psutil.STATUS_SLEEPING:
+                raise WorkerBlockedError from error
+            if watchdog.stalled_status is not None:
+                raise WorkerUnusableError from error
             _read_recent_oom_kill_count.cache_clear()
             if _read_recent_oom_kill_count() > oom_kill_count:
                 raise WorkerMemoryError from error
             raise WorkerExitedError from error
+        finally:
+            watchdog.close()
         if not response:
             raise WorkerUnusableError
         if isinstance(outcome := pickle.loads(response), MemoryError):

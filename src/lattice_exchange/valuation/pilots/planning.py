@@ -46,6 +46,8 @@ class _Duration(NamedTuple):
 SOLO_WIDTH = 128
 PILOT_WIDTHS = (16, 32, 64, 128, 256, 512, 1024)
 MIN_RHO = 1e-3
+# A `PilotState` has three float32 copies of the parameters, in one stored value of at most 15 MiB.
+MAX_PARAMETER_COUNT = 1_310_000
 # Every fully credited append reaches this factor.
 GENERATION_GROWTH = 1.15
 
@@ -117,6 +119,11 @@ def get_pilot_width(model: ModelSpec) -> int:
     return min(PILOT_WIDTHS, key=lambda width: abs(math.log(width / model.hidden_units)))
 
 
+def is_state_storable(architecture: Architecture) -> bool:
+    """Return whether a pilot or a training job of `architecture` can store its progress."""
+    return architecture.parameter_count <= MAX_PARAMETER_COUNT
+
+
 def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[PilotPlan]:
     """Plan one generation of pilots on one listing alone: `linear`, and then the MLP."""
     dropped_share = 1 - linear.dimension / max(linear.residual_width, linear.dimension)
@@ -125,7 +132,8 @@ def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[Pi
     linear_share = max(linear_share / math.sqrt(size_ratio), _MIN_LINEAR_SHARE)
     budget_share = divide_generation_budget(candidate.row_count, candidate.mean_row_weight).pilots
     mlp = msgspec.structs.replace(linear, hidden_units=SOLO_WIDTH)
-    if candidate.row_count < _MIN_MLP_ROW_RATIO * math.sqrt(mlp.parameter_count):
+    is_small = candidate.row_count < _MIN_MLP_ROW_RATIO * math.sqrt(mlp.parameter_count)
+    if is_small or not is_state_storable(mlp):
         linear_share = 1.0
     plans = [
         _plan_training(
@@ -138,7 +146,7 @@ def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[Pi
         )
         for hidden_units, share in ((0, linear_share), (SOLO_WIDTH, 1 - linear_share))
     ]
-    return [plan for plan in plans if plan is not None]
+    return [plan for plan in plans if plan is not None and is_state_storable(plan.architecture)]
 
 
 def plan_outcome_pilot(candidate: PilotCandidate, solo: PilotResult) -> PilotPlan | None:
@@ -164,7 +172,12 @@ def plan_training_job(
     architecture: Architecture,
     weights: Sequence[float] | None = None,
 ) -> PilotPlan | None:
-    """Plan full-scale training for a purchase; None if the budget is too small to add gain."""
+    """Plan full-scale training for a purchase; None if the budget is too small to add gain.
+
+    A model that fails `is_state_storable` gets no job either.
+    """
+    if not is_state_storable(architecture):
+        return None
     plan = _plan_training(
         f"job/{job_id}", "training", architecture, candidates, _JOB_BUDGET_SHARE, weights=weights
     )

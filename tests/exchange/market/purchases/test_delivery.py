@@ -18,6 +18,7 @@ from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import delivery_queue, model_building, purchases
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
+from lattice_exchange.exchange.workers import worker_pool, worker_process
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
@@ -654,3 +655,32 @@ def test_shortfall_after_credit_is_refunded_at_the_tariff(marginal_gain, expecte
     quote = SimpleNamespace(priced_gain=12.0, lines=lines, price_cents=20, list_price_cents=120)
 
     assert compute_refunds(quote, marginal_gain) == {"a": expected_cents}
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        worker_pool._build_crash_error(worker_process.WorkerMemoryError(), abs, 1),
+        worker_pool._build_crash_error(worker_process.WorkerExitedError(), abs, 2),
+        MemoryError(),
+    ],
+    ids=["failed_allocation", "killed_workers", "node_process"],
+)
+@run_with_market()
+async def test_memory_shortage_is_no_build_failure(market, build_errors, monkeypatch, error):
+    errors = [error] * (purchases.MAX_BUILD_FAILURE_COUNT + 1)
+    build_model = model_building.ModelBuilder.build_model
+
+    async def fail_or_build_model(*arguments):
+        if errors:
+            raise errors.pop()
+        return await build_model(*arguments)
+
+    monkeypatch.setattr(model_building.ModelBuilder, "build_model", fail_or_build_model)
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+
+    payment = await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
+
+    await wait_for_release(market, payment)
+    purchase = await purchases.PurchaseStore(market.nodes[0].store).get_purchase(payment.payment_id)
+    assert (errors, purchase.build_failure_count, purchase.is_failed) == ([], 0, False)
