@@ -9,6 +9,7 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.load.market import UPLOAD_BUDGET_SETTINGS
 from benchmarks.load.resources import measure_host
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster, processes
@@ -89,7 +90,7 @@ def main() -> None:
         node_count=arguments.nodes,
         worker_count=arguments.workers,
         replica_count=1 if arguments.soak else 3,
-        exchange_settings=SOAK_SETTINGS if arguments.soak else {},
+        exchange_settings=UPLOAD_BUDGET_SETTINGS | (SOAK_SETTINGS if arguments.soak else {}),
     )
     cluster = LocalCluster(arguments.market, arguments.state, options)
     monitor = EnrollmentMonitor(cluster)

@@ -16,6 +16,8 @@ _WIDE_FAMILY = "wide_dermatology"
 _NUISANCE_WIDTH = 192
 _WIDE_TRAINING_ROW_COUNTS = (2_000, 20_000)
 _DEFAULT_MAX_ROW_COUNTS = {64: 2_000_000, 768: 500_000}
+# The workloads upload tens of MB a second, which would delay payments in the store.
+UPLOAD_BUDGET_SETTINGS = {"store_upload_bytes_per_second": 2 * 2**20}
 
 
 class WideFamily:

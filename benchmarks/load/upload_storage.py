@@ -30,11 +30,10 @@ from testing.clusters import create_test_cluster
 BUYER_COUNT = 4
 NODE_COUNT = 3
 CHUNKS_PER_UPLOAD = 8
-# Nodes of a single failure domain leave every chunk in the store.
 SETTINGS_BY_DESIGN = {
-    "store": {"failure_domain": "shared"},
+    "store": {},
     "nodes": {"store_upload_bytes_per_second": 0},
-    "default": {},
+    "budget": {"store_upload_bytes_per_second": 2 * 2**20},
 }
 
 

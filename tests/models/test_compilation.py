@@ -20,12 +20,12 @@ print(add_offset(10), sum(add_offset.stats.cache_hits.values()))
 """
 
 
-def run_kernel(directory, offset=1, factor=1):
+def run_kernel(directory, offset=1, factor=1, epilogue=""):
     """Return the kernel's result and its count of cache hits, and the process's stderr."""
     helper = f"@compile_helper\ndef get_offset():\n    return {offset}\n"
     (directory / "helpers.py").write_text(IMPORTS + helper)
     (directory / "factors.py").write_text(f"FACTOR = {factor}")
-    (directory / "kernel.py").write_text(IMPORTS + KERNEL)
+    (directory / "kernel.py").write_text(IMPORTS + KERNEL + epilogue)
     process = subprocess.run(
         [sys.executable, "-B", directory / "kernel.py"],
         env=os.environ | {"XDG_CACHE_HOME": str(directory / "cache"), "NUMBA_CACHE_DIR": ""},
@@ -48,6 +48,19 @@ def test_kernel_runs_without_a_writable_cache_directory(tmp_path):
     output, warning = run_kernel(tmp_path)
 
     assert (output, "NUMBA_CACHE_DIR" in warning) == ("11 0", True)
+
+
+def test_child_process_loads_the_kernel_although_the_cache_directory_is_not_writable(tmp_path):
+    for name in ("__pycache__", "cache"):
+        (tmp_path / name).touch()
+    epilogue = (
+        "import subprocess, sys\n"
+        "if len(sys.argv) == 1: subprocess.run([sys.executable, '-B', __file__, 'child'])"
+    )
+
+    output, _ = run_kernel(tmp_path, epilogue=epilogue)
+
+    assert sorted(output.splitlines()) == ["11 0", "11 1"]
 
 
 @pytest.mark.parametrize("suffix", ["nbi", "nbc"])

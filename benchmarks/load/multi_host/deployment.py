@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.load.market import build_market_spec
+from benchmarks.load.market import UPLOAD_BUDGET_SETTINGS, build_market_spec
 from benchmarks.load.multi_host.layout import PORT_STRIDE, Host
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.exchange.market_keys import MarketKeys
@@ -152,7 +152,7 @@ def _configure_nodes(
         if node.host == host.name:
             endpoint = NodeEndpoint(node.host, node.api_port, node.gateway_port, node.host)
             domain = "site" if node.host in layout.site_hosts else node.host
-            node_settings = {"failure_domain": domain, **settings}
+            node_settings = {"failure_domain": domain, **UPLOAD_BUDGET_SETTINGS, **settings}
             config_file = provision_node(
                 host.directory / node.node_id,
                 node.node_id,

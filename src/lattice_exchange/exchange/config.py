@@ -1,5 +1,6 @@
 """Configuration of an exchange node, read from a TOML file."""
 
+import math
 from pathlib import Path
 from typing import Annotated
 
@@ -27,7 +28,9 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
             domains then keep the uploads that exceed `store_upload_bytes_per_second`, which would
             delay payments. It is unset by default, because `data_directory` must then persist. Set
             it on every node with a persistent disk (journal/chunk-storage.md).
-        store_upload_bytes_per_second: See `failure_domain`. It is the budget of all nodes together.
+        store_upload_bytes_per_second: The store's budget for all nodes together. It is unlimited by
+            default, because the excess is in no backup. Set it under heavy uploads: at 55 MB/s,
+            2 MiB shortens the slowest deposit from 1.8 to 0.6 s (journal/chunk-storage.md).
         advertised_host: The name under which clients and other nodes reach this node.
         ca_key_file: Signs the certificates of sellers. The gateway trusts the `ca.pem` beside it.
         signing_key_file: This node's own key. A rotation replaces the file.
@@ -60,7 +63,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     node_id: Identifier
     data_directory: str
     failure_domain: Identifier | None = None
-    store_upload_bytes_per_second: Annotated[int, msgspec.Meta(ge=0)] = 2 * 2**20
+    store_upload_bytes_per_second: Annotated[float, msgspec.Meta(ge=0)] = math.inf
     listen_host: str = "127.0.0.1"
     advertised_host: str = "127.0.0.1"
     api_port: Port = 8443

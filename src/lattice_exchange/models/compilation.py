@@ -4,13 +4,18 @@ A kernel is compiled when its module is imported, so no request waits for the co
 the SDK never import this module.
 """
 
+import atexit
 import inspect
 import itertools
 import math
+import os
 import pickle
+import shutil
+import tempfile
 import warnings
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import CodeType
 from typing import Annotated, Any, TypeAlias, TypeVar, cast
@@ -58,6 +63,8 @@ CACHE_LINE_BYTES = 64
 _FAST_MATH_FLAGS = {"arcp", "contract", "nsz", "reassoc"}
 # Numba raises these without a writable directory, on a full disk, and for a truncated cache file.
 _CACHE_ERRORS = (RuntimeError, OSError, EOFError, pickle.UnpicklingError)
+_FALLBACK_CACHE_VARIABLE = "LATTICE_FALLBACK_KERNEL_CACHE"
+_MEMORY_DIRECTORY = "/dev/shm"
 
 # By default LLVM uses only half of each AVX-512 register on Intel (journal/task-cost.md).
 if numba.config.CPU_FEATURES is None and "+avx512f" in get_host_cpu_features():
@@ -76,15 +83,36 @@ def compile_kernel(function: FunctionT, *, is_inlined: bool = False) -> Function
     dependencies = sorted({Path(__file__).read_bytes(), *_read_dependencies(function)})
     function.__qualname__ += f"_{zlib.crc32(b''.join(dependencies)):08x}"
     options = {"fastmath": _FAST_MATH_FLAGS, "error_model": "numpy", "forceinline": is_inlined}
-    try:
+    with suppress(*_CACHE_ERRORS):
         return cast(FunctionT, numba.njit(signatures, cache=True, **options)(function))
-    except _CACHE_ERRORS as error:
+    if _FALLBACK_CACHE_VARIABLE not in os.environ:
         warnings.warn(
-            f"Numba's cache is unusable ({type(error).__name__}), so every start compiles; set "
-            "NUMBA_CACHE_DIR to an empty, writable directory",
+            "Numba's cache is unusable, so every start compiles; set NUMBA_CACHE_DIR to an empty, "
+            "writable directory",
             stacklevel=1,
         )
+    # A kernel rounds differently in the process that compiles it than in those that load it. A
+    # node's workers must therefore load it, as those of its peers do.
+    with suppress(*_CACHE_ERRORS), _use_fallback_cache():
+        return cast(FunctionT, numba.njit(signatures, cache=True, **options)(function))
     return cast(FunctionT, numba.njit(signatures, **options)(function))
+
+
+@contextmanager
+def _use_fallback_cache() -> Iterator[None]:
+    """Cache in a private directory, which child processes inherit and its creator deletes."""
+    if _FALLBACK_CACHE_VARIABLE not in os.environ:
+        # The default temporary directory may be on the disk that is full.
+        parent = _MEMORY_DIRECTORY if os.access(_MEMORY_DIRECTORY, os.W_OK) else None
+        path = tempfile.mkdtemp(prefix="lattice-kernels-", dir=parent)
+        os.environ[_FALLBACK_CACHE_VARIABLE] = path
+        atexit.register(shutil.rmtree, path, ignore_errors=True)
+    previous_directory = numba.config.CACHE_DIR
+    numba.config.CACHE_DIR = os.environ[_FALLBACK_CACHE_VARIABLE]
+    try:
+        yield
+    finally:
+        numba.config.CACHE_DIR = previous_directory
 
 
 def compile_tile_operation(function: FunctionT) -> FunctionT:

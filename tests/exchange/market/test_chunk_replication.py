@@ -28,6 +28,7 @@ from tests.exchange.node.test_task_store import build_task
 
 CONTENT = b"features" * 100_000
 CHUNK = ChunkId(BUYER_ID, hash_chunk(CONTENT))
+BUDGET_SETTINGS = {"store_upload_bytes_per_second": 2**21}
 
 
 @pytest.fixture(autouse=True)
@@ -41,10 +42,11 @@ def set_budget_bytes(monkeypatch):
     return set_bytes
 
 
-async def start_holders(market, *domains):
+async def start_holders(market, *domains, settings=BUDGET_SETTINGS):
     """Return the new nodes, named after `domains`, once the first node, no holder, sees them."""
+    market.nodes[0].chunk_replicator.budget._bytes_per_second = 2**21
     for index, domain in enumerate(domains):
-        await market.start_node(f"{domain}-{index}", failure_domain=domain)
+        await market.start_node(f"{domain}-{index}", failure_domain=domain, **settings)
     nodes = market.nodes[-len(domains) :]
     for node in (market.nodes[0], *nodes):
         await wait_for_holders(node, nodes)
@@ -132,6 +134,20 @@ async def test_upload_within_the_budget_survives_the_loss_of_all_nodes_disks(
 
 
 @run_with_market()
+async def test_by_default_every_upload_survives_the_loss_of_all_nodes_disks(
+    market, set_budget_bytes
+):
+    set_budget_bytes(2**16)
+    holders = await start_holders(market, "east", "west", settings={})
+
+    await upload_chunk(holders[0])
+
+    for holder in holders:
+        await destroy_node(market, holder)
+    assert await read_chunk(market.nodes[0]) == CONTENT
+
+
+@run_with_market()
 async def test_upload_beyond_the_budget_reaches_the_store_once_it_has_refilled(
     market, set_budget_bytes
 ):
@@ -176,7 +192,9 @@ async def test_chunk_survives_the_loss_of_each_disk_in_turn(market, monkeypatch)
     for node in holders:
         await destroy_node(market, node)
         assert await wait_until(lambda: read_chunk(market.nodes[0])) == CONTENT
-        await market.start_node(node.config.node_id, failure_domain=node.config.failure_domain)
+        await market.start_node(
+            node.config.node_id, failure_domain=node.config.failure_domain, **BUDGET_SETTINGS
+        )
         await wait_until(get_path(market, node).exists)
 
     assert await wait_until(lambda: read_chunk(market.nodes[-1])) == CONTENT

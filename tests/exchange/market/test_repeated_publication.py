@@ -17,7 +17,6 @@ __all__ = ["anyio_backend"]
 
 
 @pytest.mark.anyio
-@pytest.mark.xfail(raises=LatticeError, strict=True, reason="the fitted bytes are compared")
 async def test_schema_request_can_be_repeated_on_another_processor(tmp_path):
     features = np.random.default_rng(0).normal(size=(400, 8)).astype(np.float32)
     request = SchemaRequest(encode_dataset(features, np.arange(400) % 2), ["0", "1"])
@@ -35,6 +34,10 @@ async def test_schema_request_can_be_repeated_on_another_processor(tmp_path):
             await SchemaRegistry(store, Mock(run_job=run_job)).publish_schema(request)
             for run_job in (fit_exactly, fit_with_rounding_errors)
         ]
+        registry = SchemaRegistry(store, Mock(run_job=fit_exactly))
+        for other in (replace(request, reference=perturbed), replace(request, encoder="other")):
+            with pytest.raises(LatticeError, match="idempotency_conflict"):
+                await registry.publish_schema(other)
     finally:
         await store.close()
 

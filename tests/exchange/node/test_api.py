@@ -293,6 +293,18 @@ def test_bad_body_gets_a_stable_code(api, route, body, expected_error):
     assert get_error(api.send_request(route, "buyer", body)) == expected_error
 
 
+def test_payment_body_has_room_for_a_quote_that_omits_every_candidate(api):
+    omitted = [{"seller_id": "s" * 64, "reason": "r" * 32}] * 10_000
+    payload = base64.b64encode(msgspec.json.encode({"omitted": omitted}))
+
+    errors = [
+        get_error(api.send_request(api_routes.CREATE_PAYMENT, "buyer", body))
+        for body in (b'{"quote": {"payload": "%b"}}' % payload, b" " * (4 * 2**20 + 1))
+    ]
+
+    assert errors == [(400, "invalid_request"), (413, "body_too_large")]
+
+
 def test_small_validation_set_is_refused(cluster, api):
     request = build_task_request(cluster, validation_row_count=99)
 

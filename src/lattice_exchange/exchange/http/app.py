@@ -42,6 +42,7 @@ from lattice_exchange.exchange.http.requests import (
     MAX_JSON_BODY_BYTES,
     TypedRequest,
     authorize_request,
+    get_max_body_bytes,
 )
 from lattice_exchange.exchange.http.responses import build_error_response
 from lattice_exchange.exchange.http.services import ApiServices
@@ -131,9 +132,7 @@ def _build_handler(
         guards=[guard_route] if route.roles else [],
         middleware=[upload_budget.wrap_app] if route.is_upload else [],
         request_class=TypedRequest,
-        request_max_body_size=(
-            services.config.max_upload_bytes if route.is_upload else MAX_JSON_BODY_BYTES
-        ),
+        request_max_body_size=get_max_body_bytes(route, services.config.max_upload_bytes),
         opt={"route": route},
         operation_id=endpoint.handler.__name__,
         tags=list(route.roles) or ["public"],

@@ -14,11 +14,13 @@ from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_routes import (
+    CREATE_PAYMENT,
     CREATE_PRICE_CURVE,
     CREATE_QUOTE,
     GET_METRICS,
     RANK_SELLERS,
     Access,
+    Route,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.validation_errors import convert_validation_error
@@ -27,6 +29,8 @@ from lattice_exchange.store.base import StoreError
 BodyT = TypeVar("BodyT")
 
 MAX_JSON_BODY_BYTES = 2**20
+# A payment contains its signed quote in base64, which can list 10,000 omitted sellers.
+MAX_PAYMENT_BODY_BYTES = 4 * 2**20
 _MONITOR_TIMEOUT_SECONDS = 1.0
 _VALUATION_ROUTES = {
     (route.method, route.path) for route in (CREATE_PRICE_CURVE, CREATE_QUOTE, RANK_SELLERS)
@@ -58,6 +62,13 @@ class TypedRequest(Request[Any, Any, Any]):
         if (authorize_caller := self.state.get("authorize_caller")) is not None:
             await authorize_caller()
         return body
+
+
+def get_max_body_bytes(route: Route[Any], max_upload_bytes: int) -> int:
+    """Return the size limit of the body of a request for `route`."""
+    if route.is_upload:
+        return max_upload_bytes
+    return MAX_PAYMENT_BODY_BYTES if route is CREATE_PAYMENT else MAX_JSON_BODY_BYTES
 
 
 def decode_json_body(content: bytes, body_type: type[BodyT]) -> BodyT:

@@ -112,7 +112,8 @@ class SchemaRegistry:
             )
         published = await self.require_schema(version)
         # Release 0.1.0 fitted the same schema without column scales.
-        if published not in (schema, msgspec.structs.replace(schema, column_scale_bytes=b"")):
+        is_same_fit = published in (schema, msgspec.structs.replace(schema, column_scale_bytes=b""))
+        if not is_same_fit and not await self._is_same_request(published, schema, request):
             raise _build_conflict_error(published)
         return published
 
@@ -151,6 +152,23 @@ class SchemaRegistry:
                 counts = np.bincount(labels, minlength=len(names))
                 self._class_counts[version] = tuple(counts.tolist())
         return self._class_counts[version]
+
+    async def _is_same_request(
+        self, published: Schema, fitted: Schema, request: SchemaRequest
+    ) -> bool:
+        """Compare all but the transform, whose rounding depends on the processor and on NumPy."""
+        if (fitted.input_width, fitted.dimension) != (published.input_width, published.dimension):
+            return False
+        comparable = msgspec.structs.replace(
+            fitted,
+            mean_bytes=published.mean_bytes,
+            projection_bytes=published.projection_bytes,
+            column_scale_bytes=published.column_scale_bytes,
+        )
+        return (
+            comparable == published
+            and await self.get_reference_set(published.version) == request.reference
+        )
 
     async def _require_predecessor(self, version: int) -> None:
         if version > FIRST_SCHEMA_VERSION and await self.find_schema(version - 1) is None:
