@@ -1,13 +1,11 @@
 """A large change outdates a pilot even if a restore has lost that pilot's session."""
 
 import numpy as np
-import pytest
 
 from tests.seller.harness import add_new_records, erase_selection
 from tests.seller.releases.test_revisions import PATIENTS, list_retained_ids, run_pilot
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only stored sessions get a baseline")
 def test_large_erasure_outdates_a_pilot_that_ran_after_the_backup(node, gateway):
     node.start(initial_data_file=None)
     gateway.wait_for_heartbeat(lambda heartbeat: True)
