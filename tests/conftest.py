@@ -15,6 +15,7 @@ REPLICATED_PATHS = (
     "ledger/",
     "store/",
     "system/test_cluster_command.py",
+    "system/test_console_outage.py",
     "system/test_deployment.py",
     "system/test_monitoring.py",
     "system/test_restore_drill.py",

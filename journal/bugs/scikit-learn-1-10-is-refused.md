@@ -10,4 +10,5 @@
 
 **Test.** `test_penalty_has_the_names_of_scikit_learn_1_10`, and that script.
 
-**Cost.** One more environment in CI.
+**Cost.** One more environment in CI: 89 s on two cores, with its installation. Four workers took 200 s there, since each compiles the
+libraries again.

@@ -2,9 +2,14 @@
 
 import pytest
 
-from lattice_exchange.exchange.console.forms import convert_fields, parse_amount_cents
+from lattice_exchange.exchange.console.forms import (
+    convert_fields,
+    label_error_message,
+    parse_amount_cents,
+)
+from lattice_exchange.exchange.console.rendering import render_template
 from lattice_exchange.protocol.api_quotes import QuoteRequest
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 
 
@@ -33,3 +38,10 @@ def test_amount_is_read_in_the_units_of_a_price(text, expected_cents):
 def test_ambiguous_or_invalid_amount_is_refused(text):
     with pytest.raises(LatticeError, match="Budget must be an amount"):
         parse_amount_cents("Budget", text)
+
+
+def test_error_that_starts_with_an_id_keeps_its_spelling():
+    error = LatticeError(ErrorCode.VERSION_CONFLICT, "apr_0123456789abcdef is rejected")
+
+    assert label_error_message(error.message) == error.message
+    assert error.message in render_template("error.html", error=error).content

@@ -8,6 +8,8 @@ import uuid
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
+from urllib.parse import quote as quote_url
+from urllib.parse import urlencode
 
 from litestar import Response, Router, get, post
 from litestar.datastructures import UploadFile
@@ -52,6 +54,9 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_e
 from lattice_exchange.protocol.signatures import compute_key_id, decode_document
 from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec, parse_hidden_units
 
+_POST_FIELD_NAMES = ("csrf_token", "page_id", "mode")
+# Common proxies refuse a request line of over 8 KiB.
+_MAX_QUERY_LENGTH = 6_000
 _OVERVIEW_PAGE_SIZE = PAGE_SIZE // 2
 _CONCURRENT_UPLOAD_COUNT = 2
 _LARGE_UPLOAD_BYTES = 4 * LARGE_TASK_VALUE_COUNT
@@ -107,13 +112,38 @@ async def show_task(
     page: PageContext, task_id: str, rank: bool = False, seller_ids: list[str] | None = None
 ) -> Response[str]:
     """Show the quote form and the sellers, in order of predicted gain if `rank` is set."""
-    return await _render_task(page, task_id, seller_ids or [], should_rank=rank)
+    try:
+        return await _render_task(page, task_id, seller_ids or [], should_rank=rank)
+    except LatticeError as error:
+        if not rank:
+            raise
+        return await _render_task(page, task_id, seller_ids or [], error=error)
+
+
+@get("/tasks/{task_id:str}/price-curve", access=api_routes.BUYER_QUOTE)
+async def show_price_curve(
+    page: PageContext, task_id: str, seller_ids: list[str] | None = None
+) -> Response[str]:
+    """Show the price curve for the fields of the quote form, which are in the query."""
+    page.use_query_as_form()
+    try:
+        return await _render_price_curve(page, task_id, seller_ids or [])
+    except LatticeError as error:
+        return await _render_task(page, task_id, seller_ids or [], error=error)
 
 
 @post("/tasks/{task_id:str}/quotes", access=api_routes.BUYER_QUOTE)
 async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
     """Request a quote for the selected sellers, a search, a ranking or a price curve."""
     selected_ids = page.form.getall("seller_ids", [])
+    # The browser's Back button can repeat a GET, but shows an error for a POST.
+    query = urlencode(
+        [x for x in page.form.multi_items() if x[1] and x[0] not in _POST_FIELD_NAMES]
+    )
+    task_path = f"/tasks/{quote_url(task_id, safe='')}"
+    paths = {"rank": f"{task_path}?rank=true&", "curve": f"{task_path}/price-curve?"}
+    if (path := paths.get(str(page.form.get("mode")))) and len(query) <= _MAX_QUERY_LENGTH:
+        return build_redirect(path + query)
     try:
         if page.form.get("mode") == "rank":
             return await _render_task(page, task_id, selected_ids, should_rank=True)
@@ -214,6 +244,9 @@ async def _render_task(
 ) -> Response[str]:
     task = await page.call_api(api_routes.GET_TASK, task_id=task_id)
     sellers = (await page.call_api(api_routes.LIST_SELLERS, limit=MAX_CANDIDATE_COUNT)).items
+    if not (should_rank or error):  # A link's selection may name a seller that has gone offline.
+        unavailable_ids = {seller.seller_id for seller in sellers if seller.unavailable_reason}
+        selected_ids = [seller_id for seller_id in selected_ids if seller_id not in unavailable_ids]
     ranking, estimates = None, {}
     if should_rank:
         request = RankingRequest(task_id, exact_count=DEFAULT_EXACT_COUNT)
@@ -405,6 +438,7 @@ async def _save_upload(page: PageContext, parameter: str) -> CacheFile:
 HANDLERS = [
     show_task_form,
     show_task,
+    show_price_curve,
     create_quote,
     show_quote,
     compare_quotes,

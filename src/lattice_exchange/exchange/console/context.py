@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import secrets
 from contextlib import suppress
 from http import HTTPStatus
 from typing import Any, TypeVar, cast
@@ -68,6 +69,10 @@ class PageContext:
         else:
             self.form = await read_verified_form(self._request, self.session_token)
 
+    def use_query_as_form(self) -> None:
+        """Read `form` from the query, for a GET request that changes nothing."""
+        self.form = FormMultiDict(self._request.query_params.multi_items())
+
     def reserve_decoded_bytes(self, decoded_bytes: int) -> None:
         """Count the upload at `decoded_bytes` in the node's budget, or raise `RateLimitError`."""
         middleware.reserve_decoded_bytes(self._request.scope, decoded_bytes)
@@ -101,6 +106,8 @@ class PageContext:
             build_query=self.build_query,
             describe_party=self._describe_party,
             form=self.form,
+            page_id=secrets.token_hex(16),
+            is_settlement_paused=self.call.services.directory.settings.settlement_paused,
             **values,
         )
 

@@ -58,11 +58,25 @@ def label_error_message(message: str) -> str:
         lambda match: f"the {match[1]} of data row {int(match[2]) + 1}",
         message,
     )
+    if starts_with_id(message):
+        return message
     return re.sub(r"\A[a-z]\w*", lambda match: _get_label(match[0]), message)
+
+
+def starts_with_id(message: str) -> bool:
+    """Return whether the first word is a generated ID, such as an approval's, not a parameter."""
+    return re.match(r"[a-z]+_[0-9a-f]{16,}\b", message) is not None
 
 
 def format_error_amounts(message: str) -> str:
     """Replace the cents in an API error with amounts in the form in which prices are shown."""
+    message = re.sub(
+        r"\bmonthly_limit_cents=(\d+) exceeds (\d+)",
+        lambda match: "the monthly limit of {} exceeds {}".format(
+            *(format_cents(int(cents)) for cents in match.groups())
+        ),
+        message,
+    )
     return re.sub(
         r"\b(amount|available)_cents=(\d+)",
         lambda match: f"{_AMOUNT_LABELS[match[1]]} of {format_cents(int(match[2]))}",
@@ -94,6 +108,10 @@ def _describe_type(info: inspect.Type) -> str:
         noun = "a whole number" if isinstance(info, inspect.IntType) else "a number"
         return ", ".join(filter(None, [noun, " and ".join(limits)]))
     if isinstance(info, inspect.StrType):
-        kind = "plain text of" if info.pattern is None else "an identifier without spaces, of"
-        return f"{kind} at most {info.max_length} characters"
+        if info.pattern is None:
+            return f"plain text of at most {info.max_length} characters"
+        return (
+            f"at most {info.max_length} letters, digits, underscores, dots and hyphens, and start "
+            "with a letter or a digit"
+        )
     return "one of the offered choices"

@@ -9,7 +9,11 @@ from litestar import MediaType, Response
 from markupsafe import Markup, escape
 
 from lattice_exchange.exchange.console import charts
-from lattice_exchange.exchange.console.forms import format_error_amounts, label_error_message
+from lattice_exchange.exchange.console.forms import (
+    format_error_amounts,
+    label_error_message,
+    starts_with_id,
+)
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
 from lattice_exchange.protocol.text import explanations, quote_summary, requirement_text
 from lattice_exchange.protocol.text.formatting import format_cents, format_time
@@ -27,7 +31,8 @@ RESPONSE_HEADERS = {
 
 def _format_sentence(text: str) -> str:
     text = text.replace("_", " ") if text.isidentifier() else text
-    return f"{text[:1].upper()}{text[1:].removesuffix('.')}."
+    text = text if starts_with_id(text) else text[:1].upper() + text[1:]
+    return f"{text.removesuffix('.')}."
 
 
 def _describe_journal_event(entry: JournalEntry) -> str:

@@ -1,8 +1,10 @@
 """A buyer's pages for simulated quotes: starting one, its progress, and its cancellation."""
 
+import hashlib
 import uuid
 from typing import Any
 
+import msgspec
 from litestar import Response, get, post
 
 from lattice_exchange.exchange.console.context import PageContext, build_redirect
@@ -14,8 +16,10 @@ from lattice_exchange.protocol.signatures import decode_document
 async def start_simulation(
     page: PageContext, request: QuoteRequest, *, is_exact_mix: bool = False
 ) -> Response[Any]:
-    """Submit `request` as a job, and redirect to its progress."""
-    job_request = ValuationJobRequest(f"console-{uuid.uuid4().hex}", quote=request)
+    """Submit `request` as a job, and redirect to its progress. A repeated form finds its job."""
+    page_id = str(page.form.get("page_id") or uuid.uuid4().hex)
+    digest = hashlib.sha256(msgspec.json.encode((page_id, request), order="deterministic"))
+    job_request = ValuationJobRequest(f"console-{digest.hexdigest()}", quote=request)
     job = await page.call_api(
         api_routes.SUBMIT_VALUATION, data=job_request, is_exact_mix=is_exact_mix
     )
