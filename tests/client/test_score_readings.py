@@ -142,3 +142,22 @@ def test_pairwise_scores_are_refused(decode_model):
     for model in (machine, GridSearchCV(make_pipeline(machine), {"svc__C": [1]}, cv=2)):
         with pytest.raises(InputError, match="pairs of classes"):
             decode_model(range(3), table, model.fit(*table), metric="auroc")
+
+
+def test_default_columns_may_name_the_groups_0_and_1(decode_model):
+    names = SCHEMAS["unsorted"]
+    table, risks = (FEATURES, np.resize(names, ROW_COUNT)), np.linspace(0.01, 0.99, ROW_COUNT)
+    frame = pd.DataFrame(np.stack([1 - risks, risks], axis=1))
+
+    for scores in (frame, frame[1], frame.to_numpy()):
+        model = decode_model(names, table, scores, label_groups={1: ["bcc"], 0: "*"})
+        np.testing.assert_array_equal(model.predictions, risks > 0.5)
+
+
+def test_logits_of_impossible_classes_are_accepted(decode_model):
+    labels = np.resize(range(4), ROW_COUNT)
+    logits = np.where(np.eye(4)[labels], -0.5, -np.inf)
+
+    model = decode_model(range(4), (FEATURES, labels), logits, metric="auroc")
+
+    np.testing.assert_array_equal(model.scores, np.eye(4)[labels])

@@ -50,7 +50,7 @@ class ScoreLabels:
         self.train_keys = self._sort_labels(self._train_labels)
         self.validation_keys = normalize_labels(np.array(request.validation.labels, str))
         self._index_maps = [
-            {index: normalize_label(name) for index, name in class_list.name_by_index.items()}
+            {i: normalize_label(x) for i, x in class_list.name_by_index.items() if i.isdecimal()}
             for class_list in map(class_lists.get, ("train", "validation"))
             if class_list is not None
         ]
@@ -82,9 +82,11 @@ class ScoreLabels:
             # A label encoder, too, numbers only the classes that it has seen.
             has_unseen_class = not set(keys) <= {*self.train_keys, *self._group_keys}
             keys_by_position = {str(i): key for i, key in enumerate(self.train_keys)}
-            if set(keys) <= keys_by_position.keys() and (
-                has_unseen_class or (may_be_default and keys == sorted(keys, key=int))
-            ):
+            may_be_positions = has_unseen_class or (
+                may_be_default and (is_complete or len(keys_by_position) == 2)
+            )
+            is_numbered = not is_complete or keys == [*keys_by_position]
+            if may_be_positions and is_numbered and set(keys) <= keys_by_position.keys():
                 readings.append([keys_by_position[key] for key in keys])
         if may_be_default and self.keys_by_index and keys == list(map(str, range(len(keys)))):
             readings += [x for x in [self._list_train_keys_by_index()] if len(x) == len(keys)]
@@ -105,7 +107,7 @@ class ScoreLabels:
             keys = self._sort_labels(names)
             readings += [keys, [key for key in self.names_by_key if key in keys]]
         return self._select_reading(
-            [keys for keys in readings if len(keys) == column_count],
+            [keys for keys in readings if keys and len(keys) == column_count],
             f"cannot tell which of the labels {self.names} each of the {column_count} columns "
             "has: name the columns, as in dict(zip(model.classes_, scores.T))",
         )
