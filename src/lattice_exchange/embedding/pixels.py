@@ -6,12 +6,19 @@ from typing import Any
 import numpy as np
 import pydicom
 from numpy.typing import NDArray
-from PIL import Image, ImageOps, UnidentifiedImageError
-from pydicom.pixels.processing import apply_color_lut, apply_modality_lut, apply_voi_lut
+from PIL import ExifTags, Image, UnidentifiedImageError
+from pydicom.pixels.processing import apply_modality_lut, apply_voi_lut
 
 from lattice_exchange.datasets.limits import require_at_most
 from lattice_exchange.datasets.probes import detect_image_suffix
 from lattice_exchange.datasets.table import build_file_error
+from lattice_exchange.embedding.dicom_frames import decode_frame
+from lattice_exchange.embedding.dicom_tables import apply_grey_table, apply_palette
+from lattice_exchange.embedding.png_chunks import (
+    PNG_BIT_DEPTH_OFFSET,
+    PNG_SIGNATURE,
+    remove_unused_chunks,
+)
 from lattice_exchange.protocol.errors import LatticeError
 
 Pixels = NDArray[np.uint8]
@@ -21,6 +28,17 @@ _IMAGE_ATTRIBUTE_GROUP = 0x0028
 _STRIP_PIXEL_COUNT = 2**19
 # Pillow's blocks have up to 16 MiB, so these hold an image of 16 megapixels.
 _CACHED_BLOCKS_PER_THREAD = 4
+_TRANSPOSITIONS = {
+    2: Image.Transpose.FLIP_LEFT_RIGHT,
+    3: Image.Transpose.ROTATE_180,
+    4: Image.Transpose.FLIP_TOP_BOTTOM,
+    5: Image.Transpose.TRANSPOSE,
+    6: Image.Transpose.ROTATE_270,
+    7: Image.Transpose.TRANSVERSE,
+    8: Image.Transpose.ROTATE_90,
+}
+# "DICM", or the group of a first data element.
+_BARE_DICOM_PREFIXES = (b"DICM", b"\x02\x00", b"\x08\x00", b"\x00\x08")
 
 
 def enable_buffer_reuse(thread_count: int) -> None:
@@ -36,20 +54,47 @@ def decode_pixels(content: bytes) -> Pixels:
     except (LatticeError, MemoryError):
         raise
     except UnidentifiedImageError:
+        if content.startswith(_BARE_DICOM_PREFIXES):
+            raise build_file_error(
+                "the file may be DICOM data, but lacks the 128-byte preamble and the prefix "
+                "'DICM': export it as a DICOM Part 10 file"
+            ) from None
         raise build_file_error("the file is not a JPEG, PNG or DICOM image") from None
     except Exception as error:  # The decoders raise many exception types for corrupt input.
         raise build_file_error(f"cannot decode the image: {' '.join(str(error).split())}") from None
 
 
 def _decode_jpeg_or_png(content: bytes) -> Pixels:
+    if content.startswith(PNG_SIGNATURE):
+        content = remove_unused_chunks(content)
     image: Image.Image = Image.open(io.BytesIO(content), formats=("JPEG", "PNG"))
     require_at_most("the pixel count", image.width * image.height, MAX_PIXEL_COUNT)
-    ImageOps.exif_transpose(image, in_place=True)
-    if image.mode == "I;16":  # `convert` would clip the values at 255.
-        image = Image.fromarray((np.asarray(image) >> 8).astype(np.uint8))
+    image.load()
+    # `ImageOps.exif_transpose` would also write all other tags again, and fail on unusual ones.
+    transposition = _TRANSPOSITIONS.get(image.getexif().get(ExifTags.Base.Orientation, 1))
+    if image.format == "PNG":
+        image = _convert_png_depth(image, content)
+    if transposition is not None:
+        image = image.transpose(transposition)
     if image.has_transparency_data:
         image = Image.alpha_composite(Image.new("RGBA", image.size, "white"), image.convert("RGBA"))
     return _copy_pixels(image if image.mode == "RGB" else image.convert("RGB"))
+
+
+def _convert_png_depth(image: Image.Image, content: bytes) -> Image.Image:
+    """Return `image` with 8 bits a sample, and with its transparent color at that depth."""
+    bit_depth, color = content[PNG_BIT_DEPTH_OFFSET], image.info.get("transparency")
+    if bit_depth != 16 or (color is None and image.mode != "I;16"):
+        return image
+    values = np.asarray(image)
+    if image.mode == "RGB":  # Pillow keeps only the high bytes, or in this mode the low ones.
+        low_bytes = Image.open(io.BytesIO(content), formats=("PNG",))
+        low_bytes.tile = [tile._replace(args="RGB;16L") for tile in low_bytes.tile]
+        values = values.astype(np.uint16) << 8 | np.asarray(low_bytes)
+    pixels = (values >> 8).astype(np.uint8)  # `convert` would clip the values at 255.
+    if color is not None:
+        pixels[np.atleast_3d(values == color).all(axis=2)] = 255
+    return Image.fromarray(pixels)
 
 
 def _copy_pixels(image: Image.Image) -> Pixels:
@@ -74,10 +119,10 @@ def _decode_dicom(content: bytes) -> Pixels:
     if (frame_count := int(dataset.get("NumberOfFrames") or 1)) != 1:
         raise build_file_error(f"expected a DICOM file with 1 frame, got {frame_count}")
     require_at_most("the pixel count", dataset.Rows * dataset.Columns, MAX_PIXEL_COUNT)
-    values = dataset.pixel_array  # pydicom converts YCbCr to RGB.
+    values = decode_frame(dataset)
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
-        colors = apply_color_lut(values, dataset)[..., :3]
-        return _scale_to_bytes(colors, 0, np.iinfo(colors.dtype).max)
+        colors, maximum = apply_palette(values, dataset)
+        return _scale_to_bytes(colors, 0, maximum)
     if values.ndim == 3:
         return _scale_to_bytes(values, 0, 2**dataset.BitsStored - 1)
     grey = _apply_grey_transforms(values, dataset)
@@ -88,10 +133,13 @@ def _decode_dicom(content: bytes) -> Pixels:
 
 def _apply_grey_transforms(stored_values: NDArray[Any], dataset: pydicom.Dataset) -> Pixels:
     """Apply the modality transform, and then the first lookup table or window."""
-    values = apply_modality_lut(stored_values, dataset)
-    if dataset.get("VOILUTSequence"):
-        bit_count = dataset.VOILUTSequence[0].LUTDescriptor[2]
-        return _scale_to_bytes(apply_voi_lut(values.astype(np.int64), dataset), 0, 2**bit_count - 1)
+    if tables := dataset.get("ModalityLUTSequence"):
+        values = apply_grey_table(stored_values, tables[0], dataset)
+    else:
+        values = apply_modality_lut(stored_values, dataset)
+    if tables := dataset.get("VOILUTSequence"):
+        maximum = 2 ** tables[0].LUTDescriptor[2] - 1
+        return _scale_to_bytes(apply_grey_table(values, tables[0], dataset), 0, maximum)
     if dataset.get("WindowCenter") is not None and dataset.get("WindowWidth"):
         with np.errstate(over="ignore"):  # A sigmoid window saturates.
             # A negative `RescaleSlope` reverses pydicom's output range.

@@ -1,0 +1,86 @@
+"""Decodes a DICOM frame, and refuses attributes that contradict its JPEG stream."""
+
+import io
+from typing import Any
+
+import numpy as np
+import pydicom
+from numpy.typing import NDArray
+from PIL import Image, UnidentifiedImageError
+from PIL.JpegImagePlugin import JpegImageFile
+from pydicom import uid
+from pydicom.encaps import get_frame
+
+from lattice_exchange.datasets.table import build_file_error
+from lattice_exchange.protocol.errors import LatticeError
+
+_JPEG_SYNTAXES = (uid.JPEGBaseline8Bit, uid.JPEGExtended12Bit)
+_JPEG_2000_SYNTAXES = (uid.JPEG2000Lossless, uid.JPEG2000)
+# pydicom returns these without a conversion to RGB.
+_UNCONVERTED_INTERPRETATIONS = ("YBR_PARTIAL_420", "YBR_PARTIAL_422", "HSV", "ARGB", "CMYK")
+_JPEG_2000_INTERPRETATIONS = ("YBR_ICT", "YBR_RCT")
+_CODESTREAM_START, _CODING_STYLE_MARKER = b"\xff\x4f\xff\x51", b"\xff\x52"
+_COLOR_TRANSFORM_OFFSET = 8
+
+
+def decode_frame(dataset: pydicom.Dataset) -> NDArray[Any]:
+    """Return the stored values of the only frame, or its RGB colors if it has three samples."""
+    syntax, interpretation = dataset.file_meta.TransferSyntaxUID, dataset.PhotometricInterpretation
+    if interpretation in _UNCONVERTED_INTERPRETATIONS or (
+        interpretation in _JPEG_2000_INTERPRETATIONS and syntax not in uid.JPEG2000TransferSyntaxes
+    ):
+        raise build_file_error(
+            f"PhotometricInterpretation {interpretation} is not supported in {syntax.name}"
+        )
+    if syntax not in (*_JPEG_SYNTAXES, *_JPEG_2000_SYNTAXES):
+        return dataset.pixel_array
+    dataset.PlanarConfiguration = 0  # The stream has its own order (PS3.5, section 8.2).
+    frame = get_frame(dataset.PixelData, 0, number_of_frames=1)
+    try:
+        image = Image.open(io.BytesIO(frame), formats=("JPEG", "JPEG2000"))
+    except UnidentifiedImageError:  # pydicom names the plugin that a 12-bit stream needs.
+        return dataset.pixel_array
+    expected_shape = (dataset.Rows, dataset.Columns, dataset.SamplesPerPixel)
+    if (shape := (image.height, image.width, len(image.getbands()))) != expected_shape:
+        raise build_file_error(
+            f"Rows, Columns and SamplesPerPixel are {expected_shape}, but the frame has {shape}"
+        )
+    if image.mode != "RGB":
+        return dataset.pixel_array
+    if not isinstance(image, JpegImageFile):
+        if interpretation.startswith("YBR_FULL") and _has_color_transform(frame):
+            raise _build_color_error(interpretation)
+        return dataset.pixel_array
+    return _decode_jpeg_colors(image, dataset)
+
+
+def _decode_jpeg_colors(image: JpegImageFile, dataset: pydicom.Dataset) -> NDArray[Any]:
+    """A JFIF segment, an Adobe segment or the components' names take precedence, if they agree."""
+    interpretation, transform = dataset.PhotometricInterpretation, image.info.get("adobe_transform")
+    is_rgb, has_jfif = interpretation == "RGB", "jfif" in image.info
+    component_names = bytes(layer[0] for layer in image.layer)
+    has_rgb_names = component_names.upper() == b"RGB"
+    if transform is None:
+        is_subsampled = len({layer[1:3] for layer in image.layer}) > 1
+        is_contradicted = is_rgb and is_subsampled and not (has_jfif or has_rgb_names)
+    else:  # The transform 0 states RGB, but the decoder prefers JFIF, which states YCbCr.
+        is_contradicted = transform == 0 and (is_rgb or has_rgb_names) == has_jfif
+    if is_contradicted:
+        raise _build_color_error(interpretation)
+    if transform is not None or (component_names == b"RGB" and not has_jfif):
+        return np.asarray(image)  # It is RGB already, and pydicom would convert it again.
+    return dataset.pixel_array
+
+
+def _has_color_transform(frame: bytes) -> bool:
+    """Return whether a JPEG 2000 decoder converts the components of `frame` to RGB."""
+    start = frame.index(_CODESTREAM_START) + 2
+    while not frame.startswith(_CODING_STYLE_MARKER, start) and start < len(frame):
+        start += 2 + int.from_bytes(frame[start + 2 : start + 4])
+    return bool(frame[start + _COLOR_TRANSFORM_OFFSET])
+
+
+def _build_color_error(interpretation: str) -> LatticeError:
+    return build_file_error(
+        f"PhotometricInterpretation is {interpretation}, but the JPEG frame has another color space"
+    )
