@@ -26,7 +26,7 @@ float16 or two decimal places. It refuses 15 copies among 500 training and 3,000
 That test cannot see oversampling before a random split, which is a random split of duplicates. A second test
 covers it: with continuous features, about 1% of the distinct validation rows may be exact copies. A first version with a
 hard 1% refused 4 of 300 honest splits of ten distributions, all from the one in which 1% of the rows have a twin. Three
-standard deviations of slack removed those. Oversampled rows of only discrete features still pass.
+standard deviations of slack removed those. Discrete features got [their own test](bugs/discrete-copies-pass-as-validation.md) later.
 
 | Rows in both sets | Features | CPU time |
 | --- | --- | --- |

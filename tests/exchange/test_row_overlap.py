@@ -57,3 +57,23 @@ def test_oversampling_before_a_random_split_is_refused():
 
     with pytest.raises(LatticeError, match="split before any oversampling"):
         require_distinct_rows(rows[:2_000], rows[2_000:])
+
+
+@pytest.mark.parametrize(
+    "rows", [ROWS[:200, :32].round(), ROWS[:200, :32] > 0, ROWS[:200, :12].round()]
+)
+def test_oversampling_of_discrete_rows_before_a_random_split_is_refused(rows):
+    rows = np.random.default_rng(1).permutation(np.tile(rows, (8, 1))).astype(np.float32)
+
+    with pytest.raises(LatticeError, match="split before any oversampling"):
+        require_distinct_rows(rows[:1_000], rows[1_000:])
+
+
+@pytest.mark.parametrize("level_counts", [(200,), (12, 20), (3, 4, 5, 6), (2,) * 16])
+def test_one_hot_rows_that_are_equal_by_chance_are_accepted(level_counts):
+    rng = np.random.default_rng(0)
+    rows = np.hstack(
+        [np.eye(x, dtype=np.float32)[rng.integers(x, size=6_000)] for x in level_counts]
+    )
+
+    assert require_distinct_rows(rows[:4_000], rows[4_000:]) is None

@@ -25,6 +25,10 @@ _PROJECTION_WIDTH = 8
 _MIN_CONTINUOUS_FEATURE_COUNT = 8
 _MIN_CONTINUOUS_VALUE_COUNT = 32
 _SAMPLE_ROW_COUNT = 1_000
+# Where discrete rows are equal by chance, others differ from them in one or two variables.
+_MIN_ISOLATION_FEATURE_COUNT = 4
+_PROBE_ROW_COUNT = 16
+_MAX_CROWDED_PROBE_SHARE = 0.25
 # The centered copy of a block fits in a core's cache.
 _BLOCK_VALUE_COUNT = 2**16
 
@@ -49,10 +53,13 @@ def require_distinct_rows(train: FloatArray, validation: FloatArray) -> None:
     )
     copy_ids = _group_near_rows(_project_rows(train, validation, sample)[first_indices])[exact_ids]
     validation_ids = np.unique(exact_ids[train_count:])
-    copied_count = np.isin(validation_ids, exact_ids[:train_count]).sum()
+    copied_ids = np.intersect1d(validation_ids, exact_ids[:train_count])
     usual_count = _MAX_COPIED_SHARE * len(validation_ids)
+    probes = train[first_indices[copied_ids[:_PROBE_ROW_COUNT]]]
     if _is_overlap_significant(copy_ids, train_count) or (
-        copied_count > usual_count + 3 * math.sqrt(usual_count) and _has_continuous_features(sample)
+        len(copied_ids) > usual_count + 3 * math.sqrt(usual_count)
+        and len(sample) >= _MIN_CONTINUOUS_VALUE_COUNT
+        and (_has_continuous_features(sample) or _are_rows_isolated(probes, train, validation))
     ):
         is_repeated = np.isin(copy_ids[train_count:], copy_ids[:train_count])
         index = int(is_repeated.argmax())
@@ -100,6 +107,20 @@ def _is_overlap_significant(group_ids: IntArray, train_count: int) -> bool:
     tilts = np.geomspace(0.01, 20, 64)
     log_moments = np.log1p(np.outer(np.expm1(tilts), probabilities)) @ group_counts
     return bool(min(log_moments - tilts * shared_count) < math.log(_FALSE_REFUSAL_PROBABILITY))
+
+
+def _are_rows_isolated(probes: FloatArray, train: FloatArray, validation: FloatArray) -> bool:
+    """Return whether most `probes` differ from each unequal row in several features."""
+    max_crowded_count = _MAX_CROWDED_PROBE_SHARE * len(probes)
+    is_crowded = np.zeros(len(probes), bool)
+    block_row_count = max(1, _BLOCK_VALUE_COUNT // probes.shape[1])
+    for rows in (train, validation):
+        for start in range(0, len(rows), block_row_count):
+            counts = (rows[start : start + block_row_count, None] != probes).sum(axis=2)
+            is_crowded |= ((counts > 0) & (counts < _MIN_ISOLATION_FEATURE_COUNT)).any(axis=0)
+            if is_crowded.sum() > max_crowded_count:
+                return False
+    return bool(probes.shape[1] >= _MIN_CONTINUOUS_FEATURE_COUNT)
 
 
 def _has_continuous_features(sample: FloatArray) -> bool:
