@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from lattice_exchange.datasets.reader import read_table
+from lattice_exchange.datasets.table import ColumnNames
+from lattice_exchange.protocol.errors import LatticeError
 
 ENCODER_SHA256 = "a" * 64
 ARRAYS = {
@@ -13,9 +15,6 @@ ARRAYS = {
 }
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="Only Arrow and CSV sources read encoder_id"
-)
 @pytest.mark.parametrize("form", ["mapping", "npz", "npy"])
 def test_encoder_id_of_named_arrays_is_read(tmp_path, form):
     dtype = [(name, values.dtype, values.shape[1:]) for name, values in ARRAYS.items()]
@@ -25,3 +24,11 @@ def test_encoder_id_of_named_arrays_is_read(tmp_path, form):
     table = read_table(ARRAYS if form == "mapping" else tmp_path / f"rows.{form}")
 
     assert table.encoder_hashes == {ENCODER_SHA256}
+
+
+def test_pickled_encoder_id_is_refused_until_it_is_excluded(tmp_path):
+    np.savez(path := tmp_path / "rows.npz", **ARRAYS | {"encoder_id": np.full(2, "x", object)})
+
+    with pytest.raises(LatticeError, match="pickled"):
+        read_table(path)
+    assert len(read_table(path, columns=ColumnNames(excluded=("encoder_id",))).labels) == 2

@@ -6,16 +6,12 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from lattice_exchange import LatticeError
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.embedding.image_directory import ImageDirectory
 from lattice_exchange.embedding.label_sheets import ImageRecord, match_rows, read_label_sheet
 from lattice_exchange.embedding.pixels import decode_pixels
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="Any file with the cell's path suffix matches"
-)
 @pytest.mark.parametrize(
     ("other_files", "cell"),
     [
@@ -35,9 +31,6 @@ def test_row_does_not_match_another_file(tmp_path, other_files, cell):
     assert records == rows[:1]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="The option's value is read as the name of a role"
-)
 def test_group_column_may_be_named_label(tmp_path):
     (tmp_path / "labels.csv").write_text("path,label,target\na.png,north,nevus\n")
 
@@ -46,7 +39,6 @@ def test_group_column_may_be_named_label(tmp_path):
     assert rows == [ImageRecord("a.png", label="nevus", group="north")]
 
 
-@pytest.mark.xfail(raises=LatticeError, strict=True, reason="A path has the limit of a label")
 def test_path_may_be_longer_than_a_label(tmp_path):
     path = f"{'d' * 200}/{'e' * 100}.png"
     (tmp_path / "labels.csv").write_text(f"path,label\n{path},nevus\n")
@@ -54,11 +46,34 @@ def test_path_may_be_longer_than_a_label(tmp_path):
     assert read_label_sheet(tmp_path / "labels.csv", ColumnNames(), None)[0].file == path
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="The reduction to 8 bits drops the transparency"
-)
 def test_transparent_16_bit_level_is_white():
     content = io.BytesIO()
     Image.fromarray(np.array([[4096, 0]], np.uint16)).save(content, "PNG", transparency=4096)
 
     assert decode_pixels(content.getvalue())[0, :, 0].tolist() == [255, 0]
+
+
+def match_cells(root, files, cells):
+    for file in files:
+        (root / file).parent.mkdir(parents=True, exist_ok=True)
+        (root / file).write_text(file)
+    records, _ = match_rows(list(map(ImageRecord, cells)), ImageDirectory(root), lambda _: None)
+    return [record.file for record in records]
+
+
+@pytest.mark.parametrize(
+    ("files", "cells", "expected_files"),
+    [
+        (["p1/a.png", "masks/p2/b.png"], ["p1/a.png", "p2/b.png"], ["p1/a.png"]),
+        (["a.png", "#recycle/b.png"], ["a.png", "b.png"], ["a.png"]),
+        (["x/p1/a.png", "y/p2/b.png"], ["p1/a.png", "p2/b.png"], ["x/p1/a.png", "y/p2/b.png"]),
+    ],
+)
+def test_end_of_a_path_matches_only_where_the_sheet_omits_directories(
+    tmp_path, files, cells, expected_files
+):
+    assert match_cells(tmp_path, files, cells) == expected_files
+
+
+def test_exact_path_is_preferred_to_its_case_twin(tmp_path):
+    assert match_cells(tmp_path, ["PART/a.png", "part/a.png"], ["PART/a.png"]) == ["PART/a.png"]

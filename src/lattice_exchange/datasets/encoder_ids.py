@@ -3,12 +3,20 @@
 Unlike file metadata, a column survives filtering, concatenation and conversion to CSV.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from lattice_exchange.datasets.table import build_file_error
 
 ENCODER_COLUMN_NAME = "encoder_id"
 ENCODER_ID_PREFIX = "sha256:"
+
+
+def parse_encoder_ids(cells: Iterable[object]) -> frozenset[str]:
+    """Return the hashes among the `cells` of that column. Other values name no encoder file."""
+    texts = (x.decode("latin1") if isinstance(x, bytes) else x for x in cells)
+    ids = {text.strip() for text in texts if isinstance(text, str)}
+    prefix = ENCODER_ID_PREFIX
+    return frozenset(text.removeprefix(prefix) for text in ids if text.startswith(prefix))
 
 
 def require_encoder(encoder_hashes: Collection[str], expected_sha256: str | None) -> None:

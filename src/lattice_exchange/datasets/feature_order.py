@@ -22,6 +22,9 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 # The pattern of a data frame whose columns have the integer labels 0, 1 and so on.
 INTEGER_COLUMN_PATTERN = "{int}"
 _MAX_PATTERN_LENGTH = 100
+# The ends of the text before a number. A hyphen after a word, as in `f-1`, only separates.
+_SIGN_PATTERN = re.compile(r"(^|[^\w-]|_|\de)-$|\N{MINUS SIGN}$")
+_FRACTION_MARK_PATTERN = re.compile(r"(^|[\W\d_])[.,]$|(^|[\W_])0[_p]$")
 
 
 def sort_feature_indices(names: Sequence[str], indices: Sequence[int]) -> list[int]:
@@ -144,7 +147,28 @@ def _parse_column_numbers(names: Sequence[str]) -> list[int]:
     if len(varying_parts) != 1 or not all(map(str.isdecimal, varying_parts[0])):
         return []
     numbers = list(map(int, varying_parts[0]))
-    return numbers if len(set(numbers)) == len(numbers) else []
+    is_distinct = len(set(numbers)) == len(numbers)
+    return numbers if is_distinct and not _may_be_number_parts(names, numbers) else []
+
+
+def _may_be_number_parts(names: Sequence[str], numbers: Sequence[int]) -> bool:
+    """Return whether `numbers` may be negative, or fractions such as 0.11 and 0.2.
+
+    Their order is then not that of the names' values, so such columns are matched by name.
+    """
+    parts = [re.split(r"(\d+)", name.casefold()) for name in names]
+    for index in range(1, min(map(len, parts)), 2):
+        if len(set(digits := [part[index] for part in parts])) == 1:
+            continue
+        prefixes = ["".join(part[:index]) for part in parts]
+        if any(map(_SIGN_PATTERN.search, prefixes)):
+            return True
+        # Indices such as `fc1.9` and `fc1.10` have trailing zeros, and shortest fractions do not.
+        is_index = any(len(x) > 1 and x.endswith("0") for x in digits)
+        if not is_index and any(map(_FRACTION_MARK_PATTERN.search, prefixes)):
+            by_fraction = [number for _, number in sorted(zip(digits, numbers, strict=True))]
+            return by_fraction != sorted(numbers)
+    return False
 
 
 def find_name_pattern(names: Sequence[str]) -> str:

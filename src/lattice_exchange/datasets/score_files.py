@@ -1,9 +1,5 @@
 """Reads a file of a model's predictions. Unlike a feature file, it needs no label column."""
 
-import csv
-import io
-import itertools
-import json
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +16,7 @@ NamedColumns = list[tuple[str, NDArray[Any]]]
 _MAX_COLUMN_COUNT = 2 * MAX_CLASS_COUNT
 _MAX_ROW_BYTES = 32 * _MAX_COLUMN_COUNT
 _MAX_TITLE_ROW_COUNT = 100
+_FORMAT_MESSAGE = "expected a CSV file, or an NPY file without Python objects"
 
 
 def read_score_file(path: Path, row_count: int) -> NDArray[Any] | NamedColumns:
@@ -27,40 +24,48 @@ def read_score_file(path: Path, row_count: int) -> NDArray[Any] | NamedColumns:
     try:
         max_bytes = _MAX_ROW_BYTES * (row_count + _MAX_TITLE_ROW_COUNT)
         require_at_most("the file size in bytes", path.stat().st_size, max_bytes)
-        content = path.read_bytes()
-        if content.startswith(b"\x93NUMPY"):
+        with path.open("rb") as file:
+            is_array = file.read(len(np.lib.format.MAGIC_PREFIX)) == np.lib.format.MAGIC_PREFIX
+        if is_array:
             # A mapping checks the declared shape against the file's size before any allocation.
             return np.asarray(np.load(path, mmap_mode="r", allow_pickle=False))
-        return _parse_csv(content.decode(json.detect_encoding(content)), row_count)
+        return _read_csv(path, row_count)
     except OSError as error:
         raise build_file_error(f"cannot read {path}: {error.strerror}") from None
-    except (ValueError, OverflowError, csv.Error):
-        raise build_file_error(
-            "expected a CSV file in UTF-8, or an NPY file without Python objects"
-        ) from None
+    except (ValueError, OverflowError):
+        raise build_file_error(_FORMAT_MESSAGE) from None
 
 
-def _parse_csv(text: str, row_count: int) -> NamedColumns:
-    last_line = text.rstrip().rpartition("\n")[2]
-    delimiter = next((x for x in "\t;|" if x in last_line), ",")
-    reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
-    rows = []
-    for cells in filter(any, reader):
-        require_at_most("the column count", len(cells), _MAX_COLUMN_COUNT)
-        rows.append(np.array(cells, np.dtypes.StringDType()))
-        if len(rows) > row_count + _MAX_TITLE_ROW_COUNT:
-            raise build_file_error(f"the file has more rows than the {row_count} of validation")
-    if rows and np.count_nonzero(rows[-1]) > 1:
-        rows = list(itertools.dropwhile(lambda cells: not any(cells[1:]), rows))  # Titles.
-    if len(rows) != row_count + 1:
+def _read_csv(path: Path, row_count: int) -> NamedColumns:
+    from lattice_exchange.datasets.sources.csv_files import CsvText
+    from lattice_exchange.datasets.sources.csv_layout import build_sheet_layout, parse_rows
+
+    text = CsvText(path, "NPY or CSV text")
+    lines = [line for line in text.sample.splitlines() if line.strip() and line[0] != "#"]
+    # The sample can end inside its last line.
+    delimiter = next((x for x in "\t;|" if lines and all(x in y for y in lines[-2:])), ",")
+    line_counts, rows = parse_rows(text.sample, delimiter)
+    is_wide = [sum(map(bool, cells)) > 1 and not cells[0].startswith("#") for cells in rows]
+    # Titles have one cell.
+    start = next(i for i, cells in enumerate(rows) if any(cells[1:])) if any(is_wide[-2:]) else 0
+    names, columns = rows[start] if rows else [], dict[int, list[str]]()
+    require_at_most("the column count", len(names), _MAX_COLUMN_COUNT)
+    if not all(character.isprintable() or character.isspace() for character in "".join(names)):
+        raise build_file_error(_FORMAT_MESSAGE)
+    if len(rows) > start + 1:
+        layout = build_sheet_layout(delimiter, line_counts[start], rows[start:], [0])
+        names = [name.strip('"') for name in layout.names[: len(names)]]
+        columns = text.read_columns(layout, range(len(names)), row_count)
+    if (actual_count := len(columns.get(0, ()))) > row_count:
+        raise build_file_error(f"the file has more rows than the {row_count} of validation")
+    if actual_count < row_count:
         raise build_file_error(
             f"expected a header and one row for each of the {row_count} validation rows, "
-            f"got {len(rows)} rows in all"
+            f"got {actual_count + bool(rows)} rows in all"
         )
-    for index, row in enumerate(rows):
-        if len(row) != len(rows[0]):
-            raise build_file_error(
-                f"data row {index} has {len(row)} fields separated by {delimiter!r}, but the "
-                f"header has {len(rows[0])}"
-            )
-    return list(zip(rows[0].tolist(), np.stack(rows[1:]).T, strict=True))
+    for index, cells in columns.items():
+        text.require_certain_encoding(cells, f"column {names[index]!r}")
+    return [
+        (names[index], np.strings.lstrip(np.array(cells, np.dtypes.StringDType())))
+        for index, cells in columns.items()
+    ]

@@ -3,14 +3,10 @@
 Import this module where it is used, because Arrow would add 40 MiB to every process of a node.
 """
 
-import csv
-import io
-import itertools
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import TextIO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,13 +14,20 @@ from numpy.typing import NDArray
 from lattice_exchange.datasets.column_checks import require_excluded_columns
 from lattice_exchange.datasets.columns import (
     describe_missing_column,
+    format_names,
     list_included_indices,
     match_role,
     normalize_name,
 )
 from lattice_exchange.datasets.limits import MAX_ROW_COUNT, require_at_most
-from lattice_exchange.datasets.sources.csv_files import open_text
-from lattice_exchange.datasets.sources.csv_layout import DELIMITERS, MAX_LINE_BYTES, count_numbers
+from lattice_exchange.datasets.sources.csv_files import CsvText
+from lattice_exchange.datasets.sources.csv_layout import (
+    DELIMITERS,
+    Rows,
+    build_sheet_layout,
+    count_numbers,
+    parse_rows,
+)
 from lattice_exchange.datasets.table import (
     ColumnNames,
     Role,
@@ -34,23 +37,31 @@ from lattice_exchange.datasets.table import (
 )
 from lattice_exchange.protocol.errors import LatticeError
 
-_SAMPLE_LINE_COUNT = 100
+_MAX_HEADER_ROW_COUNT = 100
 _ROLES: dict[str, Role] = {"record_id": "record", "patient_id": "patient", "label": "label"}
 _USUAL_COLUMNS = ColumnNames()
 
 
 @dataclass(frozen=True)
 class _Header:
-    """A line that names columns. `indices` has the matching cells of each name that it contains."""
+    """A row that names columns.
+
+    Attributes:
+        rows: That row, and the first rows below it.
+        indices: The matching cells of each name that it contains.
+    """
 
     line_count: int
     delimiter: str
-    cells: list[str]
+    rows: Rows
     indices: dict[str, list[int]]
 
 
 class Sheet:
-    """The cells of the columns `names`, which are found like a table's. Empty rows are ignored.
+    """The cells of the columns `names`. Columns, comments and errors are those of a table.
+
+    Args:
+        option_columns: For further names, the column that the caller's option of that name gives.
 
     Attributes:
         other_names: The further columns that `columns` does not exclude.
@@ -60,108 +71,133 @@ class Sheet:
     """
 
     def __init__(
-        self, path: Path, names: Collection[str], columns: ColumnNames = _USUAL_COLUMNS
+        self,
+        path: Path,
+        names: Collection[str],
+        columns: ColumnNames = _USUAL_COLUMNS,
+        option_columns: Mapping[str, str] | None = None,
     ) -> None:
-        with _open_sheet(path) as file:
-            header = _find_header(_read_sample_lines(file), names, columns)
-        if header is None or any(len(indices) > 1 for indices in header.indices.values()):
-            raise build_file_error(
-                f"the header of {path} must name its columns, each once: {', '.join(names)}"
+        with _name_file_in_errors(path):
+            text = CsvText(path)
+            header = _find_header(text.sample, names, columns, option_columns or {})
+            if header is None:
+                advice = ", or set `record_column`" if "label" in names else ""
+                raise build_file_error(
+                    f"the header must name its columns, each once: {', '.join(names)}{advice}"
+                )
+            indices, cells = _select_indices(header, columns), header.rows[0]
+            if len(header.rows) == 1:
+                raise build_file_error("it has no data rows")
+            layout = build_sheet_layout(
+                header.delimiter, header.line_count, header.rows, indices.values()
             )
-        require_excluded_columns(columns.excluded, header.cells)
-        for name, role in _ROLES.items():
-            if role in columns.list_required_roles() and name not in header.indices:
-                raise build_file_error(describe_missing_column(role, columns))
-        self._indices = {name: indices[0] for name, indices in header.indices.items()}
-        self._columns: dict[str, list[str]] = {name: [] for name in self._indices}
+            values = text.read_columns(layout, indices.values(), MAX_ROW_COUNT)
+            for index, column in values.items():
+                text.require_certain_encoding(column, f"column {cells[index]!r}")
+                self.row_count = len(column)
+            require_at_most("the row count", self.row_count, MAX_ROW_COUNT)
+            if not self.row_count:
+                raise build_file_error("it has no data rows")
+        self._columns = {name: values[index] for name, index in indices.items()}
         self.other_names = [
-            header.cells[index]
-            for index in list_included_indices(header.cells, columns)
-            if index not in self._indices.values() and normalize_name(header.cells[index])
+            cells[index]
+            for index in list_included_indices(cells, columns)
+            if index not in values and normalize_name(cells[index])
         ]
-        self.row_count = 0
-        with _open_sheet(path) as file:
-            lines, delimiter = itertools.islice(file, header.line_count, None), header.delimiter
-            for row in csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True):
-                if any(map(str.strip, row)):
-                    self._append_row(row, len(header.cells))
-        if not self.row_count:
-            raise build_file_error(f"{path} has no data rows")
 
     def has_column(self, name: str) -> bool:
         """Return whether the header has a column for `name`."""
         return name in self._columns
 
-    def get_texts(self, name: str) -> NDArray[np.str_]:
+    def get_cells(self, name: str) -> list[str]:
         """Return the trimmed cells of a column, which are empty if the sheet lacks it."""
-        cells = self._columns.get(name, [""] * self.row_count)
-        return convert_to_text(np.array(cells, object), "label")
+        return list(map(str.strip, self._columns.get(name, [""] * self.row_count)))
+
+    def get_texts(self, name: str, default_role: Role = "record") -> NDArray[np.str_]:
+        """Return `get_cells` of a column with the length limit of a label or an ID."""
+        role = _ROLES.get(name, default_role)
+        return convert_to_text(np.array(self.get_cells(name), object), role)
 
     def get_ids(self, name: str) -> NDArray[np.str_]:
         """Return a column of IDs, validated like a table's. A missing one is `MISSING_CATEGORY`."""
-        return convert_ids(self.get_texts(name))
-
-    def _append_row(self, row: list[str], column_count: int) -> None:
-        self.row_count += 1
-        require_at_most("the row count", self.row_count, MAX_ROW_COUNT)
-        if any(row[column_count:]):
-            raise build_file_error(f"data row {self.row_count} has more fields than the header")
-        for name, index in self._indices.items():
-            self._columns[name].append(row[index] if index < len(row) else "")
+        is_patient = name == "patient_id" or (name == "same_as" and self.has_column("patient_id"))
+        return convert_ids(self.get_texts(name), "patient" if is_patient else "record")
 
 
 def is_sheet(path: Path, names: Collection[str], columns: ColumnNames, feature_count: int) -> bool:
-    """Return whether `path` is CSV with an ID of `names`, and under half of `feature_count`.
+    """Return whether `path` is CSV whose rows have under half of `feature_count` numbers.
 
-    A single column is a sheet too, so that `Sheet` reports its missing or unknown header.
+    A single column is a sheet too. `Sheet` reports a missing or unknown header.
     """
     try:
-        with _open_sheet(path) as file:
-            lines = _read_sample_lines(file)
-            if (header := _find_header(lines, names, columns)) is None:
-                return bool(lines) and set(DELIMITERS).isdisjoint("".join(map(str.strip, lines)))
-            skipped_indices = set(range(len(header.cells)))
-            skipped_indices -= set(list_included_indices(header.cells, columns))
-            skipped_indices.update(*header.indices.values())
-            return all(
-                2
-                * count_numbers([x.strip() for i, x in enumerate(row) if i not in skipped_indices])
-                < feature_count
-                for delimiter in DELIMITERS
-                for row in csv.reader(lines[header.line_count :], delimiter=delimiter)
-            )
-    except LatticeError:
+        sample = CsvText(path).sample
+    except (OSError, LatticeError):
         return False
-
-
-@contextmanager
-def _open_sheet(path: Path) -> Iterator[TextIO]:
-    csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_BYTES))
-    try:
-        with open_text(path) as file:
-            yield file
-    except (OSError, UnicodeError, csv.Error) as error:
-        cause = getattr(error, "strerror", None) or "save it as CSV, and close each quote"
-        raise build_file_error(f"cannot read {path}: {cause}") from None
-
-
-def _read_sample_lines(file: TextIO) -> list[str]:
-    return list(
-        itertools.islice(io.StringIO(file.read(MAX_LINE_BYTES), newline=""), _SAMPLE_LINE_COUNT)
+    skipped_indices, line_count = set[int](), 0
+    if header := _find_header(sample, names, columns, {}):
+        cells, line_count = header.rows[0], header.line_count
+        skipped_indices = set(range(len(cells))) - set(list_included_indices(cells, columns))
+        skipped_indices.update(*header.indices.values())
+    elif set(DELIMITERS).isdisjoint("".join(map(str.strip, sample.splitlines()))):
+        return bool(sample)
+    return all(
+        2 * count_numbers([x for i, x in enumerate(row) if i not in skipped_indices])
+        < feature_count
+        for delimiter in DELIMITERS
+        for line_number, row in zip(*parse_rows(sample, delimiter), strict=True)
+        if line_number > line_count
     )
 
 
-def _find_header(lines: list[str], names: Collection[str], columns: ColumnNames) -> _Header | None:
-    """Return the first of `lines` with the most of `names`, of which one must be an ID."""
+@contextmanager
+def _name_file_in_errors(path: Path) -> Iterator[None]:
+    """A command may read several sheets."""
+    try:
+        yield
+    except OSError as error:
+        raise build_file_error(f"cannot read {path}: {error.strerror or error}") from None
+    except LatticeError as error:
+        raise LatticeError(error.code, f"cannot read {path}: {error.message}") from None
+
+
+def _find_header(
+    sample: str, names: Collection[str], columns: ColumnNames, option_columns: Mapping[str, str]
+) -> _Header | None:
+    """Return the first row with the most of `names`, of which one must be an ID."""
     headers = []
-    for line_count, line in enumerate(lines, start=1):
-        delimiter = max(DELIMITERS.replace(" ", ""), key=line.count)
-        cells = next(csv.reader([line], delimiter=delimiter), [])
-        keys = list(map(normalize_name, cells))
-        indices = {name: x for name in names if (x := _match_column(keys, name, columns))}
-        if indices.keys() - {"label"}:
-            headers.append(_Header(line_count, delimiter, cells, indices))
-    return max(headers, key=lambda header: len(header.indices), default=None)
+    for delimiter in DELIMITERS.replace(" ", ""):
+        line_counts, rows = parse_rows(sample, delimiter)
+        for index, cells in enumerate(rows[:_MAX_HEADER_ROW_COUNT]):
+            keys = list(map(normalize_name, cells))
+            indices = {name: _match_column(keys, name, columns) for name in names}
+            for name, column in option_columns.items():
+                indices[name] = match_role(keys, "record", ColumnNames(record=column))
+            indices = {name: matches for name, matches in indices.items() if matches}
+            if indices.keys() - {"label"}:
+                headers.append(_Header(line_counts[index], delimiter, rows[index:], indices))
+    return max(headers, key=_rank_header, default=None)
+
+
+def _rank_header(header: _Header) -> tuple[int, bool, int, int]:
+    cells = header.rows[0]
+    return len(header.indices), not cells[0].startswith("#"), -header.line_count, len(cells)
+
+
+def _select_indices(header: _Header, columns: ColumnNames) -> dict[str, int]:
+    """Return the one column of each name in `header`, which must have every named column."""
+    cells = header.rows[0]
+    for name, indices in header.indices.items():
+        if len(indices) > 1:
+            advice = f", or set `{_ROLES[name]}_column`" if name in ("label", "patient_id") else ""
+            raise build_file_error(
+                f"columns {format_names([cells[index] for index in indices])} could each be the "
+                f"{name}: rename all but one{advice}"
+            )
+    require_excluded_columns(columns.excluded, cells)
+    for name, role in _ROLES.items():
+        if role in columns.list_required_roles() and name not in header.indices:
+            raise build_file_error(describe_missing_column(role, columns))
+    return {name: indices[0] for name, indices in header.indices.items()}
 
 
 def _match_column(keys: list[str], name: str, columns: ColumnNames) -> list[int]:

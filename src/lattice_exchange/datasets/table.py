@@ -36,6 +36,11 @@ _MISSING_LABELS = [
 # These can name a class. As an ID, each would unite all the rows that lack one.
 _ID_PLACEHOLDERS = ("none", "unknown", "missing", "undefined", "-", "--")
 _MISSING_IDS = [*_MISSING_LABELS, *(spell(x) for x in _ID_PLACEHOLDERS for spell in _LETTER_CASES)]
+# Codes for an unknown patient, as `fillna(-1)` writes them.
+_MISSING_PATIENT_NUMBERS = (-1, *(1 - 10**digit_count for digit_count in range(1, 10)))
+_MISSING_PATIENTS = [
+    f"{number}{suffix}" for number in _MISSING_PATIENT_NUMBERS for suffix in ("", ".0", ",0", ".00")
+]
 _EXPONENT_FORM_PATTERN = re.compile(r"[+-]?\d(?:[.,](\d+))?[eE]\+(\d{1,3})")
 _UNSIGNED_EXPONENT_FORM_PATTERN = re.compile(r"\d[.,](\d+)[eE](\d{1,3})")
 # A float64 holds every integer of up to 15 digits, and a spreadsheet prints up to 11 in full.
@@ -257,19 +262,32 @@ def find_missing_labels(labels: NDArray[np.str_]) -> BoolArray:
     return np.isin(labels, _MISSING_LABELS)
 
 
-def convert_ids(values: NDArray[Any]) -> NDArray[Any]:
+def convert_ids(values: NDArray[Any], role: Role) -> NDArray[Any]:
     """Return a column of IDs as `validate_block` does. A missing one is `MISSING_CATEGORY`."""
-    return _convert_categories(values, "record", first_row_index=0)
+    return _convert_categories(values, role, first_row_index=0, allows_missing=True)
 
 
-def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) -> NDArray[Any]:
-    if values.dtype.kind in "iu" and values.max() < 2**63:
+def _format_decimal_id(value: Decimal) -> str:
+    """Return `value` without the trailing zeros that only its column's scale gives it."""
+    text = f"{value:f}"
+    return text.rstrip("0").removesuffix(".") if "." in text else text
+
+
+def _convert_categories(
+    values: NDArray[Any], role: Role, first_row_index: int, *, allows_missing: bool = False
+) -> NDArray[Any]:
+    has_placeholder = (
+        role == "patient"
+        and values.dtype.kind in "if"
+        and np.isin(values, _MISSING_PATIENT_NUMBERS).any()
+    )
+    if values.dtype.kind in "iu" and values.max() < 2**63 and not has_placeholder:
         return values.astype(np.int64)
     is_float = values.dtype.kind == "f"
     if is_float and role in ID_ROLES:
         is_rounded = np.abs(values) >= 2.0 ** (np.finfo(values.dtype).nmant + 1)
         _refuse_rounded_ids(np.flatnonzero(is_rounded).tolist(), role, first_row_index)
-    if is_float and _find_integers(values).all():
+    if is_float and _find_integers(values).all() and not has_placeholder:
         return values.astype(np.int64)
     if is_float and role in ID_ROLES:
         values = np.array([np.format_float_positional(value, trim="-") for value in values])
@@ -282,17 +300,19 @@ def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) 
     if role in ID_ROLES:
         rounded_indices = _find_rounded_ids(text) + _find_rounded_unsigned_ids(text)
         _refuse_rounded_ids(rounded_indices, role, first_row_index)
-        spellings = _MISSING_IDS
+        spellings = _MISSING_IDS + _MISSING_PATIENTS * (role == "patient")
     is_missing: BoolArray = np.isin(text, spellings)
     if values.dtype.kind == "O":
         is_missing |= np.array([value is None for value in values])
     if not is_missing.any():
         return text
-    if role not in ("label", "patient"):
+    if allows_missing or role not in ("label", "patient"):
         return np.where(is_missing, MISSING_CATEGORY, text)
+    is_code = text[is_missing.argmax()] in _MISSING_PATIENTS
     raise LatticeError(
         ErrorCode.UNKNOWN_LABEL if role == "label" else ErrorCode.INVALID_REQUEST,
-        f"data row {first_row_index + int(is_missing.argmax()) + 1} has no {role}",
+        f"data row {first_row_index + int(is_missing.argmax()) + 1} has no {role}"
+        + ": a negative placeholder would unite all such rows as one patient" * is_code,
     )
 
 
@@ -342,9 +362,11 @@ def _refuse_rounded_ids(indices: Sequence[int], role: Role, first_row_index: int
         )
 
 
-def _normalize_item(item: object) -> object:
+def _normalize_item(item: object, role: Role) -> object:
     if item is np.ma.masked:
         return ""
+    if isinstance(item, Decimal) and role in ID_ROLES:
+        return _format_decimal_id(item)
     if isinstance(item, Decimal) and item.is_zero():  # With ten decimal places, it prints "0E-10".
         return f"{item:f}"
     return item.decode() if isinstance(item, bytes) else item
@@ -353,7 +375,7 @@ def _normalize_item(item: object) -> object:
 def convert_to_text(values: NDArray[Any], role: Role) -> NDArray[np.str_]:
     try:
         if values.dtype.kind in "SO":
-            values = np.fromiter(map(_normalize_item, values), object, len(values))
+            values = np.fromiter((_normalize_item(x, role) for x in values), object, len(values))
     except UnicodeDecodeError:
         raise build_file_error(
             f"the {role} column has bytes that are not UTF-8: convert it to text"

@@ -16,7 +16,7 @@ from lattice_exchange.datasets.table import (
     build_file_error,
     find_missing_labels,
 )
-from lattice_exchange.embedding.image_directory import ImageDirectory
+from lattice_exchange.embedding.image_directory import ImageDirectory, has_directory
 
 # In each list, the first name that the sheet has applies. A file name is no record ID, because
 # cameras reuse names and users rename files.
@@ -42,10 +42,16 @@ def read_label_sheet(
     path: Path, columns: ColumnNames, file_column: str | None
 ) -> list[ImageRecord]:
     """Return the data rows. Their `file` is the cell of `file_column`, or else the record ID."""
-    file_names = (file_column,) if file_column else _FILE_COLUMN_NAMES
-    group_names = (columns.group,) if columns.group else _GROUP_COLUMN_NAMES
+    file_names = ("file_column",) if file_column else _FILE_COLUMN_NAMES
+    group_names = ("group_column",) if columns.group else _GROUP_COLUMN_NAMES
+    options = {"file_column": file_column, "group_column": columns.group}
     names = (*_RECORD_COLUMN_NAMES, *file_names, "patient_id", "label", *group_names)
-    sheet = Sheet(path, names, replace(columns, group=None))
+    sheet = Sheet(
+        path,
+        [name for name in names if name not in options],
+        replace(columns, group=None),
+        {name: column for name, column in options.items() if column},
+    )
 
     def find_column(candidates: Sequence[str]) -> str | None:
         return next(filter(sheet.has_column, candidates), None)
@@ -58,7 +64,7 @@ def read_label_sheet(
     if columns.group and not group_name:
         raise build_file_error(describe_missing_column("group", columns))
     if not (file_name := file_name or (None if file_column else record_name)):
-        expected_names = file_names if file_column else (*_RECORD_COLUMN_NAMES, *file_names)
+        expected_names = (file_column,) if file_column else (*_RECORD_COLUMN_NAMES, *file_names)
         raise build_file_error(
             f"found no column that names the images ({', '.join(expected_names)}): "
             "set `file_column` or `record_column`"
@@ -67,11 +73,11 @@ def read_label_sheet(
     return list(
         map(
             ImageRecord,
-            sheet.get_texts(file_name).tolist(),
+            sheet.get_cells(file_name),
             sheet.get_ids(record_name).tolist() if record_name else absent,
             sheet.get_ids("patient_id").tolist() if sheet.has_column("patient_id") else absent,
             np.where(find_missing_labels(labels), MISSING_CATEGORY, labels).tolist(),
-            sheet.get_texts(group_name).tolist() if group_name else absent,
+            sheet.get_texts(group_name, "group").tolist() if group_name else absent,
         )
     )
 
@@ -87,6 +93,11 @@ def match_rows(
     unlisted_files = set(directory.files)
     matches = [directory.find_files(row.file) for row in rows]
     named_files = {files[0] for files in matches if len(files) == 1}
+    has_whole_paths = any(
+        directory.is_whole_path(row.file, files[0])
+        for row, files in zip(rows, matches, strict=True)
+        if len(files) == 1 and has_directory(row.file)
+    )
     for row_number, (row, candidates) in enumerate(zip(rows, matches, strict=True), start=1):
         # A whole relative path can also be the end of longer paths, which other rows name.
         path = PureWindowsPath(row.file).as_posix()
@@ -95,6 +106,16 @@ def match_rows(
         if len(files) != 1:
             cause = f"matches {format_names(files)}" if files else "matches no image file"
             report_problem(f"{subject} {cause}")
+            continue
+        if (
+            has_whole_paths
+            and has_directory(row.file)
+            and not directory.is_whole_path(row.file, files[0])
+        ):
+            report_problem(
+                f"{subject} matches no image file: other rows have whole paths, and it is only "
+                f"the end of {files[0]!r}"
+            )
             continue
         unlisted_files.discard(files[0])
         names = ("record_id", "patient_id", "label")

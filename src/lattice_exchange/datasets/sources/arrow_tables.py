@@ -16,7 +16,7 @@ from lattice_exchange.datasets.columns import (
     list_feature_indices,
     list_ignored_indices,
 )
-from lattice_exchange.datasets.encoder_ids import ENCODER_COLUMN_NAME, ENCODER_ID_PREFIX
+from lattice_exchange.datasets.encoder_ids import ENCODER_COLUMN_NAME, parse_encoder_ids
 from lattice_exchange.datasets.feature_order import (
     list_feature_names,
     list_feature_sources,
@@ -116,9 +116,7 @@ class BatchConverter:
         array = arrays[self._names.index(ENCODER_COLUMN_NAME)]
         if not _is_text(_get_distinct_values(array).type):
             return frozenset()
-        cells = (cell.strip() for cell in array.unique().to_pylist() if cell)
-        prefix = ENCODER_ID_PREFIX
-        return frozenset(cell.removeprefix(prefix) for cell in cells if cell.startswith(prefix))
+        return parse_encoder_ids(array.unique().to_pylist())
 
     def _select_features(self, arrays: Sequence[pa.Array]) -> list[int]:
         candidates = list_feature_indices(self._names, self._role_indices, self._columns)
@@ -263,6 +261,8 @@ def _convert_category(array: pa.Array, role: Role) -> NDArray[Any]:
         raise build_file_error(f"the {role} column must hold one number or text in each row")
     if pa.types.is_dictionary(array.type):
         array = _decode_dictionary(array, role)
+    if pa.types.is_decimal(array.type) and role in ID_ROLES:
+        return np.array(array.to_pylist(), object)
     if pa.types.is_decimal(array.type):  # Arrow spells a zero with ten decimal places "0E-10".
         return np.array([None if item is None else f"{item:f}" for item in array.to_pylist()])
     # NumPy has no null integer. A floating-point ID keeps its type, which shows its precision.

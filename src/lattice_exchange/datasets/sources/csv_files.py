@@ -3,12 +3,11 @@
 import codecs
 import collections
 import functools
-import io
 import itertools
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -17,7 +16,10 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from lattice_exchange.datasets.columns import find_role_indices
-from lattice_exchange.datasets.limits import MAX_BLOCK_ROW_COUNT, require_plausible_compression
+from lattice_exchange.datasets.limits import (
+    MAX_BLOCK_ROW_COUNT,
+    require_plausible_compression,
+)
 from lattice_exchange.datasets.sources.arrow_tables import BatchConverter
 from lattice_exchange.datasets.sources.csv_layout import (
     DATE_PATTERN,
@@ -25,6 +27,7 @@ from lattice_exchange.datasets.sources.csv_layout import (
     MAX_LINE_BYTES,
     Layout,
     find_layout,
+    has_row_lines,
     is_ambiguous_comment,
     spans_rows,
 )
@@ -37,52 +40,107 @@ _ENCODINGS_BY_MARK = {
     codecs.BOM_UTF16_BE: "utf_16",
 }
 _COMMENT_PATTERN = r"^ *#(\s|$)"
+_OPEN_COMMENT_MESSAGE = "a comment has an unclosed quote, so it holds the following rows"
 # A missing value, or a spreadsheet's error value.
 _NO_VALUE_PATTERN = r"^(|NA|#N/A|#[A-Z/0]+[!?])$"
 # With this many rows and features, no record is that close to the sum of the others by chance.
 _MIN_TOTALS_SIZE = 6
 _MAX_TOTALS_ERROR = 0.02
+# Accented letters in Mac OS Roman, and mostly punctuation in Windows-1252.
+_MAC_LETTER = rb"[\x80-\x9f\xa7\xae\xaf\xbe\xbf]"
+_MAC_WORD_PATTERN = re.compile(rb"[A-Za-z]%b|%b[A-Za-z]" % (_MAC_LETTER, _MAC_LETTER))
 
 
 def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
     """Yield the rows below the header, which is the first row that names a label column."""
-    text_bytes = _measure_text(path)
-    encoding, sample = _read_sample(path)
-    if "\0" in sample:
-        raise build_file_error("the file is not NPZ, NPY, Parquet or CSV text: it has a NUL byte")
-    layout = find_layout(sample, columns)
+    text = CsvText(path, "NPZ, NPY, Parquet or CSV text")
+    layout = find_layout(text.sample, columns)
     converter = BatchConverter(layout.names, columns, layout.decimal_separator)
     # Blocks are measured after transcoding to UTF-8.
-    block_bytes = MAX_LINE_BYTES * (2 if encoding == "utf_16" else 1)
+    block_bytes = MAX_LINE_BYTES * (2 if text.encoding == "utf_16" else 1)
     row_count, role_indices = 0, set(find_role_indices(layout.names, columns).values())
-    batches, totals = _parse_batches(path, encoding, layout), _TotalsRowCheck()
-    if not layout.starts_with_free_text:
-        batches = _refuse_ambiguous_comments(batches)
-    for block_count, batch in enumerate(batches, 1):
-        progress = (min(block_count * block_bytes, text_bytes), text_bytes)
+    totals = _TotalsRowCheck()
+    for block_count, batch in enumerate(text.read_batches(layout, role_indices), 1):
+        progress = (min(block_count * block_bytes, text.size_bytes), text.size_bytes)
         for start in range(0, batch.num_rows, MAX_BLOCK_ROW_COUNT):
             rows = batch.slice(start, MAX_BLOCK_ROW_COUNT)
-            for index in role_indices:
-                rows = rows.set_column(index, str(index), _remove_padded_quotes(rows[index]))
             block = converter.convert_batch(rows, progress)
             for index in converter.list_metadata_indices():
-                _require_closed_quotes(rows[index], layout, block.features.shape[1], row_count)
-            if encoding == "cp1252":
-                _require_single_encoding(block, row_count)
+                _require_closed_quotes(rows, index, layout, block.features.shape[1], row_count)
+            for role, values in block.categories.items():
+                text.require_certain_encoding(values, role, row_count)
             row_count += rows.num_rows
             yield block
             totals.add_rows(block.features)
     totals.require_no_totals_row(row_count)
 
 
-def open_text(path: Path) -> TextIO:
-    """Open `path` with the compression and the encoding that `read_csv_blocks` would use."""
-    _measure_text(path)
-    encoding, sample = _read_sample(path)
-    if "\0" in sample:
-        raise UnicodeError("the file has a NUL byte")
-    encoding = "utf-8-sig" if encoding == "utf8" else encoding
-    return io.TextIOWrapper(_open_stream(path), encoding, newline="")
+class CsvText:
+    """The text of a feature file, a sheet or a score file, which may be compressed.
+
+    Attributes:
+        sample: The start of the text, from which the caller derives the `Layout`.
+    """
+
+    def __init__(self, path: Path, expected_formats: str = "CSV text") -> None:
+        self._path = path
+        self.size_bytes = _measure_text(path)
+        self.encoding, self.sample = _read_sample(path)
+        if "\0" in self.sample:
+            raise build_file_error(
+                f"the file is not {expected_formats}: it has a NUL byte; save it as CSV"
+            )
+        self._has_mac_line_ends = "\r" in self.sample and "\r\n" not in self.sample
+
+    def read_batches(
+        self, layout: Layout, text_indices: Collection[int]
+    ) -> Iterator[pa.RecordBatch]:
+        """Yield the data rows as text. The cells of `text_indices` may have padded quotes."""
+        batches = _parse_batches(self._path, self.encoding, layout)
+        if not layout.starts_with_free_text:
+            batches = _refuse_ambiguous_comments(batches)
+        for batch in batches:
+            for index in text_indices:
+                batch = batch.set_column(index, str(index), _remove_padded_quotes(batch[index]))
+            yield batch
+
+    def read_columns(
+        self, layout: Layout, indices: Collection[int], max_row_count: int
+    ) -> dict[int, list[str]]:
+        """Return the cells of the columns `indices` of a table without features.
+
+        The rest of the file is not read once there are over `max_row_count` rows.
+        """
+        columns: dict[int, list[str]] = {index: [] for index in indices}
+        row_count = 0
+        for batch in self.read_batches(layout, columns):
+            _refuse_marked_rows(batch, row_count)
+            for index in range(batch.num_columns):
+                _require_closed_quotes(batch, index, layout, 0, row_count)
+            for index, cells in columns.items():
+                cells += batch[index].to_pylist()
+            if (row_count := row_count + batch.num_rows) > max_row_count:
+                break
+        return columns
+
+    def require_certain_encoding(
+        self, values: Iterable[str], noun: str, first_row_index: int = 0
+    ) -> None:
+        """Refuse a label or an ID that Windows-1252 may have decoded to other characters."""
+        for index, value in enumerate(values if self.encoding == "cp1252" else ()):
+            if value.isascii():
+                continue
+            subject = f"the {noun} of data row {first_row_index + index + 1}"
+            if _is_utf8([content := value.encode("cp1252")]):
+                raise build_file_error(
+                    f"{subject} is UTF-8, but other text in the file is not: save the whole file "
+                    "as UTF-8"
+                )
+            if self._has_mac_line_ends or _MAC_WORD_PATTERN.search(content):
+                raise build_file_error(
+                    f"the encoding of {subject} could be Windows-1252 or Mac OS Roman: save the "
+                    "file as UTF-8"
+                )
 
 
 class _TotalsRowCheck:
@@ -121,28 +179,45 @@ def _refuse_ambiguous_comments(batches: Iterator[pa.RecordBatch]) -> Iterator[pa
         yield batch
 
 
+def _refuse_marked_rows(batch: pa.RecordBatch, first_row_index: int) -> None:
+    """Refuse "# " in a first column of free text, where a wrong guess would erase a record."""
+    index = pc.index(pc.match_substring_regex(batch.column(0), _COMMENT_PATTERN), True).as_py()
+    if index >= 0:
+        raise build_file_error(
+            f"data row {first_row_index + index + 1} starts with '# ' in a column of free text, so "
+            "it may be a comment: delete it if it is, or else put another column first"
+        )
+
+
 def _require_closed_quotes(
-    cells: pa.Array, layout: Layout, feature_count: int, first_row_index: int
+    rows: pa.RecordBatch, column_index: int, layout: Layout, feature_count: int, row_offset: int
 ) -> None:
     """Refuse a cell that holds other rows. Arrow ends a quote at the next one, or with the file."""
+    cells, delimiter, column_count = rows[column_index], layout.delimiter, len(layout.names)
     indices = pc.indices_nonzero(pc.match_substring_regex(cells, r"[\r\n]"))
     for index, cell in zip(indices.to_pylist(), cells.take(indices).to_pylist(), strict=True):
-        if spans_rows(cell, layout.delimiter, len(layout.names), feature_count):
+        if (
+            spans_rows(cell, delimiter, column_count, feature_count)
+            if feature_count
+            else has_row_lines(cell, delimiter, column_count, column_index)
+        ):
             raise build_file_error(
-                f"data row {first_row_index + index + 1} has an unclosed quote, so one of its "
+                f"data row {row_offset + index + 1} has an unclosed quote, so one of its "
                 "cells holds the following rows"
             )
 
 
-def _require_single_encoding(block: RawBlock, first_row_index: int) -> None:
-    """Refuse a label or an ID in UTF-8, which Windows-1252 has decoded to other characters."""
-    for role, values in block.categories.items():
-        for index, value in enumerate(values):
-            if not value.isascii() and _is_utf8([value.encode("cp1252")]):
-                raise build_file_error(
-                    f"the {role} of data row {first_row_index + index + 1} is UTF-8, but other "
-                    "text in the file is not: save the whole file as UTF-8"
-                )
+def _hides_rows(comment: str, layout: Layout) -> bool:
+    """Return whether a quote in `comment` has made a following row a part of it."""
+    column_count = len(layout.names)
+    return has_row_lines(comment, layout.delimiter, column_count, column_count - 1)
+
+
+def _require_closed_comments(batch: pa.RecordBatch, layout: Layout) -> None:
+    rows = batch.filter(pc.match_substring_regex(batch.column(0), _COMMENT_PATTERN))
+    for cells in zip(*(column.to_pylist() for column in rows.columns), strict=True):
+        if _hides_rows(layout.delimiter.join(cells), layout):
+            raise build_file_error(_OPEN_COMMENT_MESSAGE)
 
 
 def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.RecordBatch]:
@@ -151,11 +226,15 @@ def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.Rec
     problems, comment_cells = [], set[str]()
 
     def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
+        if _is_comment(row.text, layout) and _hides_rows(row.text, layout):
+            problems.append(_OPEN_COMMENT_MESSAGE)
+            return "error"
         if _is_comment(row.text, layout) or not row.text.strip(DELIMITERS + '"'):
             return "skip"
         problems.append(
             f"row {row.number} has {row.actual_columns} fields separated by "
-            f"{layout.delimiter!r}, but the table has {row.expected_columns} columns"
+            f"{layout.delimiter!r}, but the table has {row.expected_columns} columns, and no row "
+            "may have fewer or more fields"
         )
         return "error"
 
@@ -178,6 +257,8 @@ def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.Rec
                 pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(field_names, pa.string())),
             )
             for batch in batches:
+                if not layout.starts_with_free_text:
+                    _require_closed_comments(batch, layout)
                 if layout.starts_with_metadata_id:
                     _require_distinct_comments(batch, comment_cells)
                 if layout.starts_with_date or layout.starts_with_free_text:
@@ -187,7 +268,7 @@ def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.Rec
         # Arrow's own message quotes the row.
         problems.append(
             f"the file has an unclosed quote, a row over {MAX_LINE_BYTES:,} bytes or text that "
-            f"is not {encoding}"
+            f"is not {encoding}: close each quote, and save it as UTF-8"
         )
         raise build_file_error(problems[0]) from None
 
@@ -240,6 +321,7 @@ def _is_comment(line: str, layout: Layout) -> bool:
     number_count = len(re.findall(r"\d[\d.]*", other_cells))
     has_id = re.fullmatch(r"#\S+", first_cell.strip())
     is_row = number_count > 0 and (has_id or 2 * number_count >= layout.number_count)
+    is_row = is_row or bool(has_id and other_cells and not layout.number_count)
     return line.startswith(("#", "```")) and not is_row
 
 
@@ -280,7 +362,8 @@ def _remove_rows_without_data(batch: pa.RecordBatch, layout: Layout) -> pa.Recor
 
     first_cells = batch.column(0)
     # "#12" without other cells is a truncated row.
-    is_title = pc.match_substring_regex(first_cells, r"^ *#(\s|\D*$|\S+\s)")
+    title_pattern = r"^ *#(\s|\D*$|\S+\s)" if batch.num_columns > 1 else _COMMENT_PATTERN
+    is_title = pc.match_substring_regex(first_cells, title_pattern)
     is_removed = pc.or_(find_empty_cells(first_cells), is_title)
     if not pc.any(is_removed).as_py():
         return batch

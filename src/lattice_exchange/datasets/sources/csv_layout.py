@@ -5,6 +5,7 @@ import io
 import itertools
 import re
 import statistics
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 
 from lattice_exchange.datasets.columns import (
@@ -60,7 +61,7 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
     problems = []
     max_number_count = 0
     for delimiter in DELIMITERS:
-        line_counts, rows = _parse_rows(sample, delimiter)
+        line_counts, rows = parse_rows(sample, delimiter)
         number_counts = list(map(count_numbers, rows))
         max_number_count = max([max_number_count, *number_counts])
         if 2 * max(number_counts, default=0) < max_number_count:
@@ -110,6 +111,42 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
     raise build_file_error(problems[0])
 
 
+def build_sheet_layout(
+    delimiter: str, line_count: int, rows: Rows, used_indices: Collection[int]
+) -> Layout:
+    """Return the layout of a table without features, whose header `rows[0]` ends at `line_count`.
+
+    Args:
+        used_indices: The columns that are read. They hold no free text.
+    """
+    names = rows[0]
+    if any(has_row_lines(name, delimiter, len(names), i) for i, name in enumerate(names)):
+        raise build_file_error("the header has an unclosed quote")
+    data_rows = [cells for cells in rows[1:] if not cells[0].startswith("#")] or rows[1:]
+    field_counts = set(map(len, data_rows))
+    # Either the header or the rows may end with a delimiter.
+    if field_counts == {len(names) + 1} and not any(cells[-1] for cells in data_rows):
+        names = [*names, ""]
+    elif field_counts == {len(names) - 1} and not names[-1]:
+        names = names[:-1]
+    first_cells = [cells[0] for cells in rows[1:] if len(cells) == len(names)]
+    is_text = bool(list_feature_indices(names[:1], {}, ColumnNames()))
+    kinds = _classify_first_cells(first_cells, is_text, has_role=False)
+    return Layout(
+        delimiter, names, line_count, ".", 0, *((False,) * 3 if 0 in used_indices else kinds)
+    )
+
+
+def has_row_lines(cell: str, delimiter: str, column_count: int, column_index: int) -> bool:
+    """Return whether `cell` has the end of one row and the start of another."""
+    first_line, *other_lines = re.split(r"[\r\n]", cell)
+    later_count = column_count - 1 - column_index
+    return first_line.count(delimiter) >= later_count and any(
+        line.count(delimiter) >= column_index and (line.strip() or later_count)
+        for line in other_lines
+    )
+
+
 def count_numbers(cells: list[str]) -> int:
     """Return the number of numeric `cells`, in which a vector counts as its elements."""
     return sum(
@@ -129,7 +166,7 @@ def spans_rows(cell: str, delimiter: str, column_count: int, feature_count: int)
     )
 
 
-def _parse_rows(sample: str, delimiter: str) -> tuple[list[int], Rows]:
+def parse_rows(sample: str, delimiter: str) -> tuple[list[int], Rows]:
     """Return the number of the last line of each of the first non-empty rows, and those rows."""
     # The default limit is below the size of a wide vector.
     csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_BYTES))
@@ -175,17 +212,22 @@ def _classify_first_column(
     names: list[str], rows: Rows, columns: ColumnNames
 ) -> tuple[bool, bool, bool]:
     """Return `starts_with_free_text`, `starts_with_metadata_id` and `starts_with_date`."""
-    first_cells = [cells[0] for cells in rows]
-    values = set(map(_remove_comment_mark, first_cells)) - _MISSING_DATES
-    is_date = bool(values) and all(map(_DATE_CELL_PATTERN.fullmatch, values))
-    if count_numbers(first_cells) and not is_date:
-        return False, False, False
     role_indices = find_role_indices(names, columns)
     is_candidate = 0 in list_feature_indices(names, role_indices, replace(columns, excluded=()))
     is_text = is_candidate or 0 in (role_indices.get("group"), role_indices.get("site"))
+    return _classify_first_cells([cells[0] for cells in rows], is_text, 0 in role_indices.values())
+
+
+def _classify_first_cells(
+    first_cells: list[str], is_text: bool, has_role: bool
+) -> tuple[bool, bool, bool]:
+    values = set(map(_remove_comment_mark, first_cells)) - _MISSING_DATES
+    is_date = bool(values) and all(map(_DATE_CELL_PATTERN.fullmatch, values))
     if is_date:
         return False, False, is_text
-    return is_text, not is_text and 0 not in role_indices.values(), False
+    if count_numbers(first_cells):
+        return False, False, False
+    return is_text, not is_text and not has_role, False
 
 
 def _is_title(names: list[str], next_rows: Rows) -> bool:

@@ -13,9 +13,11 @@ from lattice_exchange.datasets.columns import (
     list_included_indices,
     normalize_name,
 )
+from lattice_exchange.datasets.encoder_ids import ENCODER_COLUMN_NAME, parse_encoder_ids
 from lattice_exchange.datasets.feature_order import select_named_features
 from lattice_exchange.datasets.labels import CLASS_LIST_NAME
 from lattice_exchange.datasets.table import ColumnNames, RawBlock, build_file_error
+from lattice_exchange.protocol.errors import LatticeError
 
 _FEATURE_NAME_KEYS = ("feature_names", "columns", "column_names")
 
@@ -55,6 +57,7 @@ class NamedArrays:
             feature_names = np.ravel(load_array(self._name_index)).astype(str).tolist()
         names = (*self._names, CLASS_LIST_NAME) if self._class_indices else tuple(self._names)
         reads_classes = bool(list_included_indices([CLASS_LIST_NAME], self._columns))
+        encoder_hashes = self._read_encoder_hashes(load_array)
         for block_index, block in enumerate(blocks):
             if feature_names is not None:
                 block = self._name_features(block, feature_names)
@@ -62,7 +65,17 @@ class NamedArrays:
                 block = self._add_class_list(block, load_array)
             all_names = names + block.usage.names
             usage = replace(block.usage, names=all_names, ignored_names=self._ignored_names)
-            yield replace(block, usage=usage)
+            yield replace(block, usage=usage, encoder_hashes=encoder_hashes)
+
+    def _read_encoder_hashes(self, load_array: Callable[[int], Any]) -> frozenset[str]:
+        if ENCODER_COLUMN_NAME not in self._names:
+            return frozenset()
+        try:
+            return parse_encoder_ids(np.ravel(load_array(self._names.index(ENCODER_COLUMN_NAME))))
+        except LatticeError:  # A pickled array can only be excluded.
+            if list_included_indices([ENCODER_COLUMN_NAME], self._columns):
+                raise
+            return frozenset()
 
     def _name_features(self, block: RawBlock, feature_names: list[str]) -> RawBlock:
         if block.usage.names:  # The features are a data frame, which has its own names.

@@ -22,6 +22,7 @@ from lattice_exchange.datasets.columns import (
     list_feature_indices,
     list_ignored_indices,
 )
+from lattice_exchange.datasets.encoder_ids import ENCODER_COLUMN_NAME, parse_encoder_ids
 from lattice_exchange.datasets.feature_order import (
     list_feature_names,
     list_feature_sources,
@@ -200,7 +201,12 @@ def _split_fields(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int,
     sources = list_feature_sources(field_names, widths)
     usage = ColumnUsage(names, sources, tuple(names[index] for index in ignored_indices), problems)
     feature_names = list_feature_names(field_names, widths)
-    return RawBlock(features, categories, progress, feature_names, usage=usage)
+    hashes = parse_encoder_ids(
+        rows[ENCODER_COLUMN_NAME].flat if ENCODER_COLUMN_NAME in names else ()
+    )
+    return RawBlock(
+        features, categories, progress, feature_names, usage=usage, encoder_hashes=hashes
+    )
 
 
 def _has_unreadable_numbers(values: NDArray[Any]) -> bool:

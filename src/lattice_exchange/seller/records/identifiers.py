@@ -6,6 +6,7 @@ every command accepts instead of an ID.
 
 import re
 import secrets
+import unicodedata
 from typing import Any
 
 import numpy as np
@@ -18,6 +19,7 @@ from lattice_exchange.seller.records.fingerprints import fingerprint_texts
 from lattice_exchange.seller.records.keys import Keys, find_first_indices, find_members, look_up
 from lattice_exchange.seller.records.record_index import (
     ID_DTYPE,
+    ID_ROLES,
     UNKNOWN_SPELLING,
     Entries,
     IdRole,
@@ -27,20 +29,58 @@ from lattice_exchange.seller.state.documents import Batch
 
 _REFERENCE_PREFIX = "lattice-key:"
 _REFERENCE_PATTERN = re.compile(_REFERENCE_PREFIX + "([0-9a-f]{16})")
+# Fillers and variation selectors, which are invisible like control and format characters.
+_FILLER_PATTERN = re.compile("[\u034f\u115f\u1160\u2800\u3164\ufe00-\ufe0f\uffa0]")
+# The forms that make a spreadsheet keep a cell as text: ="007", =007, "007" and '007.
+_WRAPPER_PATTERN = re.compile(r"""\s*=?["']*(.+?)["']*\s*""")
 
 
-def hash_ids(identifiers: NDArray[Any], hash_key: bytes) -> Entries:
-    """Return the `ID_DTYPE` entry that each ID would have if it were new. A missing one is zero."""
+def hash_ids(
+    identifiers: NDArray[Any], hash_key: bytes, index: RecordIndex | None = None
+) -> Entries:
+    """Return the `ID_DTYPE` entry that each ID would have if it were new. A missing one is zero.
+
+    Args:
+        index: Releases before 0.5.0 normalized an ID with its invisible characters and wrappers.
+            An ID that `index` has in that form keeps it.
+    """
     distinct_ids, inverse = np.unique(identifiers, return_inverse=True)
     texts, ids = list(map(str, distinct_ids.tolist())), np.zeros(len(distinct_ids), ID_DTYPE)
     ids["exact"] = ids["normalized"] = ids["key"] = fingerprint_texts(texts, hash_key)
     if distinct_ids.dtype.kind != "i":  # An integer has one spelling.
         ids["normalized"] = fingerprint_texts(map(normalize_label, texts), hash_key)
+        _normalize_visible_ids(ids, texts, hash_key, index)
         ids[np.isin(distinct_ids, ["", MISSING_CATEGORY])] = 0
-        for index in np.flatnonzero(np.strings.startswith(distinct_ids, _REFERENCE_PREFIX)):
-            if match := _REFERENCE_PATTERN.fullmatch(texts[index]):
-                ids[index] = (int(match[1], 16), 0, int(match[1], 16))
+        for position in np.flatnonzero(np.strings.startswith(distinct_ids, _REFERENCE_PREFIX)):
+            if match := _REFERENCE_PATTERN.fullmatch(texts[position]):
+                ids[position] = (int(match[1], 16), 0, int(match[1], 16))
     return ids[inverse]
+
+
+def _normalize_visible_ids(
+    ids: Entries, texts: list[str], hash_key: bytes, index: RecordIndex | None
+) -> None:
+    """Give each of `ids` the normalized hash of the text that a spreadsheet shows for it."""
+    visible_texts = list(map(_extract_visible_text, texts))
+    positions = np.flatnonzero([x != y for x, y in zip(texts, visible_texts, strict=True)])
+    if index is not None and len(positions):
+        known = np.concatenate([index.get_ids(role)["normalized"] for role in ID_ROLES])
+        positions = positions[~find_members(ids["normalized"][positions], known)]
+    ids["normalized"][positions] = fingerprint_texts(
+        (normalize_label(visible_texts[position]) for position in positions), hash_key
+    )
+
+
+def _extract_visible_text(text: str) -> str:
+    if text.isascii() and text.isprintable() and text[:1] not in "=\"'":
+        return text
+    text = "".join(
+        character
+        for character in _FILLER_PATTERN.sub("", text)
+        if character.isspace() or unicodedata.category(character) not in ("Cc", "Cf")
+    )
+    match = _WRAPPER_PATTERN.fullmatch(text)
+    return match[1] if match and text.lstrip().startswith(("=", '"', "'")) else text
 
 
 def generate_keys(count: int) -> Keys:

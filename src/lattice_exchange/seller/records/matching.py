@@ -7,13 +7,20 @@ from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.identifiers import find_keys, record_spellings
 from lattice_exchange.seller.records.keys import Keys, find_first_occurrences, find_members, look_up
-from lattice_exchange.seller.records.record_index import ID_ROLES, UNKNOWN_SPELLING, RecordIndex
+from lattice_exchange.seller.records.record_index import (
+    ID_ROLES,
+    UNKNOWN_SPELLING,
+    Entries,
+    RecordIndex,
+)
 from lattice_exchange.seller.records.record_store import RecordStore, Rows
 from lattice_exchange.seller.records.source_file import FileRecords
 
 _BLOCK_ROW_COUNT = 65_536
 # Between the table rows of a record and of its rounded export, as a share of their norm.
 MAX_ROUNDING_DISTANCE = 0.1
+# Adjacent rows mostly come from one file, so their distances show that file's own scale.
+_NEIGHBOR_OFFSETS = np.r_[-16:0, 1:17]
 
 
 class FileMatch:
@@ -77,6 +84,10 @@ class FileMatch:
             self.row_indices[indices],
             max_distance,
         )
+        indices = indices[~is_different[indices]]
+        is_different[indices] = self._find_unrelated_rows(
+            indices, self.store.map_rows(), self.index.identities, self.row_indices[indices]
+        )
         return is_different
 
     def find_other_values(self, name: str) -> BoolArray:
@@ -93,8 +104,12 @@ class FileMatch:
         erased_keys = self.index.erased_records["record"]
         indices = indices[~find_members(self.record_keys[indices], erased_keys)]
         first_indices = self._first_indices[indices]
+        is_near = are_rows_near(records.rows, indices, records.rows, first_indices)
+        is_near &= ~self._find_unrelated_rows(
+            indices, records.rows, records.identities, first_indices
+        )
         for noun, is_equal in (
-            ("features", are_rows_near(records.rows, indices, records.rows, first_indices)),
+            ("features", is_near),
             ("patients", self.patient_keys[indices] == self.patient_keys[first_indices]),
             ("labels", records.labels[indices] == records.labels[first_indices]),
         ):
@@ -134,6 +149,31 @@ class FileMatch:
             "`lattice seller correct-records` on the file, or on a sheet with the columns "
             "record_id and patient_id",
         )
+
+    def _find_unrelated_rows(
+        self, indices: IntArray, other_rows: Rows, identities: Entries, other_indices: IntArray
+    ) -> BoolArray:
+        """Return the pairs that share no token, and are no nearer than neighbors in `other_rows`.
+
+        Far from the reference set's mean, `are_rows_near` holds for all rows.
+        """
+        records, other_tokens = self.records, identities["tokens"][other_indices]
+        is_unrelated: BoolArray = (other_tokens != 0).any(axis=1)
+        for tokens in (records.identities["tokens"], *records.other_tokens):
+            is_unrelated &= (tokens[indices] != other_tokens).all(axis=1)
+        positions = np.flatnonzero(is_unrelated)
+        block_count = len(positions) * len(_NEIGHBOR_OFFSETS) // _BLOCK_ROW_COUNT + 1
+        for block in np.array_split(positions, block_count):
+            rows = records.rows[indices[block]].astype(np.float32)
+            centers = other_indices[block, None]
+            neighbors = (centers + _NEIGHBOR_OFFSETS) % len(other_rows)
+            distances = np.linalg.norm(other_rows[neighbors] - rows[:, None], axis=2)
+            is_own = identities["record"][neighbors] == identities["record"][centers]
+            spreads = np.sort(np.where(is_own, np.inf, distances))[:, len(_NEIGHBOR_OFFSETS) // 4]
+            own_distances = np.linalg.norm(other_rows[other_indices[block]] - rows, axis=1)
+            # Quantization adds about 1 to a distance.
+            is_unrelated[block] = 2 * (own_distances + 1) > spreads
+        return is_unrelated
 
     def _name_records_by_features(self) -> None:
         ids, known = self.records.ids["record_id"], self.index.list_identities()

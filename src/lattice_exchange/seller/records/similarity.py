@@ -38,8 +38,8 @@ from lattice_exchange.seller.records.record_index import (
 from lattice_exchange.seller.state.documents import Batch
 
 CONFLICT_COLUMNS = (*ID_ROLES, "same_as", "data_row", "resembles")
-# A spreadsheet would evaluate such a cell, so a reference replaces the ID.
-_FORMULA_PREFIXES = ("=", "+", "-", "@")
+# Such a cell would be a formula or a comment, so a reference replaces the ID.
+_FORMULA_PREFIXES = ("=", "+", "-", "@", "#")
 
 # Returns the text of each row's ID, of which `FileRecords` has only hashes.
 IdReader = Callable[[IdRole], list[str]]
@@ -84,7 +84,8 @@ def find_similar_spellings(match: FileMatch, role: IdRole, is_checked: BoolArray
     keys = look_up(ids["normalized"], known["normalized"], known["key"], keys)
     other_keys = np.zeros(len(is_checked), np.uint64)
     other_keys[indices] = keys * (keys != ids["key"])
-    cause = "differ from another ID only in letter case, spacing or number format"
+    cause = "differ from another ID only in letter case, spacing or number format, or in invisible "
+    cause += "characters or a spreadsheet's quotes"
     return Conflicts(role, other_keys, cause)
 
 

@@ -151,7 +151,11 @@ def read_records(
         if other_tokens:
             token_bytes += np.stack(other_tokens, axis=1).tobytes()
         for role, column in zip(ID_ROLES, (block.record_ids, block.patients), strict=True):
-            ids = np.zeros(len(features), ID_DTYPE) if column is None else hash_ids(column, key)
+            ids = (
+                np.zeros(len(features), ID_DTYPE)
+                if column is None
+                else hash_ids(column, key, index)
+            )
             id_bytes[role] += ids.tobytes()
     identities = np.frombuffer(identity_bytes, IDENTITY_DTYPE)
     token_shape = (len(identities), len(hashers[1:]), TOKEN_COUNT)

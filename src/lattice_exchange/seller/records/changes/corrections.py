@@ -121,7 +121,7 @@ def _read_corrections(
         np.empty((sheet.row_count, 0), np.int8),
         np.where(texts == "", NO_LABEL, labels).astype(np.int16),
         np.zeros(sheet.row_count, IDENTITY_DTYPE),
-        {role: hash_ids(sheet.get_ids(role), hash_key) for role in ID_ROLES},
+        {role: hash_ids(sheet.get_ids(role), hash_key, index) for role in ID_ROLES},
     )
     return records, lambda role: sheet.get_texts(role).tolist()
 

@@ -54,15 +54,15 @@ def link_ids(
     from lattice_exchange.datasets.sheets import Sheet
 
     sheet, hash_key = Sheet(path, (*ID_ROLES, "same_as")), state.get_settings().fingerprint_key
-    ids = {role: hash_ids(sheet.get_ids(role), hash_key) for role in ID_ROLES}
-    targets = hash_ids(sheet.get_ids("same_as"), hash_key)
-    is_record, is_patient = (ids[role]["key"] != 0 for role in ID_ROLES)
-    refuse_rows(
-        (is_record == is_patient) | (targets["key"] == 0),
-        "must have same_as, and exactly one of record_id and patient_id",
-    )
     with open_store_for_writing(state) as store:
         index = store.map_index()
+        ids = {role: hash_ids(sheet.get_ids(role), hash_key, index) for role in ID_ROLES}
+        targets = hash_ids(sheet.get_ids("same_as"), hash_key, index)
+        is_record, is_patient = (ids[role]["key"] != 0 for role in ID_ROLES)
+        refuse_rows(
+            (is_record == is_patient) | (targets["key"] == 0),
+            "must have same_as, and exactly one of record_id and patient_id",
+        )
         change = PatientChange(store, index)
         is_unknown = np.zeros(sheet.row_count, bool)
         for role in ID_ROLES:

@@ -1,0 +1,80 @@
+"""An ID that looks like a known one, or that has another image, is never accepted silently."""
+
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.seller.records import identifiers
+from lattice_exchange.seller.records.changes.ingestion import IngestionOptions, ingest_file
+from lattice_exchange.seller.records.record_index import UNKNOWN_SPELLING, RecordIndex
+from lattice_exchange.seller.records.source_file import SourceFile
+from tests.seller.harness import FEATURES, add_selection, erase_selection, write_sheet
+
+SPELLINGS = ["P-1\u200b", "\ufeffP-1", "P\xad-1", "P-1\ufe0f", "P-1\x7f", '="P-1"', "'P-1"]
+
+
+@pytest.mark.parametrize("spelling", SPELLINGS, ids=ascii)
+def test_invisible_difference_from_a_known_patient_is_refused(state, spelling):
+    add_selection(state, [0], patients=["P-1"])
+
+    with pytest.raises(LatticeError, match="invisible characters"):
+        add_selection(state, [1], patients=[spelling])
+
+
+@pytest.mark.parametrize("spelling", SPELLINGS, ids=ascii)
+def test_erasure_names_the_records_of_an_invisibly_different_patient(state, spelling):
+    add_selection(state, [0, 1], patients=[spelling, "P-2"])
+
+    report = erase_selection(state, patient_ids=["P-1"])
+
+    assert (report.erased_count, report.similar_count) == (0, 1)
+
+
+def test_id_that_is_known_only_in_its_former_normalized_form_keeps_its_key(monkeypatch):
+    texts, hash_key = np.array(['="P-1"']), bytes(32)
+    with monkeypatch.context() as patch:
+        patch.setattr(identifiers, "_extract_visible_text", str)
+        index = RecordIndex(patient_ids=identifiers.hash_ids(texts, hash_key))
+    index.patient_ids["exact"], index.patient_ids["key"] = UNKNOWN_SPELLING, 42
+
+    ids = identifiers.hash_ids(texts, hash_key, index)
+
+    assert identifiers.find_keys(index, "patient_id", ids).tolist() == [42]
+
+
+def test_decimal_id_is_named_without_its_scale(state, tmp_path):
+    ids = pa.array(map(Decimal, ["900", "0", "1.5"]), pa.decimal128(38, 10))
+    columns = {"features": list(FEATURES[:3]), "label": [0, 1, 0]}
+    pq.write_table(pa.table(columns | {"record_id": ids, "patient_id": ids}), tmp_path / "rows")
+    ingest_file(state, SourceFile(tmp_path / "rows"), IngestionOptions())
+
+    assert erase_selection(state, patient_ids=["900", "0", "1.5"]).erased_count == 3
+
+
+@pytest.mark.parametrize("offset", [20, 1_000])
+def test_other_image_under_a_stored_id_is_refused_far_from_the_reference_mean(state, offset):
+    indices, features = np.arange(200), FEATURES[:200] + offset
+    add_selection(state, indices[:150], features=features[:150])
+    add_selection(state, indices, features=features.round(4))
+    features[:20] = FEATURES[200:220] + offset
+
+    with pytest.raises(LatticeError, match=r"20 rows, .* other features"):
+        add_selection(state, indices, features=features)
+
+
+def test_two_images_of_a_file_cannot_share_an_id_far_from_the_reference_mean(state):
+    indices = np.arange(200)
+
+    with pytest.raises(LatticeError, match=r"rows 1 and 200 .* different features"):
+        add_selection(state, indices, features=FEATURES[:200] + 20, record_id=indices % 199)
+
+
+def test_label_sheet_without_record_id_names_the_option(state):
+    source = SourceFile(write_sheet(state, image_id=["IMG-1"], dx=[1]))
+
+    with pytest.raises(LatticeError, match=r"record_id.*record_column"):
+        erase_selection(state, sources=[source])
