@@ -11,7 +11,10 @@ left those records without naming them.
 quotes. The exact hash is unchanged, so the ID is refused until the clinic decides. Changing the form for every ID was rejected, because an entry from
 an early format is known only by its normalized hash. An ID that the index has in the former form keeps it.
 
-**Test.** `tests/seller/records/test_similar_ids.py`, the first three tests.
+The node has only hashes, so it cannot convert an ID that an earlier release stored. `erase --patient` therefore also hashes 38 usual variants of each
+named ID in the former way, and lists their records as similar.
 
-**Cost.** No format change; not timed. The node has only hashes, so an ID that an earlier release stored with such a character still does not resemble
-its plain form.
+**Test.** `tests/seller/records/test_similar_ids.py`, the first four tests.
+
+**Cost.** No format change; not timed. An ID that an earlier release stored with an invisible character in its middle is not found, and `add` does not
+compare a plain ID with such stored ones.

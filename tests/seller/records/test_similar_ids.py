@@ -46,6 +46,17 @@ def test_id_that_is_known_only_in_its_former_normalized_form_keeps_its_key(monke
     assert identifiers.find_keys(index, "patient_id", ids).tolist() == [42]
 
 
+@pytest.mark.parametrize("spelling", ["P-1\u200b", '="P-1"'], ids=ascii)
+def test_erasure_names_a_patient_that_an_earlier_release_split(state, monkeypatch, spelling):
+    with monkeypatch.context() as patch:
+        patch.setattr(identifiers, "_extract_visible_text", str)
+        add_selection(state, [0, 1, 2], patients=["P-1", spelling, "P-2"])
+
+    report = erase_selection(state, patient_ids=["P-1"])
+
+    assert (report.erased_count, report.similar_count) == (1, 1)
+
+
 def test_decimal_id_is_named_without_its_scale(state, tmp_path):
     ids = pa.array(map(Decimal, ["900", "0", "1.5"]), pa.decimal128(38, 10))
     columns = {"features": list(FEATURES[:3]), "label": [0, 1, 0]}

@@ -7,6 +7,7 @@ every command accepts instead of an ID.
 import re
 import secrets
 import unicodedata
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -33,6 +34,11 @@ _REFERENCE_PATTERN = re.compile(_REFERENCE_PREFIX + "([0-9a-f]{16})")
 _FILLER_PATTERN = re.compile("[\u034f\u115f\u1160\u2800\u3164\ufe00-\ufe0f\uffa0]")
 # The forms that make a spreadsheet keep a cell as text: ="007", =007, "007" and '007.
 _WRAPPER_PATTERN = re.compile(r"""\s*=?["']*(.+?)["']*\s*""")
+_PASTED_CHARACTERS = "\u00ad\u200b\u200c\u200d\u200e\u200f\u202a\u202c\u202d\u2060\ufeff"
+_FORMER_SPELLINGS = (
+    *('="{}"', '"{}"', "'{}", "\u202a{}\u202c", "\u202d{}\u202c"),
+    *(x for mark in _PASTED_CHARACTERS for x in (mark + "{}", "{}" + mark, mark + "{}" + mark)),
+)
 
 
 def hash_ids(
@@ -69,6 +75,12 @@ def _normalize_visible_ids(
     ids["normalized"][positions] = fingerprint_texts(
         (normalize_label(visible_texts[position]) for position in positions), hash_key
     )
+
+
+def hash_former_spellings(texts: Iterable[str], hash_key: bytes) -> Keys:
+    """Return the normalized hashes that releases before 0.5.0 gave to usual variants of `texts`."""
+    variants = (template.format(text) for text in texts for template in _FORMER_SPELLINGS)
+    return fingerprint_texts(map(normalize_label, variants), hash_key)
 
 
 def _extract_visible_text(text: str) -> str:

@@ -15,6 +15,7 @@ from lattice_exchange.seller.records.identifiers import (
     describe_rows,
     find_keys,
     format_reference,
+    hash_former_spellings,
     hash_ids,
 )
 from lattice_exchange.seller.records.keys import (
@@ -169,6 +170,7 @@ class _Selection:
         index = self._index
         patient_keys = self._find_named_keys("patient_id", request.patient_ids)
         index.erased_patients = np.union1d(index.erased_patients, patient_keys)
+        self._mark_former_spellings(request.patient_ids)
         row_keys = index.identities["record"]
         keys = [
             row_keys[find_members(index.metadata["patient"], patient_keys)],
@@ -207,6 +209,13 @@ class _Selection:
         ):
             is_similar |= find_members(tokens, named_tokens[named_tokens != 0])
         return np.flatnonzero(is_similar & index.is_stored)
+
+    def _mark_former_spellings(self, patient_ids: Sequence[str]) -> None:
+        """Mark the rows that an earlier release stored under a look-alike of `patient_ids`."""
+        hash_key, known = self._store.state.get_settings().fingerprint_key, self._index.patient_ids
+        hashes = hash_former_spellings(map(str.strip, patient_ids), hash_key)
+        keys = known["key"][find_members(known["normalized"], hashes)]
+        self._has_other_spelling |= find_members(self._index.metadata["patient"], keys)
 
     def _find_named_keys(self, role: IdRole, names: Sequence[str]) -> Keys:
         texts = np.array(sorted({name.strip() for name in names}), str)
