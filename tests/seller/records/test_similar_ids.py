@@ -34,14 +34,12 @@ def test_erasure_names_the_records_of_an_invisibly_different_patient(state, spel
     assert (report.erased_count, report.similar_count) == (0, 1)
 
 
-def test_id_that_is_known_only_in_its_former_normalized_form_keeps_its_key(monkeypatch):
+def test_id_that_is_known_only_in_its_former_normalized_form_keeps_its_key():
     texts, hash_key = np.array(['="P-1"']), bytes(32)
-    with monkeypatch.context() as patch:
-        patch.setattr(identifiers, "_extract_visible_text", str)
-        index = RecordIndex(patient_ids=identifiers.hash_ids(texts, hash_key))
+    index = RecordIndex(patient_ids=identifiers.hash_ids(texts, hash_key))
     index.patient_ids["exact"], index.patient_ids["key"] = UNKNOWN_SPELLING, 42
 
-    ids = identifiers.hash_ids(texts, hash_key, index)
+    ids = identifiers.hash_visible_ids(texts, hash_key, index)
 
     assert identifiers.find_keys(index, "patient_id", ids).tolist() == [42]
 

@@ -41,40 +41,38 @@ _FORMER_SPELLINGS = (
 )
 
 
-def hash_ids(
-    identifiers: NDArray[Any], hash_key: bytes, index: RecordIndex | None = None
-) -> Entries:
-    """Return the `ID_DTYPE` entry that each ID would have if it were new. A missing one is zero.
-
-    Args:
-        index: Releases before 0.5.0 normalized an ID with its invisible characters and wrappers.
-            An ID that `index` has in that form keeps it.
-    """
+def hash_ids(identifiers: NDArray[Any], hash_key: bytes) -> Entries:
+    """Return the `ID_DTYPE` entry of each ID's whole text. A missing one is zero."""
     distinct_ids, inverse = np.unique(identifiers, return_inverse=True)
     texts, ids = list(map(str, distinct_ids.tolist())), np.zeros(len(distinct_ids), ID_DTYPE)
     ids["exact"] = ids["normalized"] = ids["key"] = fingerprint_texts(texts, hash_key)
     if distinct_ids.dtype.kind != "i":  # An integer has one spelling.
         ids["normalized"] = fingerprint_texts(map(normalize_label, texts), hash_key)
-        _normalize_visible_ids(ids, texts, hash_key, index)
         ids[np.isin(distinct_ids, ["", MISSING_CATEGORY])] = 0
-        for position in np.flatnonzero(np.strings.startswith(distinct_ids, _REFERENCE_PREFIX)):
-            if match := _REFERENCE_PATTERN.fullmatch(texts[position]):
-                ids[position] = (int(match[1], 16), 0, int(match[1], 16))
+        for index in np.flatnonzero(np.strings.startswith(distinct_ids, _REFERENCE_PREFIX)):
+            if match := _REFERENCE_PATTERN.fullmatch(texts[index]):
+                ids[index] = (int(match[1], 16), 0, int(match[1], 16))
     return ids[inverse]
 
 
-def _normalize_visible_ids(
-    ids: Entries, texts: list[str], hash_key: bytes, index: RecordIndex | None
-) -> None:
-    """Give each of `ids` the normalized hash of the text that a spreadsheet shows for it."""
+def hash_visible_ids(identifiers: NDArray[Any], hash_key: bytes, index: RecordIndex) -> Entries:
+    """Return the entry that each ID would have if it were new.
+
+    Its normalized hash omits invisible characters and a spreadsheet's wrapper, unless `index` has
+    the ID with that of `hash_ids`, as releases before 0.5.0 stored it.
+    """
+    ids = hash_ids(identifiers, hash_key)
+    texts = identifiers.tolist() if identifiers.dtype.kind == "U" else []
     visible_texts = list(map(_extract_visible_text, texts))
     positions = np.flatnonzero([x != y for x, y in zip(texts, visible_texts, strict=True)])
-    if index is not None and len(positions):
+    if len(positions):
         known = np.concatenate([index.get_ids(role)["normalized"] for role in ID_ROLES])
-        positions = positions[~find_members(ids["normalized"][positions], known)]
-    ids["normalized"][positions] = fingerprint_texts(
-        (normalize_label(visible_texts[position]) for position in positions), hash_key
-    )
+        hashes = ids["normalized"][positions]
+        positions = positions[(hashes != 0) & ~find_members(hashes, known)]
+        ids["normalized"][positions] = fingerprint_texts(
+            (normalize_label(visible_texts[position]) for position in positions), hash_key
+        )
+    return ids
 
 
 def hash_former_spellings(texts: Iterable[str], hash_key: bytes) -> Keys:

@@ -20,7 +20,7 @@ from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.extreme_rows import FeatureSummary, RowSizes
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
-from lattice_exchange.seller.records.identifiers import hash_ids
+from lattice_exchange.seller.records.identifiers import hash_visible_ids
 from lattice_exchange.seller.records.keys import Keys
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import (
@@ -154,7 +154,7 @@ def read_records(
             ids = (
                 np.zeros(len(features), ID_DTYPE)
                 if column is None
-                else hash_ids(column, key, index)
+                else hash_visible_ids(column, key, index)
             )
             id_bytes[role] += ids.tobytes()
     identities = np.frombuffer(identity_bytes, IDENTITY_DTYPE)

@@ -16,7 +16,7 @@ from lattice_exchange.seller.records.identifiers import (
     find_keys,
     format_reference,
     hash_former_spellings,
-    hash_ids,
+    hash_visible_ids,
 )
 from lattice_exchange.seller.records.keys import (
     Keys,
@@ -219,7 +219,7 @@ class _Selection:
 
     def _find_named_keys(self, role: IdRole, names: Sequence[str]) -> Keys:
         texts = np.array(sorted({name.strip() for name in names}), str)
-        ids = hash_ids(texts, self._store.state.get_settings().fingerprint_key, self._index)
+        ids = hash_visible_ids(texts, self._store.state.get_settings().fingerprint_key, self._index)
         if not ids["key"].all():
             raise LatticeError(ErrorCode.INVALID_REQUEST, f"a {role} must not be empty")
         ids["key"] = find_keys(self._index, role, ids)

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray
-from lattice_exchange.seller.records.identifiers import find_keys, find_known_keys, hash_ids
+from lattice_exchange.seller.records.identifiers import find_keys, find_known_keys, hash_visible_ids
 from lattice_exchange.seller.records.keys import (
     Keys,
     combine_keys,
@@ -56,8 +56,8 @@ def link_ids(
     sheet, hash_key = Sheet(path, (*ID_ROLES, "same_as")), state.get_settings().fingerprint_key
     with open_store_for_writing(state) as store:
         index = store.map_index()
-        ids = {role: hash_ids(sheet.get_ids(role), hash_key, index) for role in ID_ROLES}
-        targets = hash_ids(sheet.get_ids("same_as"), hash_key, index)
+        ids = {role: hash_visible_ids(sheet.get_ids(role), hash_key, index) for role in ID_ROLES}
+        targets = hash_visible_ids(sheet.get_ids("same_as"), hash_key, index)
         is_record, is_patient = (ids[role]["key"] != 0 for role in ID_ROLES)
         refuse_rows(
             (is_record == is_patient) | (targets["key"] == 0),
