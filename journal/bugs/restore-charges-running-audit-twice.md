@@ -11,7 +11,7 @@ under the same ID. A result that the archive lacked had the same effect, because
 **Fix.** A pilot waits for the archive before its first round, and again before it closes the sellers' sessions. That cluster now charges each seller once.
 Adopting the settings that the seller reports was rejected: it could claim an audit too small to fail.
 
-**The test was also wrong.** It required unchanged spending, although a payment that is held at the crash may start its first audit after the restore. It now allows exactly that charge.
+**The test was also wrong.** It required unchanged spending, although a payment that is held at the crash may start its first audit after the restore. It now allows exactly that charge: one audit, at its session's cost.
 
 **Test.** `test_audit_starts_after_its_plan_is_archived_and_closes_after_its_result_is`.
 

@@ -13,7 +13,9 @@ import pytest
 from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.cli import replica as replica_cli
 from lattice_exchange.exchange import wiring
+from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.settlement.sold_documents import build_quote_key
 from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.ledger.recovery import archiver
@@ -352,6 +354,22 @@ async def test_buyer_store_restore_uses_the_backup_and_the_archive(open_store, t
 
     assert [x.key for x in await read_data(east)] == ["quote/b/later", "quote/b/sold"]
     assert (restore.exit_code, (await invoke_command("verify", *config)).exit_code) == (0, 0)
+
+
+async def test_buyer_that_is_admitted_after_its_import_keeps_its_sold_quote(open_store):
+    store, east = await open_store("new"), await open_store("new-east")
+    directory = Directory(store, "", ["east"])
+    buyer_stores, quote_key = (
+        BuyerStores(store, {"east": east}, directory),
+        build_quote_key("b2", "q"),
+    )
+    await (await buyer_stores.get_store("b2")).put_document(quote_key, b"sold")
+
+    for buyer_id in ("b", "b2", "b2"):
+        await directory.admit_party(AdmissionRequest(buyer_id, "buyer"))
+
+    assert await (await buyer_stores.get_store("b2")).get_document(quote_key) is not None
+    assert await buyer_stores.get_store("b") is east
 
 
 async def test_forced_recovery_refuses_another_markets_archive(open_store, tmp_path, monkeypatch):

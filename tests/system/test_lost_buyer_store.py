@@ -1,5 +1,6 @@
 """A lost buyer store is restored alone, and the ledger keeps its later payments."""
 
+import json
 import shutil
 import sqlite3
 from contextlib import closing
@@ -49,10 +50,13 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         assert (verification.returncode, saved_quote.task_id in verification.stdout) == (1, True)
 
         cluster.stop_process("exchange-0")
-        restore = run_command("restore", backup_file, "--buyer-store", "east")
+        arguments = ("restore", backup_file, "--buyer-store", "east", "--json")
+        restores = [run_command(*arguments) for _ in range(2)]
         cluster.start()
 
-        assert (restore.returncode, later_quote.task_id in restore.stderr) == (0, True)
+        for restore in restores:
+            (problem,) = json.loads(restore.stdout)["problems"]
+            assert (restore.returncode, later_quote.task_id in problem) == (1, True)
         assert get_balances(cluster) == expected_balances
         for quote in (saved_quote, later_quote):
             assert buyer.get_quote(quote.quote_id).signed == quote.signed

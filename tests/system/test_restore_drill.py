@@ -19,6 +19,7 @@ import numpy as np
 import pytest
 
 from lattice_exchange import LatticeError
+from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import TrainingSession
@@ -61,7 +62,8 @@ def read_node_state(cluster, seller_id):
     with closing(SellerState(directory)) as state, state.open_transaction():
         sessions = state.get_all(TrainingSession)
         return SimpleNamespace(
-            charged_ids={x.request.pilot_id for x in sessions if x.next_round_index},
+            charged_sessions={x.request.pilot_id: x for x in sessions if x.next_round_index},
+            order=Accountant(state).get_budget().order,
             spending=Accountant(state).get_checkpoint().spending,
             references=tuple(segment.reference for segment in state.list_segments("verified")),
             published=state.get_listing().published,
@@ -70,11 +72,23 @@ def read_node_state(cluster, seller_id):
 
 def assert_only_first_audits_were_charged(earlier, later):
     """A payment that was held at the crash can draw an outcome audit, which then costs once."""
-    new_ids = later.charged_ids - earlier.charged_ids
-    assert [key for key in new_ids if not re.fullmatch(r"outcome-\w+", key)] == []
+    new_ids = later.charged_sessions.keys() - earlier.charged_sessions.keys()
+    if not new_ids:
+        assert later.spending == earlier.spending
+        return
+    (pilot_id,) = new_ids
+    assert re.fullmatch(r"outcome-\w+", pilot_id)  # A repeated audit has a suffix.
+    session = later.charged_sessions[pilot_id]
+    shares = dict(zip(session.batch_ids, session.cost_shares, strict=True))
     for before, after in zip(earlier.spending, later.spending, strict=True):
-        charge_count = after.release_count - before.release_count
-        assert after == before or (after.purpose == "pilot" and 0 < charge_count <= len(new_ids))
+        if after.purpose != "pilot" or after.batch_id not in shares:
+            assert after == before
+            continue
+        expected_rho = (
+            get_rho(before.divergences, later.order) + shares[after.batch_id] * session.rho
+        )
+        assert after.release_count == before.release_count + 1
+        assert get_rho(after.divergences, later.order) == pytest.approx(expected_rho)
 
 
 def write_backup_under_load(cluster, backup_file, task):

@@ -30,6 +30,7 @@ from lattice_exchange.exchange.recovery.node_import import (
 from lattice_exchange.exchange.recovery.receipt_import import ImportResult
 from lattice_exchange.exchange.settlement.archive_end import describe_lost_archive_end
 from lattice_exchange.exchange.settlement.sold_documents import (
+    describe_missing_documents,
     repair_buyer_store,
 )
 from lattice_exchange.exchange.signing.key_files import KeyFiles
@@ -59,7 +60,6 @@ from lattice_exchange.store.archive.locations import load_archive_location, open
 from lattice_exchange.store.archive.snapshot import (
     SavedStores,
     Snapshot,
-    describe_store,
     read_snapshot,
 )
 from lattice_exchange.store.archive.verification import (
@@ -190,9 +190,12 @@ def restore_backup(
             return await _restore_market(config_file, stores, saved, writes)
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
-        repair_store = partial(_repair_and_report_losses, stores[""], name, stores[name])
-        return await restore_buyer_store(
+        repair_store = partial(_migrate_and_repair_store, stores[""], name, stores[name])
+        report = await restore_buyer_store(
             stores[""], saved, name, stores[name], repair_store, sources
+        )
+        return add_problems(
+            report, await describe_missing_documents(stores[""], name, stores[name])
         )
 
     report = _run_on_stores(config_file, load_stores, may_create=True)
@@ -266,6 +269,10 @@ async def _import_lost_writes(stores: Stores, writes: ConfirmedWrites) -> list[s
     results, problems = await import_writes(stores, writes)
     if imported_count := sum(result.outcome == "imported" for result in results):
         print(f"imported {imported_count} later payments from their receipts", file=sys.stderr)
+    for result in results:
+        if result.lost_data:
+            subject = f"the {result.lost_data} of payment {result.payment_id}"
+            print(f"warning: {subject} is lost; tell buyer {result.buyer_id}", file=sys.stderr)
     template = "payment {} is not imported: {}"
     return problems + [template.format(x.payment_id, x.message) for x in results if x.message]
 
@@ -285,14 +292,9 @@ def _suggest_ignoring_archive(saved: SavedStores) -> Iterator[None]:
         raise LatticeError(error.code, message) from error
 
 
-async def _repair_and_report_losses(store: Store, name: str, buyer_store: Store) -> None:
+async def _migrate_and_repair_store(store: Store, name: str, buyer_store: Store) -> None:
     await migrate_restored_buyer_store(store, buyer_store)
-    for lost in await repair_buyer_store(store, name, buyer_store):
-        print(
-            f"warning: {describe_store(name)} lacks a permanent copy of {lost.key}, which payment "
-            f"{lost.payment.payment_id} needs; its buyer must upload it again",
-            file=sys.stderr,
-        )
+    await repair_buyer_store(store, name, buyer_store)
 
 
 def _build_missing_store_error(config_file: Path, name: str) -> LatticeError:

@@ -318,6 +318,7 @@ class Directory:
             raise LatticeError(ErrorCode.INVALID_REQUEST, "keep_seller_key needs the role 'seller'")
         api_key = create_secret("lxk")
         join_token = create_secret("lxj") if request.role == "seller" else None
+        has_quotes = await self._has_imported_quotes(request)
 
         def build_entry() -> LogEntry:
             now = self._store.read_time()
@@ -339,7 +340,7 @@ class Directory:
                 join_token_hash=join_token and hash_secret(join_token),
                 join_token_expires_at=expires_at,
                 seller_key_hash=_REVOKED_KEY_HASH if is_key_revoked else key_hash,
-                store_name=self._choose_store_name(party),
+                store_name=self._choose_store_name(party, has_quotes),
             )
             action = build_action(now, "admit_party", party.party_id, key_name, role=party.role)
             entry = LogEntry(action, record)
@@ -615,9 +616,16 @@ class Directory:
         await self.refresh_state()
         return revision is not None
 
-    def _choose_store_name(self, party: Party) -> str | None:
-        """Give a new buyer the store with the fewest buyers."""
-        if party.role != "buyer" or party.party_id in self._records or not self._store_names:
+    async def _has_imported_quotes(self, request: AdmissionRequest) -> bool:
+        """An import writes to the ledger's store for a buyer whose admission a restore has lost."""
+        if request.role != "buyer" or request.party_id in self._records or not self._store_names:
+            return False
+        return bool(await self._store.scan_documents(f"quote/{request.party_id}/", limit=1))
+
+    def _choose_store_name(self, party: Party, has_quotes: bool) -> str | None:
+        """Give a new buyer the store with the fewest buyers, unless it `has_quotes` in this one."""
+        is_new_buyer = party.role == "buyer" and party.party_id not in self._records
+        if has_quotes or not (is_new_buyer and self._store_names):
             return self.get_store_name(party.party_id)
         buyer_counts = Counter(record.store_name for record in self._records.values())
         return min(self._store_names, key=buyer_counts.__getitem__)

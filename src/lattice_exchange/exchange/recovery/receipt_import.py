@@ -37,7 +37,11 @@ _Outcome = Literal["imported", "already_present", "refused"]
 
 
 class ImportResult(msgspec.Struct, frozen=True):
-    """What became of one receipt."""
+    """What became of one receipt.
+
+    Attributes:
+        lost_data: What the payment has bought, and neither the store nor a node's copy has.
+    """
 
     payment_id: str
     buyer_id: str
@@ -45,6 +49,7 @@ class ImportResult(msgspec.Struct, frozen=True):
     amount_cents: int
     outcome: _Outcome
     message: str | None = None
+    lost_data: Literal["task", "model"] | None = None
 
 
 def iterate_receipts(paths: Iterable[Path], verifier: DocumentVerifier) -> Iterator[Receipt]:
@@ -101,6 +106,7 @@ class ReceiptImporter:
     def __init__(self, stores: Mapping[str, Store], node_directories: Sequence[Path] = ()) -> None:
         self.problems: list[str] = []
         self._node_directories = node_directories
+        self._lost_task_ids: set[str] = set()
         self._store = store = stores[""]
         self._committer = Committer(store, store.read_time)
         self._reader = LedgerReader(store)
@@ -134,13 +140,19 @@ class ReceiptImporter:
         except LatticeError as error:
             if error.code is not ErrorCode.INSUFFICIENT_FUNDS:
                 raise
-            remedy = "repeat the lost deposit, or deposit the difference if none was lost"
+            remedy = (
+                "import every node's receipts/ first; then repeat the lost deposit with its "
+                "original key, or deposit the difference if none was lost"
+            )
             return _build_result(receipt, "refused", f"{error.message}; {remedy}")
         if copy is not None and copy.is_final:  # Later receipts and withdrawals may spend this.
             release = ReleaseCredits(receipt.payment_id, compute_final_refunds(copy))
             await self._committer.submit_command(release)
             is_new = True
-        return _build_result(receipt, "imported" if is_new else "already_present")
+        result = _build_result(receipt, "imported" if is_new else "already_present")
+        if needs_delivery and (task_id is None or task_id in self._lost_task_ids):
+            return msgspec.structs.replace(result, lost_data="task" if task_id else "model")
+        return result
 
     async def _import_purchase(self, receipt: Receipt) -> Purchase | None:
         """Return the stored purchase if a node has a copy of it. A final one is never replaced."""
@@ -210,6 +222,7 @@ class ReceiptImporter:
                 return None
             task_key = build_task_key(quote.buyer_id, quote.task_id)
             await buyer_store.put_document(LOST_PREFIX + task_key, b"")
+            self._lost_task_ids.add(quote.task_id)
         await buyer_store.put_object(quote_key, purchase.signed_quote)
         await self._purchases.create_purchase(receipt.payment_id, purchase, quote)
         await self._purchases.confirm_purchase(receipt.payment_id, audit_ids={})

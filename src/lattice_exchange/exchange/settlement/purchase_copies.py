@@ -1,6 +1,7 @@
 """A node's copies of the quotes, refunds and models that it confirmed without the archive."""
 
 import asyncio
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,7 @@ from lattice_exchange.exchange.settlement.copy_files import (
 )
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.ledger.types import Payment, PaymentStatus
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import DamagedStoreError, Store
 
 
 class _PurchaseCopy(msgspec.Struct, frozen=True):
@@ -39,8 +40,11 @@ class PurchaseCopies:
         files = self._released_files if payment.is_released else self._settled_files
         if await asyncio.to_thread(files.has_copy, payment_id, payment.updated_at):
             return
-        if (purchase := await self._purchases.find_purchase(payment_id)) is not None:
-            model_file = await self._purchases.find_model_file(payment_id, purchase)
+        purchase = model_file = None
+        with suppress(DamagedStoreError):  # Only the requests that return a damaged row fail.
+            if (purchase := await self._purchases.find_purchase(payment_id)) is not None:
+                model_file = await self._purchases.find_model_file(payment_id, purchase)
+        if purchase is not None:
             copy = _PurchaseCopy(purchase, model_file)
             await asyncio.to_thread(files.write_copy, payment_id, copy, payment.updated_at)
 

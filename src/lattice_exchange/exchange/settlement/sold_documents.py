@@ -1,6 +1,6 @@
 """Checks that the store of each settled payment's buyer retains the payment's quote and task."""
 
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 from lattice_exchange.exchange.parties.directory import Directory
@@ -14,49 +14,33 @@ from lattice_exchange.exchange.tasks.task_store import (
 from lattice_exchange.ledger.reader import MAX_PAGE_SIZE, LedgerReader
 from lattice_exchange.ledger.types import Payment, PaymentStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.archive.snapshot import describe_store
 from lattice_exchange.store.base import Store
 
 
 class MissingDocument(NamedTuple):
-    """A key that is absent or will expire. `store_name` is empty for the ledger's store."""
+    """A key that is absent or will expire, although `payment` needs it."""
 
-    store_name: str
     key: str
     payment: Payment
 
 
-async def find_missing_documents(
-    store: Store, buyer_stores: Mapping[str, Store]
-) -> list[MissingDocument]:
-    """Check the buyers of `store` and of `buyer_stores`, and omit losses that were recorded."""
-    directory, stores = Directory(store, operator_key_hash=""), {"": store, **buyer_stores}
-    missing = []
-    async for payments in _iterate_settled_payments(store):
-        await directory.refresh_state()
-        for name, buyer_store in stores.items():
-            required = {
-                key: payment
-                for payment in payments
-                if (directory.get_store_name(payment.buyer_id) or "") == name
-                for key in list_sold_keys(payment)
-            }
-            keys = [*required, *(LOST_PREFIX + key for key in required)]
-            stored = await buyer_store.get_many(keys) if keys else {}
-            missing += [
-                MissingDocument(name, key, payment)
-                for key, payment in required.items()
-                if (stored[key].expires_at if key in stored else LOST_PREFIX + key not in stored)
-            ]
-    return missing
+async def describe_missing_documents(store: Store, name: str, buyer_store: Store) -> list[str]:
+    """Describe each sold document that `buyer_store` lacks, even if its loss is recorded."""
+    return [
+        f"{describe_store(name)} lacks a permanent copy of {key}, which payment "
+        f"{payment.payment_id} needs; restore another backup, or its buyer must upload it again"
+        for key, payment in await _find_missing_documents(store, name, buyer_store)
+    ]
 
 
-async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> list[MissingDocument]:
-    """Retain what was sold after the backup. Record and return what remains lost."""
+async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> None:
+    """Retain what was sold after the backup, and record what remains lost."""
 
     async def get_store(_: str) -> Store:
         return buyer_store
 
-    purchases, tasks, lost = PurchaseStore(store), TaskStore(get_store, purge_delay_seconds=0), []
+    purchases, tasks = PurchaseStore(store), TaskStore(get_store, purge_delay_seconds=0)
     directory = Directory(store, operator_key_hash="")
     await directory.refresh_state()
     party_ids = (party.party_id for party in directory.list_parties())
@@ -64,9 +48,7 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
     for buyer_id in buyer_ids:
         await tasks.repair_incomplete_tasks(buyer_id)
     await repair_task_history(buyer_store)
-    for missing in await find_missing_documents(store, {name: buyer_store}):
-        if missing.store_name != name:
-            continue
+    for missing in await _find_missing_documents(store, name, buyer_store):
         purchase = await purchases.find_purchase(missing.payment.payment_id)
         if purchase is not None and missing.key == build_quote_key(
             missing.payment.buyer_id, missing.payment.quote_id
@@ -74,8 +56,27 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
             await buyer_store.put_object(missing.key, purchase.signed_quote)
         elif not await _retain_task(tasks, missing):
             await buyer_store.put_document(LOST_PREFIX + missing.key, b"")
-            lost.append(missing)
-    return lost
+
+
+async def _find_missing_documents(
+    store: Store, name: str, buyer_store: Store
+) -> list[MissingDocument]:
+    directory, missing = Directory(store, operator_key_hash=""), []
+    async for payments in _iterate_settled_payments(store):
+        await directory.refresh_state()
+        required = {
+            key: payment
+            for payment in payments
+            if directory.get_store_name(payment.buyer_id) == name
+            for key in list_sold_keys(payment)
+        }
+        stored = await buyer_store.get_many(required) if required else {}
+        missing += [
+            MissingDocument(key, payment)
+            for key, payment in required.items()
+            if key not in stored or stored[key].expires_at
+        ]
+    return missing
 
 
 async def _retain_task(tasks: TaskStore, missing: MissingDocument) -> bool:

@@ -10,9 +10,11 @@ import pytest
 
 from lattice_exchange.exchange.settlement import purchases
 from lattice_exchange.exchange.settlement.issued_documents import build_receipt
+from lattice_exchange.exchange.settlement.purchase_copies import read_final_purchase
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import DamagedStoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import write_backup
 from tests.exchange.market.harness import BUYER_ID, LINE_CENTS, run_with_market
@@ -24,6 +26,7 @@ from tests.exchange.market.purchases.test_delivery import (
     wait_for_release,
 )
 from tests.ledger.test_archive_losses import invoke_command
+from tests.ledger.test_damaged_documents import flip_stored_bit
 
 build_errors = test_delivery.build_errors
 
@@ -112,6 +115,34 @@ async def test_import_restores_transfers_refunds_and_models(
     assert (expected_state[1] is None) == is_refunded
     async with open_restored_store(market) as store:
         assert await read_state(store, payment) == expected_state
+
+
+@pytest.mark.parametrize("lost_data", ["task", "model"])
+@run_with_market()
+async def test_restore_names_what_an_imported_payment_has_lost(market, lost_data):
+    payment = await purchase_after_backup(market)
+    if lost_data == "model":
+        (get_receipt_directory(market) / f"{payment.payment_id}.delivery").unlink()
+    config = write_restore_config(market)
+
+    restore = await invoke_command("restore", market.directory / "backup", *config)
+
+    assert f"the {lost_data} of payment {payment.payment_id} is lost" in restore.stderr
+
+
+@run_with_market()
+async def test_damaged_model_does_not_withhold_its_receipt(market):
+    payment = await purchase_after_backup(market)
+    await asyncio.to_thread(shutil.rmtree, directory := get_receipt_directory(market))
+    (manifest,) = await market.nodes[0].store.scan_documents("blob/purchased-model/")
+    flip_stored_bit(market.directory / "store.db", manifest.key)
+
+    await confirm_payment(market, payment)
+
+    assert (directory / f"{payment.payment_id}.json").exists()
+    assert read_final_purchase(directory, payment.payment_id).result is not None
+    with pytest.raises(DamagedStoreError):
+        await market.nodes[0].delivery_reader.export_model(payment)
 
 
 @run_with_market()
