@@ -87,3 +87,15 @@ def test_label_sheet_without_record_id_names_the_option(state):
 
     with pytest.raises(LatticeError, match=r"record_id.*record_column"):
         erase_selection(state, sources=[source])
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="The stored hash includes the character"
+)
+def test_plain_id_resembles_an_invisibly_different_one_of_an_earlier_release(state, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(identifiers, "_extract_visible_text", str)
+        add_selection(state, [0], patients=["P-1\u200b"])
+
+    with pytest.raises(LatticeError, match="invisible characters"):
+        add_selection(state, [1], patients=["P-1"])
