@@ -77,3 +77,14 @@ def test_end_of_a_path_matches_only_where_the_sheet_omits_directories(
 
 def test_exact_path_is_preferred_to_its_case_twin(tmp_path):
     assert match_cells(tmp_path, ["PART/a.png", "part/a.png"], ["PART/a.png"]) == ["PART/a.png"]
+
+
+@pytest.mark.parametrize(("column", "expected_count"), [("path", 1), ("file_name", 2)])
+def test_bare_name_in_a_column_of_paths_is_in_the_top_directory(tmp_path, column, expected_count):
+    match_cells(tmp_path, ["a.png", "masks/b.png"], [])
+    (tmp_path / "labels.csv").write_text(f"{column},label\na.png,nv\nb.png,nv\n")
+    rows = read_label_sheet(tmp_path / "labels.csv", ColumnNames(), None)
+
+    records, _ = match_rows(rows, ImageDirectory(tmp_path), lambda _: None)
+
+    assert len(records) == expected_count

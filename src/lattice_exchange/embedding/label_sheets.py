@@ -28,6 +28,10 @@ _FILE_COLUMN_NAMES = (
 _GROUP_COLUMN_NAMES = ("group", "groups", "subgroup")
 
 
+class _PathCell(str):
+    """A cell of a column of paths, in which a bare file name means the top directory."""
+
+
 class ImageRecord(NamedTuple):
     """An image file, and its cells in the sheet. A column that the sheet lacks is None."""
 
@@ -69,17 +73,24 @@ def read_label_sheet(
             f"found no column that names the images ({', '.join(expected_names)}): "
             "set `file_column` or `record_column`"
         )
+    files = sheet.get_cells(file_name)
+    if "path" in (file_column or file_name).casefold():
+        files = list(map(_PathCell, files))
     labels, absent = sheet.get_texts("label"), [None] * sheet.row_count
     return list(
         map(
             ImageRecord,
-            sheet.get_cells(file_name),
+            files,
             sheet.get_ids(record_name).tolist() if record_name else absent,
             sheet.get_ids("patient_id").tolist() if sheet.has_column("patient_id") else absent,
             np.where(find_missing_labels(labels), MISSING_CATEGORY, labels).tolist(),
             sheet.get_texts(group_name, "group").tolist() if group_name else absent,
         )
     )
+
+
+def _is_path(cell: str) -> bool:
+    return isinstance(cell, _PathCell) or has_directory(cell)
 
 
 def match_rows(
@@ -96,7 +107,7 @@ def match_rows(
     has_whole_paths = any(
         directory.is_whole_path(row.file, files[0])
         for row, files in zip(rows, matches, strict=True)
-        if len(files) == 1 and has_directory(row.file)
+        if len(files) == 1 and _is_path(row.file)
     )
     for row_number, (row, candidates) in enumerate(zip(rows, matches, strict=True), start=1):
         # A whole relative path can also be the end of longer paths, which other rows name.
@@ -109,7 +120,7 @@ def match_rows(
             continue
         if (
             has_whole_paths
-            and has_directory(row.file)
+            and _is_path(row.file)
             and not directory.is_whole_path(row.file, files[0])
         ):
             report_problem(
