@@ -17,6 +17,6 @@ pay for hundreds of times. The stored counts' test sees neither labels nor patie
 `tests/privacy/test_table_changes.py`.
 
 **Cost.** Rho 0.0058 for each tested group of sessions, at its first change. A change must exceed its share by about 400
-patients, so a clinic of under 500 patients keeps its pilots. 
+patients, or by fewer in [a small clinic](small-clinic-keeps-outdated-pilots.md).
 Lost sessions are tested from the restored state on. Of the changes under release 0.4.0, only an erased batch and a new
 count of the units are found. Not timed.

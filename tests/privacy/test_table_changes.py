@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from lattice_exchange.privacy import table_changes
 from lattice_exchange.privacy.table_changes import draw_unit_weights, measure_table_change
 
 UNITS = np.arange(60_000) // 3
@@ -15,12 +16,20 @@ IS_UNCHANGED = np.zeros(len(UNITS), bool)
     ("units", "labels", "is_changed", "expected_change"),
     [
         (UNITS, LABELS, IS_UNCHANGED, 0),
-        (UNITS, LABELS, UNITS % 2 == 0, 6_000),
+        (UNITS, np.where(UNITS % 2 == 0, -1, LABELS), UNITS % 2 == 0, 6_000),
+        (UNITS, LABELS, UNITS % 2 == 0, 9_000),
         (UNITS, LABELS, UNITS < 2_000, 1_333),
         (UNITS, np.where(UNITS < 2_000, -1, 0), UNITS < 2_000, 1_333),
         (np.maximum(UNITS, 1_999), LABELS, IS_UNCHANGED, 1_333),
     ],
-    ids=["unchanged", "half", "class replaced", "class erased", "class merged"],
+    ids=[
+        "unchanged",
+        "half erased",
+        "half replaced",
+        "class replaced",
+        "class erased",
+        "class merged",
+    ],
 )
 def test_change_is_the_excess_of_the_table_or_of_a_class(
     units, labels, is_changed, expected_change
@@ -45,3 +54,15 @@ def test_one_unit_moves_the_change_by_at_most_one():
         )
 
         assert abs(first - second) <= 1 + 1e-9
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the threshold is 133 units")
+def test_erasure_of_most_records_of_150_patients_is_a_large_change(monkeypatch):
+    monkeypatch.setattr(table_changes, "sample_discrete_laplace", lambda scale: 0)
+    units, is_erased = np.arange(15_000) % 150, np.arange(15_000) >= 3_000
+    noise_scale = table_changes.select_noise_scale(150)
+    weights = draw_unit_weights(units, 0 * units, 1, noise_scale)
+
+    change = measure_table_change(units, -is_erased.astype(int), is_erased, weights)
+
+    assert table_changes.is_change_large(change, 0, noise_scale)

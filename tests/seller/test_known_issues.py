@@ -5,7 +5,17 @@ import pytest
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.training_messages import MixtureRequest
-from tests.seller.harness import FEATURES, add_new_records, add_selection, erase_selection
+from lattice_exchange.seller.config import write_config
+from testing.cli import run_lattice
+from tests.seller.harness import (
+    FEATURES,
+    add_new_records,
+    add_selection,
+    correct_by_sheet,
+    erase_selection,
+    list_budget_numbers,
+    release_counts,
+)
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the copies share no token")
@@ -48,3 +58,28 @@ def test_audited_size_is_a_lower_bound_after_a_small_erasure(node, gateway):
         clinic.wait_for_listing(300)
 
     assert gateway.list_credited_counts()[0] <= 20_000 - 600
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it returns as a second unit")
+def test_record_that_no_release_read_under_a_wrong_patient_withholds_nobody(state):
+    add_selection(state, np.arange(4), patients=list("AABB"))
+    release_counts(state)
+    correct_by_sheet(state, record_id=[0], patient_id=["B"])  # This withholds the record.
+    release_counts(state)
+
+    correct_by_sheet(state, record_id=[0], patient_id=["A"])
+
+    assert list_budget_numbers(state) == [1, 1, 1, 1]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it only prints a warning")
+def test_erasure_before_the_first_commit_fails_if_a_restore_could_undo_it(node, gateway, state):
+    add_selection(state, [0, 1])
+    write_config(node.config_file, node.config)
+    gateway.stores_checkpoints = False
+
+    process = run_lattice(
+        "seller", "erase", "--record-id", 0, "--config", node.config_file, check=False
+    )
+
+    assert process.returncode == 4, process.stderr

@@ -16,22 +16,41 @@ _FIXED_POINT_ONE = 2**16
 # The margin covers the floating-point error, and the rounding of a vector of 4,096 classes.
 _UNIT_WEIGHT = _FIXED_POINT_ONE - 128
 _MAX_CHANGED_SHARE, _MAX_CHANGED_CLASS_SHARE = 1 / 5, 1 / 3
+# A record with another label or other features contradicts the model, unlike an erased one.
+_MAX_CORRECTED_SHARE = 1 / 20
 # In units. An unchanged table passes one query with a probability of about 1e-5.
-_NOISE_SCALE, _THRESHOLD = 30, 400
-_WEIGHT_RHO = 8e-4
-# One `draw_unit_weights`, and the queries with one threshold noise until the first passes. A unit
-# moves a query by at most 1 in either direction, so those have epsilon 3 / `_NOISE_SCALE`.
-TABLE_TEST_RHO = _WEIGHT_RHO + (3 / _NOISE_SCALE) ** 2 / 2
+_MIN_NOISE_SCALE, MAX_NOISE_SCALE = 10, 30
+_THRESHOLD_PER_NOISE_SCALE = 40 / 3
+_UNITS_PER_NOISE_SCALE = 50
+# The rho of `draw_unit_weights` at a noise scale of 1.
+_WEIGHT_RHO = 0.72
 
 
-def draw_unit_weights(units: IntArray, labels: IntArray, class_count: int) -> tuple[int, ...]:
+def select_noise_scale(unit_count: int) -> int:
+    """Return the scale whose threshold is about a quarter of the noisy `unit_count`, or less."""
+    return min(max(unit_count // _UNITS_PER_NOISE_SCALE, _MIN_NOISE_SCALE), MAX_NOISE_SCALE)
+
+
+def compute_test_rho(noise_scale: int) -> float:
+    """Return the cost of one `draw_unit_weights`, and of the queries until the first passes.
+
+    A unit moves a query by at most 1 in either direction, so the queries with one threshold noise
+    have epsilon 3 / `noise_scale`.
+    """
+    return _WEIGHT_RHO / noise_scale**2 + (3 / noise_scale) ** 2 / 2
+
+
+def draw_unit_weights(
+    units: IntArray, labels: IntArray, class_count: int, noise_scale: int = MAX_NOISE_SCALE
+) -> tuple[int, ...]:
     """Return the noisy weight of each class, and then their total, in fixed point.
 
     Args:
         units: Each record's unit, numbered from 0. A unit's weight is divided among its records.
     """
     weights = np.floor(_UNIT_WEIGHT * _sum_unit_weights(units, labels, class_count))
-    variance = math.ceil(_FIXED_POINT_ONE**2 / _WEIGHT_RHO)  # The squared sensitivity is 2.
+    # The squared sensitivity is 2.
+    variance = math.ceil((noise_scale * _FIXED_POINT_ONE) ** 2 / _WEIGHT_RHO)
     return tuple(
         (weights.astype(np.int64) + sample_discrete_gaussian(variance, len(weights))).tolist()
     )
@@ -57,6 +76,8 @@ def measure_table_change(
     record_counts = np.bincount(units)
     changed_shares = np.bincount(units, is_changed) / np.maximum(record_counts, 1)
     total_excess = (changed_shares[record_counts > 0] - _MAX_CHANGED_SHARE).sum()
+    corrected_shares = np.bincount(units, is_changed & is_stored) / np.maximum(record_counts, 1)
+    corrected_excess = (corrected_shares[record_counts > 0] - _MAX_CORRECTED_SHARE).sum()
     units, labels = units[is_stored], labels[is_stored]
     excesses = (changed_shares[units] - _MAX_CHANGED_CLASS_SHARE) / np.bincount(units)[units]
     # Merged, divided and withheld units change no record, but change the weights.
@@ -66,18 +87,19 @@ def measure_table_change(
     weight_excesses = np.abs(weights - earlier) - max_shares * np.maximum(weights, earlier)
     weight_excesses[list(ignored_class_ids)] = 0
     class_excess = np.bincount(labels, excesses, class_count).max()
-    return float(max(total_excess, class_excess, weight_excesses.max()))
+    return float(max(total_excess, corrected_excess, class_excess, weight_excesses.max()))
 
 
-def draw_threshold_noise() -> int:
+def draw_threshold_noise(noise_scale: int) -> int:
     """Return the secret of one run of `is_change_large`."""
-    return sample_discrete_laplace(_NOISE_SCALE * _FIXED_POINT_ONE)
+    return sample_discrete_laplace(noise_scale * _FIXED_POINT_ONE)
 
 
-def is_change_large(change: float, threshold_noise: int) -> bool:
+def is_change_large(change: float, threshold_noise: int, noise_scale: int) -> bool:
     """Compare a result of `measure_table_change` with the noisy threshold."""
-    noise = sample_discrete_laplace(_NOISE_SCALE * _FIXED_POINT_ONE) - threshold_noise
-    return math.floor(_UNIT_WEIGHT * change) + noise >= _THRESHOLD * _UNIT_WEIGHT
+    noise = sample_discrete_laplace(noise_scale * _FIXED_POINT_ONE) - threshold_noise
+    threshold = round(_THRESHOLD_PER_NOISE_SCALE * noise_scale)
+    return math.floor(_UNIT_WEIGHT * change) + noise >= threshold * _UNIT_WEIGHT
 
 
 def _sum_unit_weights(units: IntArray, labels: IntArray, class_count: int) -> FloatArray:

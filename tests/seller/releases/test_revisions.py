@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.privacy.table_changes import TABLE_TEST_RHO
+from lattice_exchange.privacy.table_changes import MAX_NOISE_SCALE, compute_test_rho
 from lattice_exchange.protocol.gateway.training_messages import (
     TrainingUpdate,
     derive_pilot_id,
@@ -98,7 +98,7 @@ def test_small_changes_cost_one_test_and_large_ones_outdate_their_pilots(clinic,
     gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id)
     assert list_retained_ids(clinic, gateway) is None
     spent_rho = initial_rho - clinic.list_budgets()[0].pilot_rho
-    assert spent_rho == pytest.approx(2 * TABLE_TEST_RHO)
+    assert spent_rho == pytest.approx(2 * compute_test_rho(MAX_NOISE_SCALE))
 
     correct_by_sheet(clinic.state, record_id=LATER_IDS[1:], label=1 - LATER_LABELS[1:])
     assert list_retained_ids(clinic, gateway) == ["solo-first"]
@@ -146,3 +146,39 @@ def test_erasure_of_a_batch_by_the_previous_release_outdates_its_pilots(clinic, 
 
     gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id)
     assert list_retained_ids(clinic, gateway) == ["solo-first"]
+
+
+def test_small_clinic_that_erases_most_training_rows_outdates_its_pilots(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        options, patients = {"max_records_per_patient": 3}, np.arange(6_000) % 500
+        add_new_records(
+            clinic.state, 1_500, 1, options, patients=patients[:1_500], labels=np.zeros(1_500, int)
+        )
+        clinic.request_commit()
+        gateway.enroll_node()
+        add_new_records(clinic.state, 6_000, seed=2, patients=patients)
+        clinic.request_commit()
+        clinic.wait_for_listing(300)
+        run_pilot(gateway, "solo-first")
+
+        erase_selection(clinic.state, record_ids=list(map(str, LATER_IDS)))
+
+        assert list_retained_ids(clinic, gateway) == []
+
+
+def test_correction_of_a_sixth_of_the_labels_outdates_the_pilots(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 9_000, seed=1)
+        clinic.request_commit()
+        gateway.enroll_node()
+        clinic.wait_for_listing(300)
+        run_pilot(gateway, "solo-first")
+        record_ids, labels = list_record_ids(9_000, seed=1), sample_records(9_000, seed=1)[1]
+
+        correct_by_sheet(clinic.state, record_id=record_ids[:1_500], label=1 - labels[:1_500])
+
+        assert list_retained_ids(clinic, gateway) == []

@@ -136,13 +136,13 @@ class PatientChange:
         return merge_budgets(self._store.state, index, self._released["patient"])
 
     def commit_index(self, kind: ChangeKind) -> None:
-        """Make the index current, after `merge_budgets`.
+        """Make the index current, after `merge_budgets`. An "update" may also change labels.
 
         Raises:
             LatticeError: The node may have released an earlier move that this one undoes.
         """
         state, metadata = self._store.state, self._index.metadata
-        with commit_index(self._store, self._index, kind):
+        with commit_index(self._store, self._index, kind, is_correction=kind == "update"):
             if self._has_earlier_moves and self._read_versions() != self._versions:
                 raise LatticeError(
                     ErrorCode.UNAVAILABLE, "the node sent a release meanwhile; retry"

@@ -50,8 +50,14 @@ def recover_store(state: SellerState) -> None:
 
 
 @contextmanager
-def commit_index(store: RecordStore, index: RecordIndex, kind: ChangeKind) -> Iterator[None]:
-    """Make `index` current, in one transaction with the block's changes to the batches."""
+def commit_index(
+    store: RecordStore, index: RecordIndex, kind: ChangeKind, *, is_correction: bool = False
+) -> Iterator[None]:
+    """Make `index` current, in one transaction with the block's changes to the batches.
+
+    Args:
+        is_correction: See `record_row_changes`.
+    """
     state, generation = store.state, store.write_index(index)
     with state.open_transaction():
         if kind != "append":
@@ -63,7 +69,7 @@ def commit_index(store: RecordStore, index: RecordIndex, kind: ChangeKind) -> It
         yield
         if kind != "append":
             old = store.map_metadata()
-            record_row_changes(store, old, index.metadata)
+            record_row_changes(store, old, index.metadata, is_correction=is_correction)
             record_relabelled_rows(state, old["label"], index.metadata["label"])
         next_steps: dict[ChangeKind, StoreStep] = {"decision": "overwrite", "update": "prove"}
         state.put_document(StoreVersion(generation, next_steps.get(kind)))

@@ -332,6 +332,7 @@ class TrainingBaseline(msgspec.Struct):
     Attributes:
         batch_ids: See `TrainingSession`, also for `later_batch_ids`.
         paying_ids: The batches that pay for the comparison, which reads only their units.
+        noise_scale: See `select_noise_scale`.
         unit_weights: See `draw_unit_weights`.
         changed_rows: Each changed row's index and, unless it is erased or replaced, earlier label.
         threshold_noise: See `is_change_large`. None until the comparison is paid for.
@@ -341,6 +342,7 @@ class TrainingBaseline(msgspec.Struct):
     batch_ids: tuple[int, ...]
     later_batch_ids: tuple[int, ...]
     paying_ids: tuple[int, ...]
+    noise_scale: int
     unit_weights: tuple[int, ...] = ()
     changed_rows: bytes = b""
     threshold_noise: int | None = None

@@ -75,7 +75,7 @@ def replace_features(
         ended_numbers = _select_ended_segments(reporter, rows, withdraws_evidence)
         if len(rows) and not is_dry_run:
             _stage_features(match, source, is_replaced)
-            with commit_index(store, index, "update"):
+            with commit_index(store, index, "update", is_correction=True):
                 for measured in batches:
                     batch = state.get_batch(measured.batch_id)
                     batch.magnitude, batch.mean_excess = measured.magnitude, measured.mean_excess

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 import numpy as np
 
 from lattice_exchange.privacy import table_changes
-from lattice_exchange.privacy.accounting import compute_gaussian_curve
+from lattice_exchange.privacy.accounting import Curve, compute_gaussian_curve
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.seller.records.record_index import NO_LABEL, Entries, number_units
 from lattice_exchange.seller.records.record_store import RecordStore
@@ -14,15 +14,20 @@ from lattice_exchange.seller.state import revisions
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch, TrainingBaseline, TrainingSession
+from lattice_exchange.seller.state.segments import list_training_batches
 
 _CHANGE_DTYPE = np.dtype([("row_index", "<u4"), ("label", "<i2")])
-_TEST_COST = compute_gaussian_curve(table_changes.TABLE_TEST_RHO)
 
 
-def record_row_changes(store: RecordStore, old: Entries, new: Entries) -> None:
+def record_row_changes(
+    store: RecordStore, old: Entries, new: Entries, *, is_correction: bool
+) -> None:
     """Add a change of `RecordIndex.metadata` to each baseline, in the transaction that commits it.
 
     A session gets its baseline at the first change after it started, from the `old` rows.
+
+    Args:
+        is_correction: The command can change labels or features, whether or not it has.
     """
     state, sessions = store.state, revisions.list_current_sessions(store.state)
     current_ids, baselines = {session.request.pilot_id for session in sessions}, []
@@ -36,7 +41,7 @@ def record_row_changes(store: RecordStore, old: Entries, new: Entries) -> None:
     groups = defaultdict(list)
     for session in sessions:
         is_new = session.next_round_index and session.request.pilot_id not in known_ids
-        if is_new and (has_patients or _has_unsketched_rows(session)):
+        if is_new and (is_correction or has_patients or _has_unsketched_rows(session)):
             groups[session.batch_ids, session.later_batch_ids].append(session)
     baselines += [_create_baseline(store, old, group) for group in groups.values()]
     old_labels, labels = old["label"][: len(new)], new["label"].copy()
@@ -69,7 +74,7 @@ def outdate_changed_sessions(store: RecordStore) -> None:
 
 
 def _has_unsketched_rows(session: TrainingSession) -> bool:
-    """Return False if, without patients, the segments' erased counts show every large change."""
+    """Return False if, without patients, the segments' erased counts show every large erasure."""
     return bool(session.later_batch_ids or session.erasure_count)
 
 
@@ -77,18 +82,36 @@ def _create_baseline(
     store: RecordStore, metadata: Entries, sessions: list[TrainingSession]
 ) -> TrainingBaseline:
     state, first = store.state, sessions[0]
+    noise_scale, paying_ids = _plan_test(state, first.batch_ids)
     baseline = TrainingBaseline(
         pilot_ids=tuple(session.request.pilot_id for session in sessions),
         batch_ids=first.batch_ids,
         later_batch_ids=first.later_batch_ids,
-        paying_ids=tuple(Accountant(state).find_paying_purposes(first.batch_ids, _TEST_COST)),
+        paying_ids=paying_ids,
+        noise_scale=noise_scale,
     )
     is_read = _select_rows(state, baseline, metadata) & (metadata["label"] != NO_LABEL)
     entries = metadata[is_read & np.isin(metadata["budget_batch_id"], baseline.paying_ids)]
     baseline.unit_weights = table_changes.draw_unit_weights(
-        number_units(entries["patient"]), entries["label"], store.schema.class_count
+        number_units(entries["patient"]), entries["label"], store.schema.class_count, noise_scale
     )
     return baseline
+
+
+def _plan_test(state: SellerState, batch_ids: tuple[int, ...]) -> tuple[int, tuple[int, ...]]:
+    """Return the noise scale and the paying batches. A small table pays more, if it can."""
+    unit_count = sum(list_training_batches(state, state.list_segments("verified")).values())
+    plans = [
+        (scale, tuple(Accountant(state).find_paying_purposes(batch_ids, _compute_test_cost(scale))))
+        for scale in range(
+            table_changes.select_noise_scale(unit_count), table_changes.MAX_NOISE_SCALE + 1
+        )
+    ]
+    return max(plans, key=lambda plan: len(plan[1]))
+
+
+def _compute_test_cost(noise_scale: int) -> Curve:
+    return compute_gaussian_curve(table_changes.compute_test_rho(noise_scale))
 
 
 def _select_rows(state: SellerState, baseline: TrainingBaseline, metadata: Entries) -> BoolArray:
@@ -119,11 +142,12 @@ def _has_large_change(store: RecordStore, baseline: TrainingBaseline) -> bool:
     if not baseline.paying_ids:  # Only the erasure of a whole batch is public.
         return any(state.get_batch(key).is_erased for key in baseline.later_batch_ids)
     if baseline.threshold_noise is None:
-        purposes = accountant.find_paying_purposes(baseline.paying_ids, _TEST_COST)
+        cost = _compute_test_cost(baseline.noise_scale)
+        purposes = accountant.find_paying_purposes(baseline.paying_ids, cost)
         if len(purposes) < len(baseline.paying_ids):
             return True
-        accountant.charge_paying_purposes(baseline.paying_ids, _TEST_COST)
-        baseline.threshold_noise = table_changes.draw_threshold_noise()
+        accountant.charge_paying_purposes(baseline.paying_ids, cost)
+        baseline.threshold_noise = table_changes.draw_threshold_noise(baseline.noise_scale)
         state.put_document(baseline, baseline.key)
     is_changed = np.zeros(len(metadata), bool)
     is_changed[np.frombuffer(baseline.changed_rows, _CHANGE_DTYPE)["row_index"]] = True
@@ -136,7 +160,7 @@ def _has_large_change(store: RecordStore, baseline: TrainingBaseline) -> bool:
         baseline.unit_weights,
         _list_erased_class_ids(store),
     )
-    return table_changes.is_change_large(change, baseline.threshold_noise)
+    return table_changes.is_change_large(change, baseline.threshold_noise, baseline.noise_scale)
 
 
 def _list_erased_class_ids(store: RecordStore) -> list[int]:

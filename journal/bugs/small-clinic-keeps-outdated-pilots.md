@@ -1,0 +1,17 @@
+# A small clinic kept the pilots of its erased rows
+
+**Found by** an independent model tester of the fixes to the clinic's node.
+
+**Symptom.** A clinic of 450 patients erased a mislabelled training-only batch, 75% of its 14,400 rows. Its pilots stayed
+on sale, and a gain of -36 points was quoted for a true +9.
+
+**Cause.** The test of the table had a threshold of 400 patients at every size.
+
+**Fix.** Below a noisy count of 1,500 patients, the noise and the threshold fall in proportion, down to a third. A batch
+that cannot pay for that gets the least noise that it can afford.
+
+**Test.** `test_small_clinic_that_erases_most_training_rows_outdates_its_pilots`.
+
+**Cost.** Up to rho 0.052 instead of 0.0058, which is 14% of what the first pilots leave. The cost grows with the inverse
+square of the threshold, so I stopped at 133 patients: a clinic of 150 patients would pay more than it has left
+(`test_erasure_of_most_records_of_150_patients_is_a_large_change`, an expected failure). Not timed.
