@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from calibration.corpus.catalogue import get_layout, get_source, is_real
+from calibration.corpus.catalogue import get_layout, get_source, is_held_out, is_real
 from calibration.error_fit import ErrorSample, fit_error_model
 from calibration.parallel import map_in_parallel
 from calibration.requests import RequestKey
@@ -97,8 +97,14 @@ def list_folds(keys: Sequence[RequestKey]) -> list[tuple[str, ...]]:
 
 
 def weight_requests(keys: Sequence[RequestKey]) -> list[float]:
-    """Return the weight of each of `keys` in a fit."""
+    """Return the weight of each of `keys` in a fit.
+
+    Raises:
+        ValueError: One of `keys` is from a held-out market.
+    """
     sample_counts = Counter(key.market_name for key in keys)
+    if held_out_names := sorted(filter(is_held_out, sample_counts)):
+        raise ValueError(f"keys must not be from held-out markets, got {held_out_names}")
     # Each encoder of an image set counts as a source, so that few wide embeddings have weight.
     prefixes = {name: name.rpartition("-")[0] for name in sample_counts}
     market_counts = Counter(prefixes.values())

@@ -63,4 +63,25 @@ def format_report(table: pd.DataFrame) -> str:
         "By layout": average_groups(usual_final, "is_real", "layout"),
         "By evidence": average_groups(final, "is_varied", "state"),
     }
+    return _format_sections(sections)
+
+
+def format_coverage(table: pd.DataFrame) -> str:
+    """Summarize rows of `describe_error` by layout. Rankings state the screening stages."""
+    final = table[table.stage.isin(FINAL_STAGES.values())]
+    layouts = table.groupby(["layout", "is_real", "stage"])
+    summary = layouts[_COLUMNS].mean()
+    summary["markets"], summary["intervals"] = layouts.market_name.nunique(), layouts.size()
+    by_metric = final.groupby(["layout", "is_real", "stage", "metric"]).coverage.mean()
+    by_market = final.groupby(["layout", "market_name", "stage"])[_COLUMNS].mean()
+    return _format_sections(
+        {
+            "By layout": summary,
+            "Coverage of quotes by metric": by_metric.unstack("metric"),
+            "Quotes by market": by_market.unstack("stage"),
+        }
+    )
+
+
+def _format_sections(sections: dict[str, pd.DataFrame]) -> str:
     return "\n\n".join(f"{title}\n{x.round(2).to_string()}" for title, x in sections.items())

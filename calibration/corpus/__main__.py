@@ -12,6 +12,7 @@ from calibration.corpus.catalogue import (
     get_source,
     is_available,
     is_sealed,
+    list_held_out_names,
     list_market_names,
     load_market,
 )
@@ -35,9 +36,10 @@ def write_market(corpus_directory: Path, name: str, output_directory: Path) -> N
 @app.command("list")
 def print_markets(
     sealed: Annotated[bool, typer.Option(help="List the markets of the sealed sources.")] = False,
+    held_out: Annotated[bool, typer.Option(help="List the held-out seeds and variants.")] = False,
 ) -> None:
     """Print the names of the markets."""
-    for name in list_market_names(include_sealed=True):
+    for name in list_held_out_names() if held_out else list_market_names(include_sealed=True):
         if is_sealed(get_source(name)) == sealed:
             print(name)
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from calibration.corpus.embeddings import EmbeddingStore
 from calibration.corpus.image_sets import IMAGE_SETS
-from calibration.corpus.layouts import RANDOM_LAYOUTS, SMALL_LAYOUTS
+from calibration.corpus.layouts import RANDOM_LAYOUTS, SMALL_LAYOUTS, VARIANT_LAYOUTS, RandomLayout
 from calibration.corpus.market import CorpusMarket
 from calibration.corpus.random_family import LATENTS
 from calibration.corpus.real_markets import LAYOUTS, cut_random_market, cut_real_market
@@ -95,12 +95,44 @@ _LARGE_MIX_FAMILIES = {
     """,
     "wide_tall": "manifolds",
 }
+# For each of `MISCALIBRATED_LAYOUTS`, the prefixes of its markets and the number that each has.
+_MISCALIBRATED_MARKET_COUNTS = {
+    "small_clinics": {"isotropic": 7, "fashion-resnet18": 3},
+    "distinct_sites": {"factors": 2, "modes": 3, "parts": 2},
+    "strong_penalty": {"isotropic": 5, "fashion-resnet18": 2, "mednist-resnet18": 2},
+    "confounded_cameras": {"factors": 3, "modes": 3, "fashion-resnet18": 3},
+    "few_rows_per_feature": {"isotropic": 4, "fashion-resnet50": 2, "plankton-vit": 2},
+    "nonlinear_mixes": {"bimodal": 2, "hypercube": 2, "trees": 2},
+    "small_classes": {"histogram": 2, "spherical": 2},
+    "large_schema": {"isotropic": 2, "modes": 2},
+}
+_FIRST_HELD_OUT_INDEX, _HELD_OUT_SEED_COUNT = 100, 2
 
 
 def list_market_names(*, include_sealed: bool = False) -> list[str]:
     """Return the markets of the fixed layouts, and then those of the randomized ones."""
     names = _list_fixed_markets() + _list_randomized_markets()
     return [name for name in names if include_sealed or not is_sealed(get_source(name))]
+
+
+def list_held_out_names() -> list[str]:
+    """Return further seeds and the variant of each of `MISCALIBRATED_LAYOUTS`.
+
+    They only score a finished estimator, so `list_market_names` never has them.
+    """
+    return [
+        f"{prefix}-{layout}{suffix}{_FIRST_HELD_OUT_INDEX + index}"
+        for layout, counts in _MISCALIBRATED_MARKET_COUNTS.items()
+        for suffix in ("", "_variant")
+        for prefix in counts
+        for index in range(_HELD_OUT_SEED_COUNT)
+    ]
+
+
+def is_held_out(market_name: str) -> bool:
+    """Return whether the market has a variant layout, or an index that no fit may read."""
+    layout, index = get_layout(market_name), _get_index(market_name)
+    return layout in VARIANT_LAYOUTS or index >= _FIRST_HELD_OUT_INDEX
 
 
 def get_source(market_name: str) -> str:
@@ -134,13 +166,12 @@ def is_available(corpus_directory: Path, name: str) -> bool:
 def load_market(corpus_directory: Path, name: str) -> CorpusMarket:
     """Build the market `name`. Only a real market reads `corpus_directory`."""
     random = np.random.default_rng(zlib.crc32(name.encode()))
-    suffix, layout = name.rpartition("-")[2], RANDOM_LAYOUTS.get(get_layout(name))
+    suffix, layout = name.rpartition("-")[2], _get_random_layout(name)
     if is_real(name):
         store, encoder_name = _locate_embeddings(corpus_directory, name)
         if layout is None:
             return cut_real_market(name, store, encoder_name, LAYOUTS[suffix], random)
-        index = int(suffix.removeprefix(get_layout(name)))
-        scheme = layout.label_schemes[index % len(layout.label_schemes)]
+        scheme = layout.label_schemes[_get_index(name) % len(layout.label_schemes)]
         market = cut_random_market(name, store, encoder_name, layout, scheme, random)
     elif layout is None:
         return draw_synthetic_market(name, get_source(name), suffix, random)
@@ -150,11 +181,19 @@ def load_market(corpus_directory: Path, name: str) -> CorpusMarket:
     return layout.add_anomaly(market, random) if layout.add_anomaly else market
 
 
+def _get_index(market_name: str) -> int:
+    return int(market_name.removeprefix(market_name.rstrip(string.digits)) or 0)
+
+
+def _get_random_layout(market_name: str) -> RandomLayout | None:
+    return (RANDOM_LAYOUTS | VARIANT_LAYOUTS).get(get_layout(market_name))
+
+
 def _locate_embeddings(corpus_directory: Path, name: str) -> tuple[EmbeddingStore, str]:
     """Return the store and the encoder of the real market `name`."""
     image_set, encoder_name, _ = name.split("-")
     strong_prefixes = _STRONG_EMBEDDINGS + _WIDE_STRONG_EMBEDDINGS
-    is_strong = get_layout(name) in RANDOM_LAYOUTS and name.startswith(strong_prefixes)
+    is_strong = _get_random_layout(name) is not None and name.startswith(strong_prefixes)
     return EmbeddingStore(
         corpus_directory, image_set, "strong" if is_strong else "mild"
     ), encoder_name
@@ -213,6 +252,9 @@ def _list_randomized_markets() -> list[str]:
                 names.append(f"{family}-{layout}{rotation % 3}")
             elif not is_sealed(family):
                 names.append(f"{family}-{layout}0")
+    for layout, counts in _MISCALIBRATED_MARKET_COUNTS.items():
+        for prefix, count in counts.items():
+            names += _format_names([prefix], layout, count)
     return names + [
         f"{family}-{suffix}" for family in _CHEAP_FAMILIES for suffix in _REPEATED_LAYOUTS
     ]

@@ -10,8 +10,10 @@ from lattice_exchange.simulation.families.base import FeatureSampler, draw_norma
 class IsotropicFamily:
     """Gaussian classes with an identity covariance, at sites that differ little."""
 
-    def __init__(self, random: np.random.Generator, class_count: int | None = None) -> None:
-        self.width = int(random.choice([32, 48, 64, 96, 128, 160, 320]))
+    def __init__(
+        self, random: np.random.Generator, class_count: int | None = None, width: int | None = None
+    ) -> None:
+        self.width = width or int(random.choice([32, 48, 64, 96, 128, 160, 320]))
         class_count = class_count or int(random.choice([2, 2, 3, 5, 8, 12, 20]))
         frequencies = np.arange(1, class_count + 1) ** -random.uniform(0, 0.8)
         self.class_prior: FloatArray = frequencies / frequencies.sum()
@@ -47,8 +49,10 @@ class FoldedFamily(IsotropicFamily):
 class BimodalFamily(IsotropicFamily):
     """Each class has two modes at opposite offsets from its mean, which only an MLP can use."""
 
-    def __init__(self, random: np.random.Generator, class_count: int | None = None) -> None:
-        super().__init__(random, class_count)
+    def __init__(
+        self, random: np.random.Generator, class_count: int | None = None, width: int | None = None
+    ) -> None:
+        super().__init__(random, class_count, width)
         scale = draw_log_uniform(random, 1.5, 4.0) / self.width**0.5
         self._offsets = draw_normal(random, len(self.class_prior), self.width, scale=scale)
 

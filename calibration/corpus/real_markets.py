@@ -104,11 +104,13 @@ class _MarketCutter:
             weights[self._cameras[camera_rank % self.camera_count]] = _HOME_CAMERA_WEIGHT
         return weights
 
-    def draw_reference(self, camera_weights: FloatArray) -> Table:
-        """Draw the public set, which has every class and oversamples the rare ones."""
-        pool, row_count = self._reference_pool, max(2_000, 30 * len(self.prior))
+    def draw_reference(self, camera_weights: FloatArray, row_count: int | None = None) -> Table:
+        """Draw the public set, with every class. Without `row_count` it oversamples rare ones."""
+        pool, shares = self._reference_pool, self.prior
+        if row_count is None:
+            row_count, shares = max(2_000, 30 * len(self.prior)), np.sqrt(self.prior)
         weights = camera_weights[self._views.camera_indices[pool]]
-        rows = self._draw_rows(pool, row_count, np.sqrt(self.prior), weights)
+        rows = self._draw_rows(pool, row_count, shares, weights)
         first_rows = pool[np.unique(self._labels[pool], return_index=True)[1]]
         return self._build_table(self._random.permutation(np.union1d(rows, first_rows)))
 
@@ -130,14 +132,18 @@ class _MarketCutter:
     def draw_seller(
         self, row_count: int, camera_weights: FloatArray, draw_errors: _LabelErrorSampler
     ) -> Table:
-        """Draw a seller. One in three declares patients, and one in four lacks some classes."""
+        """Draw a seller. One in three declares patients, and one in four lacks some classes.
+
+        `camera_weights` has an entry for each camera, or a row of them for each class.
+        """
         pool, images, random = self._seller_pool, self._views.image_indices, self._random
         shares = self.prior * random.lognormal(0, random.uniform(0.2, 0.8), len(self.prior))
         if random.random() < 0.25:
             shares[(random.random(len(shares)) < 0.3) & (shares < np.sort(shares)[-2])] = 0
         if declares_patients := random.random() < 1 / 3:
             pool = pool[_rank_within_groups(images[pool], pool) < _MAX_ROWS_PER_PATIENT]
-        weights = camera_weights[self._views.camera_indices[pool]]
+        class_weights = np.broadcast_to(camera_weights, (len(self.prior), self.camera_count))
+        weights = class_weights[self._labels[pool], self._views.camera_indices[pool]]
         if row_count < LARGE_SELLER_ROW_COUNT:
             weights *= 0.01 ** self._small_seller_counts[images[pool]]
         rows = random.permutation(self._draw_rows(pool, row_count, shares, weights))
@@ -232,12 +238,19 @@ def cut_random_market(
     def draw_buyer(train_row_count: int) -> Buyer:
         ranks = 1 + random.permutation(cutter.camera_count)
         ranks[random.permutation(buyer_cameras)[: layout.draw_buyer_site_count(random)]] = 0
+        if layout.class_camera_range:
+            ranks[:] = 0
         return cutter.draw_buyer(train_row_count, _NEXT_CAMERA_WEIGHT**ranks)
 
     def draw_seller(row_count: int) -> Table:
         ranks = random.permutation(cutter.camera_count)
         if random.random() < _FOREIGN_SELLER_SHARE:
             ranks[buyer_cameras] += cutter.camera_count
+        if layout.class_camera_range:
+            cameras = layout.draw_class_cameras(len(cutter.prior), cutter.camera_count, random)
+            ranks = np.all(cameras[:, :, None] != np.arange(cutter.camera_count), axis=1).astype(
+                int
+            )
         return cutter.draw_seller(
             min(row_count, cutter.max_seller_row_count), _NEXT_CAMERA_WEIGHT**ranks, draw_errors
         )
@@ -246,8 +259,9 @@ def cut_random_market(
     draw_errors: _LabelErrorSampler = (
         draw_uniform_errors if has_random_labels else draw_label_errors
     )
+    has_home_camera = random.random() < 0.6 and not layout.class_camera_range
     reference = cutter.draw_reference(
-        cutter.weigh_home_camera(0 if random.random() < 0.6 else None)
+        cutter.weigh_home_camera(0 if has_home_camera else None), layout.draw_reference_size(random)
     )
     buyers = list(map(draw_buyer, layout.draw_train_row_counts(random)))
     sellers = list(map(draw_seller, layout.draw_seller_row_counts(random)))

@@ -30,6 +30,8 @@ _FINGERPRINT_LABEL_COUNT = 256
 _FINGERPRINT_FEATURE_COUNT = 16
 _HAM10000_CLASS_COUNTS = np.array([6_705, 1_113, 1_099, 514, 327, 142, 115])
 _SPANNED_SHIFT_RANGE = (1.0, 3.0)
+_CAMERA_COUNT_RANGE = (6, 10)
+_MAX_USUAL_CLASS_COUNT = 60
 
 
 def draw_synthetic_market(
@@ -86,22 +88,54 @@ def draw_random_market(
 ) -> CorpusMarket:
     """Draw a market of `layout`. A table's features are generated when they are first loaded."""
     family = _draw_family(family_name, layout, random)
+    if layout.class_exponent_range:
+        ranks = np.arange(1, len(family.class_prior) + 1)
+        frequencies = ranks ** -random.uniform(*layout.class_exponent_range)
+        family.class_prior = frequencies / frequencies.sum()
+    for add_effect in layout.family_effects:
+        family = add_effect(family, random)
+    class_count = len(family.class_prior)
     has_random_labels = random.random() < layout.random_label_probability
+    # A layout that lacks an option draws nothing for it, so the keys of its scores stay valid.
+    has_exact_labels = (
+        layout.exact_label_probability > 0 and random.random() < layout.exact_label_probability
+    )
+    cameras = []
+    if layout.class_camera_range:
+        camera_count = random.integers(*_CAMERA_COUNT_RANGE, endpoint=True)
+        cameras = [family.create_sampler(random, 1.0) for _ in range(camera_count)]
+
+    def use_all_cameras(site: sites.Site) -> sites.Site:
+        indices = np.tile(np.arange(len(cameras)), (class_count, 1))
+        return replace(site, sample_features=_mix_cameras(cameras, indices)) if cameras else site
 
     def draw_seller(row_count: int) -> Table:
         site = sites.draw_seller_site(family, random)
         if has_random_labels:
             site = replace(site, label_errors=draw_uniform_errors(site.class_probabilities, random))
+        if has_exact_labels:
+            site = replace(site, label_errors=sites.LabelErrors(np.eye(class_count)))
+        if layout.has_complete_sellers:
+            weights = family.class_prior ** random.uniform(0.7, 1)
+            site = replace(site, class_probabilities=weights / weights.sum(), duplicate_share=0)
+        if cameras:
+            indices = layout.draw_class_cameras(class_count, len(cameras), random)
+            site = replace(site, sample_features=_mix_cameras(cameras, indices))
         return _draw_lazy_table(name, site, row_count, random)
 
     def draw_buyer(train_row_count: int) -> Buyer:
         site = sites.draw_buyer_site(family, random)
         if (site_count := layout.draw_buyer_site_count(random)) > 1:
             site = replace(site, sample_features=_draw_site_mixture(family, site_count, random))
+        site = use_all_cameras(site)
         row_counts = (train_row_count, int(random.integers(2_000, 5_001)), 3_000)
         return Buyer(*(_draw_lazy_table(name, site, count, random) for count in row_counts))
 
-    reference = _draw_lazy_table(name, sites.draw_reference_site(family, random), 2_000, random)
+    reference_site = use_all_cameras(sites.draw_reference_site(family, random))
+    reference_row_count = 2_000 if class_count <= _MAX_USUAL_CLASS_COUNT else 30 * class_count
+    if (row_count := layout.draw_reference_size(random)) is not None:
+        reference_site = replace(reference_site, class_probabilities=family.class_prior)
+    reference = _draw_lazy_table(name, reference_site, row_count or reference_row_count, random)
     sellers = list(map(draw_seller, layout.draw_seller_row_counts(random)))
     buyers = list(map(draw_buyer, layout.draw_train_row_counts(random)))
     return CorpusMarket.from_parties(
@@ -120,7 +154,7 @@ def _draw_family(family_name: str, layout: RandomLayout, random: np.random.Gener
     bounds = layout.class_count_range
     class_count = round(draw_log_uniform(random, *bounds)) if bounds else None
     if family_name in FLAT_FAMILIES:
-        return FLAT_FAMILIES[family_name](random, class_count)
+        return FLAT_FAMILIES[family_name](random, class_count, width)
     return RandomFamily(random, family_name, class_count, width)
 
 
@@ -136,6 +170,17 @@ def _draw_site_mixture(
         for index, sample_rows in enumerate(samplers[: len(labels)]):
             features[index::site_count] = sample_rows(labels[index::site_count], random)
         return features
+
+    return sample_features
+
+
+def _mix_cameras(cameras: list[FeatureSampler], class_cameras: IntArray) -> FeatureSampler:
+    """Return a sampler that gives a row of class c a random camera of `class_cameras[c]`."""
+
+    def sample_features(labels: IntArray, random: np.random.Generator) -> FloatArray:
+        indices = class_cameras[labels, random.integers(class_cameras.shape[1], size=len(labels))]
+        blocks = [cameras[index](labels[indices == index], random) for index in np.unique(indices)]
+        return np.concatenate(blocks)[np.argsort(np.argsort(indices, kind="stable"))]
 
     return sample_features
 

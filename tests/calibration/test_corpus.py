@@ -10,16 +10,25 @@ from calibration.corpus.catalogue import (
     get_layout,
     get_source,
     is_available,
+    is_held_out,
+    list_held_out_names,
     list_market_names,
     load_market,
 )
 from calibration.corpus.embeddings import EmbeddingStore, ViewIndex
-from calibration.corpus.layouts import RANDOM_LAYOUTS, SMALL_LAYOUTS
+from calibration.corpus.layouts import (
+    MISCALIBRATED_LAYOUTS,
+    RANDOM_LAYOUTS,
+    SMALL_LAYOUTS,
+    VARIANT_LAYOUTS,
+)
 from calibration.corpus.market import SPLITS
 from calibration.corpus.random_family import LATENTS
 from calibration.corpus.synthetic_markets import draw_random_market
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import METRICS, TrueScores, run_training
+from calibration.fit import weight_requests
+from calibration.requests import RequestKey
 from lattice_exchange.datasets.reader import read_table
 
 IMAGE_COUNT = 60_000
@@ -53,6 +62,37 @@ def test_a_third_of_the_sources_is_sealed_and_not_listed_by_default():
 
     assert all_sources - set(map(get_source, list_market_names())) == set(SEALED_SOURCES)
     assert 3 * len(SEALED_SOURCES) >= len(all_sources)
+
+
+def test_each_miscalibrated_layout_has_held_out_markets_that_no_fit_accepts():
+    names, listed_names = list_held_out_names(), list_market_names(include_sealed=True)
+
+    assert set(VARIANT_LAYOUTS) == {f"{layout}_variant" for layout in MISCALIBRATED_LAYOUTS}
+    assert set(map(get_layout, names)) == {*MISCALIBRATED_LAYOUTS, *VARIANT_LAYOUTS}
+    assert not any(map(is_held_out, listed_names))
+    for name in (*names, "isotropic-small_clinics_variant0"):
+        with pytest.raises(ValueError, match=name):
+            weight_requests([RequestKey(name, 0, ("s0000",), "validation", "full", False, False)])
+
+
+@pytest.mark.parametrize("layout", VARIANT_LAYOUTS)
+def test_variant_layout_draws_finite_rows(tmp_path, layout):
+    market = load_market(tmp_path, f"isotropic-{layout}0")
+
+    features, labels = market.buyers["b0000"].train.load_rows()
+
+    assert features.shape == (len(labels), market.width)
+    assert np.isfinite(features).all()
+
+
+def test_confounded_seller_has_few_cameras_for_each_class_and_a_buyer_has_all(store):
+    market = load_market(store.corpus_directory, "cifar10-dinov2-confounded_cameras0")
+
+    for seller in market.sellers.values():
+        classes, cameras = seller.load_features().astype(int).T
+        counts = [np.sort(np.bincount(cameras[classes == x])) for x in np.unique(classes)]
+        assert sum(x[-3:].sum() for x in counts) > 0.95 * len(classes)
+    assert len(set(market.buyers["b0000"].train.load_features()[:, 1])) == 6
 
 
 def test_real_market_is_available_only_with_its_embeddings(store):

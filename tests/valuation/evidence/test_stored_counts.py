@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from lattice_exchange import ModelSpec
+from lattice_exchange.privacy.class_counts import draw_class_counts
 from lattice_exchange.protocol.gateway.seller_messages import MAX_STORED_COUNT, StoredCounts
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.market.profile import build_seller_profile
@@ -66,6 +67,19 @@ def test_prediction_is_for_all_stored_records(market):
     assert quote.predicted_gain == pytest.approx(true_gain, abs=1.5)
     assert quote.gain_interval[0] <= true_gain <= quote.gain_interval[1]
     assert sketch_quote.gain_interval[1] < true_gain - 10
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the count clips large patients")
+def test_interval_holds_if_a_few_patients_have_most_stored_records(market):
+    """Ten patients have 2,400 records each. A bound that covers them has odds under 1e-12."""
+    labels = np.sort(STORED_RECORDS[1])
+    patients = np.r_[np.arange(24_000) % 10, 10 + np.arange(6_000) // 2]
+    noisy = draw_class_counts(patients, labels, 20 / 3_010, [0] * 4)
+    stored = StoredCounts(*map(tuple, np.rint(noisy[:2]).clip(0).astype(int).tolist()))
+
+    lower, upper = quote_with_counts(market, TASK, stored)[0].gain_interval
+
+    assert lower <= measure_task_gain(TASK, [STORED_RECORDS]) <= upper
 
 
 @pytest.mark.parametrize("weighting", ["pooled", "optimized"])

@@ -1,0 +1,93 @@
+"""Quotes for single sellers of kinds of market on which the 90% intervals miss."""
+
+import numpy as np
+import pytest
+
+from benchmarks.unseen_markets.markets import create_phases
+from calibration.corpus.catalogue import load_market
+from calibration.corpus.tasks import list_tasks
+from calibration.corpus.truth import TrueScores
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.estimation.constants import load_constants
+from lattice_exchange.valuation.types import TaskData
+from testing.in_process_market import InProcessMarket, measure_interval_miss, measure_task_gain
+
+
+def mark_failure(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+
+
+def measure_misses(reference, task, records, true_gain, draw_count=2):
+    """Return the result of `measure_interval_miss` for `draw_count` draws of the privacy noise."""
+    market = InProcessMarket(reference)
+    valuator = market.create_valuator(task)
+    quotes = (market.add_sellers(clinic=records).request_quote(valuator) for _ in range(draw_count))
+    return [measure_interval_miss(quote.gain_interval, true_gain) for quote in quotes]
+
+
+def measure_corpus_misses(directory, name, task_index, seller_id, metric):
+    """The task at `task_index` must have no label groups and no fixed share of the loss."""
+    market = load_market(directory, name)
+    task = list_tasks(market)[task_index]
+    buyer = market.buyers[task.baseline.buyer_id]
+    rows = *buyer.train.load_rows(), *buyer.validation.load_rows()
+    return measure_misses(
+        market.reference.load_rows(),
+        TaskData(*rows, task.baseline.model, metric),
+        market.sellers[seller_id].load_rows(),
+        TrueScores().get_gain(market, task, (seller_id,), metric),
+    )
+
+
+@mark_failure("the surrogate shows only a part of the cameras' harm")
+def test_interval_holds_if_cameras_are_confounded_with_classes(tmp_path):
+    misses = measure_corpus_misses(tmp_path, "modes-confounded_cameras1", 0, "s0001", "accuracy")
+
+    assert max(misses) == 0
+
+
+@mark_failure("the estimate overstates the harm of a site with another span")
+def test_interval_holds_if_sites_differ_strongly(tmp_path):
+    name, metric = "modes-distinct_sites0", "balanced_accuracy"
+
+    assert max(measure_corpus_misses(tmp_path, name, 2, "s0000", metric)) == 0
+
+
+@mark_failure("the estimate understates how much training overfits wrong labels")
+def test_logistic_interval_holds_with_few_rows_for_each_feature():
+    random, ranks = np.random.default_rng(0), np.arange(1, 769)
+    encoder = ranks[:, None] ** -0.7 * np.linalg.qr(random.normal(size=(768, 768)))[0]
+    means = random.normal(size=(4, 768)) * (ranks <= 12)
+
+    def draw_rows(row_count, shuffled_count=0):
+        labels = random.integers(4, size=row_count)
+        features = (random.normal(means[labels]) @ encoder).astype(np.float32)
+        random.shuffle(labels[:shuffled_count])
+        return features, labels
+
+    task = TaskData(*draw_rows(300), *draw_rows(3_000), ModelSpec(l2_penalty=0.1))
+    records = draw_rows(2_000, shuffled_count=500)
+
+    true_gain = measure_task_gain(task, [records])
+    assert max(measure_misses(draw_rows(2_000), task, records, true_gain, draw_count=3)) == 0
+
+
+@mark_failure("the estimate understates the nonlinear gain in 512 features")
+def test_mlp_interval_holds_for_wide_nonlinear_features():
+    random = np.random.default_rng(0)
+    sample_rows = create_phases(random)
+
+    def draw_rows(site_seed, row_count):
+        features, labels = sample_rows(np.random.default_rng(site_seed), random, row_count)
+        return features.astype(np.float32), labels
+
+    task = TaskData(*draw_rows(1, 500), *draw_rows(1, 3_000), ModelSpec("mlp", 128, 1.0))
+    records = draw_rows(2, 20_000)
+
+    true_gain = measure_task_gain(task, [records])
+    assert max(measure_misses(draw_rows(3, 2_000), task, records, true_gain)) == 0
+
+
+@mark_failure("no fitted market has the sampled surrogate")
+def test_calibration_has_schemas_of_over_128_classes():
+    assert "large_schema" in load_constants().manifest.markets.layouts

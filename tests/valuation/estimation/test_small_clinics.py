@@ -1,0 +1,68 @@
+"""Intervals at the tutorial's sizes: 2,400 records a clinic, seven classes and 512 features."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.evidence import simulate_mixture
+from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.simulated_valuation import SimulatedValuator
+from lattice_exchange.valuation.simulation.evidence import SellerReleases
+from lattice_exchange.valuation.simulation.runs import TaskRows
+from lattice_exchange.valuation.types import Tariff, TaskData
+from testing.cheating.fabrication import Records
+from testing.in_process_market import InProcessMarket, measure_interval_miss, measure_task_gain
+
+WIDTH, MIXTURE_RHO = 512, 0.16
+BUYER_CLASS_COUNTS = np.array([327, 514, 1_099, 115, 1_113, 6_705, 142])
+CLINIC_CLASS_COUNTS = np.array([108, 182, 330, 35, 364, 1_350, 40])
+
+
+def draw_records(row_count, class_counts, seed):
+    """Draw Gaussian classes with the spectrum of ResNet-18 features."""
+    shared, ranks = np.random.default_rng(0), np.arange(1, WIDTH + 1)
+    rotation = np.linalg.qr(shared.normal(size=(WIDTH, WIDTH)))[0]
+    means = shared.normal(size=(len(class_counts), WIDTH)) * np.sqrt(0.16 * ranks**-0.3)
+    random = np.random.default_rng(seed)
+    labels = random.choice(len(class_counts), row_count, p=class_counts / class_counts.sum())
+    rows = random.normal(means[labels]) * np.sqrt(37 * ranks**-0.8)
+    return Records((rows @ rotation).astype(np.float32), labels)
+
+
+@pytest.fixture(scope="module")
+def misses():
+    """Return each clinic's result of `measure_interval_miss`, by the kind of estimate."""
+    reference, train, validation = (
+        draw_records(row_count, BUYER_CLASS_COUNTS, seed)
+        for seed, row_count in enumerate((1_050, 500, 1_200), 1)
+    )
+    tables = {f"clinic{x}": draw_records(2_400, CLINIC_CLASS_COUNTS, 10 + x) for x in range(3)}
+    task = TaskData(*train, *validation, ModelSpec(), "balanced_accuracy")
+    market = InProcessMarket(reference).add_sellers(**tables)
+    context, valuator = market.context, market.create_valuator(task)
+
+    def load_releases(profile):
+        table = build_table(context.transform, *tables[profile.seller_id])
+        mixture = simulate_mixture(context, table, MIXTURE_RHO, market.rng)
+        return SellerReleases(market.evidence[profile.seller_id][0], (mixture,) if mixture else ())
+
+    simulator = SimulatedValuator(
+        valuator, TaskRows.from_task(context, task), task.model, load_releases
+    )
+    result = {"ranking": [], "fast": [], "simulated": []}
+    for seller_id, profile in market.snapshot.profiles.items():
+        true_gain = measure_task_gain(task, [tables[seller_id]])
+        estimates = {
+            "ranking": valuator.rank_sellers(market.snapshot, [seller_id], Tariff())[0],
+            "fast": market.request_quote(valuator, [seller_id]),
+            "simulated": simulator.simulate_mix([profile], lambda _: None),
+        }
+        for kind, estimate in estimates.items():
+            result[kind].append(measure_interval_miss(estimate.gain_interval, true_gain))
+    return result
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="sketch noise biases the surrogate")
+@pytest.mark.parametrize("kind", ["ranking", "fast", "simulated"])
+def test_intervals_hold_for_small_clinics_with_wide_features(misses, kind):
+    assert misses[kind] == [0, 0, 0]
