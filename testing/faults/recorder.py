@@ -330,9 +330,13 @@ def build_pay_call(signed: SignedDocument, key: str, key_name: str | None = None
     return Call(kind="pay", party_id=quote.buyer_id, **fields)
 
 
-async def retry_call(make_call: Callable[..., Awaitable[Call]], *arguments) -> Call:
-    """Repeat a call until it succeeds or is refused for a cause other than a fault."""
-    while (call := await make_call(*arguments)).code in RETRYABLE_CODES:
+async def retry_call(
+    make_call: Callable[..., Awaitable[Call]],
+    *arguments,
+    is_abandoned: Callable[[], bool] = lambda: False,
+) -> Call:
+    """Repeat a call until it succeeds, is abandoned, or gets a final refusal."""
+    while (call := await make_call(*arguments)).code in RETRYABLE_CODES and not is_abandoned():
         is_limited = call.code == "rate_limited"
         await asyncio.sleep(RATE_LIMIT_DELAY_SECONDS if is_limited else RETRY_DELAY_SECONDS)
     return call

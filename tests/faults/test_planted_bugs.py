@@ -12,8 +12,9 @@ from tests.faults.harness import WORKLOAD, create_fault_cluster, run_faults
 
 # Long enough for several reissues and pauses, and dozens of repeated keys and reads after writes.
 LOAD_SECONDS = 20.0
-# A market with a bug may never reach a consistent final state.
-BUG_WORKLOAD = dataclasses.replace(WORKLOAD, recovery_timeout_seconds=0.0)
+# A market with a bug may never reach a consistent final state. If it has lost archived writes, the
+# archiver stops, and no withdrawal is confirmed again.
+BUG_WORKLOAD = dataclasses.replace(WORKLOAD, recovery_timeout_seconds=0.0, abandons_transfers=True)
 # These bugs share one run, so each is identified by the promise and the text of its violation.
 VIOLATION_PATTERNS = {
     "missing_idempotency_check": "exactly_once: .* is applied again",

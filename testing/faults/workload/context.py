@@ -32,6 +32,7 @@ class WorkloadOptions:
         request_timeout_seconds: By default shorter than most faults, so that retries overlap the
             attempts that they replace.
         recovery_timeout_seconds: How long the final state may take. It only ends a run that hangs.
+        abandons_transfers: Whether a transfer is no longer repeated once the load has ended.
         models: New tasks use these in turn.
     """
 
@@ -49,6 +50,7 @@ class WorkloadOptions:
     removal_interval_seconds: float = 130.0
     request_timeout_seconds: float = 6.0
     recovery_timeout_seconds: float = 300.0
+    abandons_transfers: bool = False
     models: tuple[ModelSpec, ...] = (LOGISTIC_MODEL, LOGISTIC_MODEL, LOGISTIC_MODEL, MLP_MODEL)
 
 

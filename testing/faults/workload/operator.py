@@ -113,8 +113,15 @@ class OperatorTraffic:
         context, transfer_funds = self._context, self._recorder.transfer_funds
         key, attempt_count = context.create_key(), 1 + context.is_drawn(SAME_KEY_RACE_SHARE)
         arguments = (kind, party_id, amount_cents, key)
+
+        def is_abandoned() -> bool:
+            return context.options.abandons_transfers and bool(context.history.load_end_time)
+
         await asyncio.gather(
-            *[retry_call(transfer_funds, *arguments) for _ in range(attempt_count)]
+            *[
+                retry_call(transfer_funds, *arguments, is_abandoned=is_abandoned)
+                for _ in range(attempt_count)
+            ]
         )
         if context.is_drawn(REUSED_KEY_SHARE):
             await transfer_funds(kind, party_id, amount_cents + 1, key)
