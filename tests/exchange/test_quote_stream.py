@@ -36,7 +36,7 @@ MAX_PENDING_COUNT = Quota().pending_valuation_count
 async def answer_over_http(_scope, receive, send):
     await receive()
     await send({"type": "http.response.start", "status": 200, "headers": []})
-    await send({"type": "http.response.body", "body": b"over HTTP"})
+    await send({"type": "http.response.body", "body": b'"over HTTP"'})
 
 
 class StreamingNode:
@@ -205,7 +205,7 @@ async def test_quote_uses_http_if_the_stream_is_refused(tmp_path):
         with pytest.raises(websockets.InvalidStatus, match="403"):
             await node.open_stream()
 
-        assert (await node.start_quote("task")).content == b"over HTTP"
+        assert (await node.start_quote("task")).content == b'"over HTTP"'
 
 
 @pytest.mark.parametrize(
@@ -250,7 +250,7 @@ async def test_redirect_of_the_stream_is_not_followed(tmp_path, monkeypatch):
 
     monkeypatch.setitem(globals(), "serve_quote_streams", lambda *_: redirect_streams)
     async with run_node(tmp_path) as node:
-        assert (await node.start_quote("task")).content == b"over HTTP"
+        assert (await node.start_quote("task")).content == b'"over HTTP"'
 
     assert paths == [QUOTE_STREAM_PATH, CREATE_QUOTE.path]
 

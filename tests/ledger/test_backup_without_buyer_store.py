@@ -9,7 +9,6 @@ from lattice_exchange.store.sqlite import SqliteStore
 from tests.ledger.test_archive import record_deposits, run_command, write_config
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it first requires every SQLite file")
 @pytest.mark.anyio
 async def test_backup_saves_the_ledger_without_the_file_of_a_buyer_store(tmp_path):
     buyer_stores = {"east": {"kind": "sqlite", "path": "east.sqlite3"}}

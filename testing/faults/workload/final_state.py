@@ -37,7 +37,8 @@ async def read_final_state(context: TrafficContext, transient_buyer_ids: list[st
     history.idle_time = read_clock()
     submissions = history.list_calls("submit_job", outcome="success")
     await poll_all(_is_job_final, {(call.party_id, call.job.job_id) for call in submissions})
-    await poll_all(_does_ledger_follow_status, transient_buyer_ids)
+    if not context.options.abandons_transfers:
+        await poll_all(_does_ledger_follow_status, transient_buyer_ids)
     await asyncio.to_thread(_read_lists, context)
     context.writer.write_state(history)
     await _call_for_each(lambda key: retry_call(recorder.get_account, key), buyer_ids + seller_ids)
