@@ -206,9 +206,11 @@ class PurchaseSequence:
         self.account = self.saved_account
 
 
-@pytest.mark.parametrize("seed", [1])
+@pytest.mark.parametrize(("seed", "rare_events"), [(1, []), (5, ["limited credit"])])
 @run_with_market()
-async def test_prices_and_refusals_follow_from_what_was_paid(market, monkeypatch, seed):
+async def test_prices_and_refusals_follow_from_what_was_paid(
+    market, monkeypatch, seed, rare_events
+):
     first, second, third = await add_sellers(market, 3)
     node, buyer = market.nodes[0], market.buyer
     await node.directory.update_party(
@@ -239,7 +241,7 @@ async def test_prices_and_refusals_follow_from_what_was_paid(market, monkeypatch
             await sequence.run_step()
 
     assert (await verify_store(market.nodes[0].store)).problems == []
-    assert set(+sequence.event_counts) == {
+    assert set(+sequence.event_counts) - ({"limited credit"} - {*rare_events}) == {
         *("settled", "quote_outdated", "commitment_replaced", "buyer_not_approved", "race"),
-        *("delivered", "failed", "partial refund", "free quote", "limited credit", "lost payment"),
+        *("delivered", "failed", "partial refund", "free quote", "lost payment", *rare_events),
     }
