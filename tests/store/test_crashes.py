@@ -1,6 +1,8 @@
 """Which exits of the server count against its files."""
 
+import asyncio
 import os
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -38,3 +40,16 @@ async def test_crash_counts_by_the_log_of_that_run(tmp_path, message, expected_c
     os.close(server._lock_descriptor)
 
     assert (server.crashes.crash_count, server.crashes.is_damaged) == (expected_count, is_damaged)
+
+
+async def test_killed_server_is_not_running_if_its_stop_was_cancelled(tmp_path):
+    files = provision_replica_set(tmp_path, create_loopback_endpoints(3))
+    directory = DataDirectory(files.data_directories[0], min_free_megabytes=0)
+    server = MongodServer(load_replica_config(files.replica_config_files[0]), tmp_path, directory)
+    server._process = Mock(returncode=None, wait=AsyncMock(side_effect=asyncio.CancelledError))
+
+    with pytest.raises(asyncio.CancelledError):
+        await server.stop()
+
+    os.close(server._lock_descriptor)
+    assert not server.is_running

@@ -90,12 +90,14 @@ class MongodServer:
         self._directory = directory
         self._lock_descriptor = directory.acquire_lock()
         self._process: asyncio.subprocess.Process | None = None
+        self._is_killed = False
         self._client: MongoClient | None = None
 
     @property
     def is_running(self) -> bool:
-        """Whether the process exists."""
-        return self._process is not None and self._process.returncode is None
+        """Whether the process exists, and no cancelled `stop` has killed it."""
+        process = self._process
+        return process is not None and process.returncode is None and not self._is_killed
 
     async def start(self) -> None:
         """Start at the replica's own address, and wait until the server answers."""
@@ -112,8 +114,9 @@ class MongodServer:
                     await asyncio.wait_for(process.wait(), _SHUTDOWN_TIMEOUT_SECONDS)
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
+            self._is_killed = True
             exit_code = await process.wait()
-            self._process = None
+            self._process, self._is_killed = None, False
             if not self._directory.is_full():
                 log_tail = self._directory.read_log_tail(self._log_start_offset)
                 self.crashes.record_exit(exit_code, log_tail)
