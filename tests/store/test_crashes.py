@@ -42,6 +42,7 @@ async def test_crash_counts_by_the_log_of_that_run(tmp_path, message, expected_c
     assert (server.crashes.crash_count, server.crashes.is_damaged) == (expected_count, is_damaged)
 
 
+@pytest.mark.anyio
 async def test_killed_server_is_not_running_if_its_stop_was_cancelled(tmp_path):
     files = provision_replica_set(tmp_path, create_loopback_endpoints(3))
     directory = DataDirectory(files.data_directories[0], min_free_megabytes=0)
