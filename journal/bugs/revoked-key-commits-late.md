@@ -13,7 +13,7 @@ version to the ledger, which then refuses earlier commands. The node checks the 
 if it is valid. A new threshold is ordered the same way. The versions are those that suspensions and pauses already
 store, so the ledger has no new row.
 A schema and an audit's review are written only if a row that each operator's revocation rewrites is unchanged. On
-replicas that row is read in the write's transaction and not locked, so a pause inside that transaction remains a gap.
+replicas the write's transaction also writes that row, so it conflicts with a concurrent revocation.
 
 **Tests.** `tests/exchange/market/test_revoked_callers.py`.
 

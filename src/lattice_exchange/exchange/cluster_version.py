@@ -5,7 +5,7 @@ it serves beside the previous release until the operator finalizes the upgrade.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -77,8 +77,17 @@ class ClusterVersion:
         if self.progress.cluster_version > self.latest_version:
             self.is_unsupported.set()
 
-    async def finalize_upgrade(self, nodes: Sequence[NodeStatus], puts: Sequence[Put]) -> None:
-        """Raise the version to this release's, together with `puts`, if all `nodes` run it."""
+    async def finalize_upgrade(
+        self,
+        nodes: Sequence[NodeStatus],
+        puts: Sequence[Put],
+        condition: Mapping[str, str | None] | None = None,
+    ) -> None:
+        """Raise the version to this release's, together with `puts`, if all `nodes` run it.
+
+        It raises `version_conflict` unless the documents of `condition` have those revisions.
+        """
+        condition = condition or {}
         if other_ids := [x.node_id for x in nodes if x.latest_version != self.latest_version]:
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST,
@@ -91,7 +100,8 @@ class ClusterVersion:
             updated = MigrationProgress(stored.completed_count, self.latest_version)
             if stored.cluster_version >= self.latest_version or await self._store.write_documents(
                 [Put(PROGRESS_KEY, msgspec.msgpack.encode(updated)), *puts],
-                expected_revisions={PROGRESS_KEY: document.revision},
+                expected_revisions={PROGRESS_KEY: document.revision, **condition},
             ):
                 break
+            await self._store.require_revisions(condition)
         await self.refresh_progress()

@@ -470,6 +470,13 @@ class Store(ABC):
                 raise LeaseLostError(fence.key)
         return None
 
+    async def require_revisions(self, expected_revisions: Mapping[str, str | None]) -> None:
+        """Raise `version_conflict` if a document's revision differs from `expected_revisions`."""
+        for key, expected_revision in expected_revisions.items():
+            document = await self.get_document(key)
+            if (document.revision if document else None) != expected_revision:
+                raise LatticeError(ErrorCode.VERSION_CONFLICT, f"{key!r} has changed")
+
     async def put_document(
         self, key: str, value: bytes, *, expires_at: float | None = None, fence: Fence | None = None
     ) -> None:

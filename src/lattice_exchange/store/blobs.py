@@ -1,10 +1,12 @@
 """Values of any size, stored as chunks behind a manifest."""
 
 import hashlib
+from collections.abc import Mapping
 
 import msgspec
 
-from lattice_exchange.store.base import DamagedStoreError, Document, Fence, Store
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import DamagedStoreError, Document, Fence, Put, Store
 
 CHUNK_BYTES = 2 * 1024 * 1024
 MANIFEST_PREFIX = "blob/"
@@ -25,11 +27,15 @@ async def put_blob(
     *,
     expires_at: float | None = None,
     fence: Fence | None = None,
+    condition: Mapping[str, str | None] | None = None,
 ) -> None:
     """Store `data` at `key`. Readers see all of it or none, because the manifest is written last.
 
     Chunk keys contain the content hash, so a retry leaves no orphans and a replacement does not
     disturb a reader. The chunks of a replaced value remain until they expire.
+
+    Raises:
+        LatticeError: `version_conflict`, if a document of `condition` has another revision.
     """
     digest = hashlib.sha256(data).hexdigest()
     offsets = range(0, max(len(data), 1), CHUNK_BYTES)
@@ -37,7 +43,9 @@ async def put_blob(
         chunk = data[offset : offset + CHUNK_BYTES]
         await store.put_document(_build_chunk_key(key, digest, index), chunk, expires_at=expires_at)
     manifest = _Manifest(digest, len(offsets), data[:CHUNK_BYTES])
-    await store.put_object(_build_manifest_key(key), manifest, expires_at=expires_at, fence=fence)
+    put = Put(_build_manifest_key(key), msgspec.msgpack.encode(manifest), expires_at)
+    if await store.write_documents([put], expected_revisions=condition, fence=fence) is None:
+        raise LatticeError(ErrorCode.VERSION_CONFLICT, f"blob {key!r} failed its {condition=}")
 
 
 async def get_blob(store: Store, key: str, *, allow_stale: bool = False) -> bytes | None:

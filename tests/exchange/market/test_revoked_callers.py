@@ -4,7 +4,15 @@ import asyncio
 
 import pytest
 
-from lattice_exchange.exchange.http import access_routes, operator_routes, payment_routes
+from lattice_exchange.exchange.cluster_version import PROGRESS_KEY, MigrationProgress
+from lattice_exchange.exchange.http import (
+    access_routes,
+    buyer_routes,
+    operator_routes,
+    payment_routes,
+    signing_routes,
+    upgrade_routes,
+)
 from lattice_exchange.exchange.http.seller_routes import review_audit
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol.api import encode_dataset
@@ -16,8 +24,12 @@ from lattice_exchange.protocol.api_operator import (
     SchemaRequest,
     SettingsUpdate,
     TransferRequest,
+    UpgradeRequest,
 )
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.api_quotes import QuoteRequest, TaskRequest, ValuationJobRequest
+from lattice_exchange.protocol.api_signing import KeyActivation, RootStatement
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
+from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation
 from tests.audit.harness import generate_records
 from tests.exchange.market.access_harness import (
     call_route,
@@ -141,6 +153,76 @@ async def test_other_operator_write_commits_only_with_a_valid_key(market, name, 
     actions = [item.action for item in (await node.directory.list_actions(None, 100)).items]
     assert str(result).startswith("unauthenticated") == (revoked_name == "clerk")
     assert actions.count(name) == (revoked_name == "other")
+
+
+@pytest.mark.parametrize("revoked_name", ["clerk", "other"])
+@run_with_market(node_count=2)
+async def test_upgrade_and_key_ring_change_only_with_a_valid_key(market, revoked_name):
+    held_node, node, primary_key = *market.nodes, market.keys.operator_api_key
+    await node.store.put_object(PROGRESS_KEY, MigrationProgress(completed_count=3))
+    root_signer, ring_key = market.keys.root_signer, f"key-ring/{market.keys.root_signer.key_id}"
+    certificate = root_signer.certify_key("node-0", held_node.signer.get_candidate_key())
+    revocation = RootStatement(root_signer.sign_document(KeyRevocation("stolen")))
+    accepted = RootStatement(root_signer.sign_document(AcceptedDocuments(["stolen"], b"")))
+    await held_node.signer.synchronize_ring()
+    calls = [
+        (upgrade_routes.finalize_upgrade, UpgradeRequest(), PROGRESS_KEY),
+        (signing_routes.activate_node_key, KeyActivation(certificate), ring_key),
+        (signing_routes.revoke_node_key, revocation, ring_key),
+        (signing_routes.publish_accepted_documents, accepted, f"blob/{ring_key}"),
+    ]
+
+    for index, (endpoint, data, document_key) in enumerate(calls):
+        api_key = await create_key(node, primary_key, f"clerk-{index}", "administer")
+        await create_key(node, primary_key, f"other-{index}", "administer")
+        previous = await node.store.get_document(document_key)
+
+        def is_held(puts=(), *_, document_key=document_key):
+            return any(put.key == document_key for put in puts)
+
+        with hold_first_call(held_node.store, "write_documents", is_held) as (arrived, released):
+            call = asyncio.create_task(call_route(held_node, api_key, endpoint, data=data))
+            await arrived.wait()
+            name = f"{revoked_name}-{index}"
+            await call_route(node, primary_key, access_routes.revoke_api_key, name=name)
+            released.set()
+            (result,) = await asyncio.gather(call, return_exceptions=True)
+
+        is_refused = revoked_name == "clerk"
+        assert str(result).startswith("unauthenticated") == is_refused
+        assert isinstance(result, Exception) == is_refused
+        assert (await node.store.get_document(document_key) == previous) == is_refused
+    assert (held_node.signer.key_id == certificate.key_id) == (revoked_name == "other")
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a buyer's store cannot check the key at its commit"
+)
+@pytest.mark.parametrize("name", ["create_task", "submit_valuation"])
+@run_with_market(node_count=2)
+async def test_task_or_valuation_is_stored_only_with_a_valid_key(market, name):
+    held_node, node = market.nodes
+    primary_key = await admit_buyer_again(market)
+    api_key = await create_key(node, primary_key, "clerk", "quote")
+    rows, labels = generate_records(440, dimension=DIMENSION)
+    data = TaskRequest(
+        encode_dataset(rows[:40], labels[:40]), encode_dataset(rows[40:], labels[40:])
+    )
+    service, method_name = held_node.tasks, "create_task"
+    if name == "submit_valuation":
+        task = await held_node.tasks.create_task(BUYER_ID, data)
+        data = ValuationJobRequest("job", QuoteRequest(task.task_id, max_seller_count=1))
+        service, method_name = held_node.valuation_jobs, "submit_job"
+
+    with hold_first_call(service, method_name) as (arrived, released):
+        endpoint = getattr(buyer_routes, name)
+        call = asyncio.create_task(call_route(held_node, api_key, endpoint, data=data))
+        await arrived.wait()
+        await call_route(node, primary_key, access_routes.revoke_api_key, name="clerk")
+        released.set()
+        with suppress_error(ErrorCode.UNAUTHENTICATED):
+            await call
+            raise AssertionError(f"{name} succeeded after the revocation of its key")
 
 
 @run_with_market()

@@ -1,5 +1,7 @@
 """Handlers for the key ring. Each change needs a signature of the offline root key."""
 
+from functools import partial
+
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.http.endpoints import (
@@ -60,7 +62,9 @@ async def activate_node_key(call: ApiCall, data: KeyActivation) -> NodeKey:
     action = build_action_put(
         services.clock(), "rotate_key", node_id, call.identity.key_name, key_id=key_id
     )
-    await services.signer.activate_key(data.certificate, [action])
+    await call.caller.commit_write(
+        partial(services.signer.activate_key, data.certificate, [action])
+    )
     await services.nodes.publish_heartbeat()
     return NodeKey(key_id, node_id, "active")
 
@@ -71,7 +75,8 @@ async def revoke_node_key(call: ApiCall, data: RootStatement) -> NodeKey:
     signer = call.services.signer
     key_id = verify_root_document(data.signed, KeyRevocation, signer.public_key).key_id
     action = build_action_put(call.services.clock(), "revoke_key", key_id, call.identity.key_name)
-    await signer.extend_ring(KeyRing({}, {key_id: data.signed}), [action])
+    revocation = KeyRing({}, {key_id: data.signed})
+    await call.caller.commit_write(partial(signer.extend_ring, revocation, [action]))
     certificate = signer.key_ring.certificates.get(key_id)
     return NodeKey(key_id, certificate.node_id if certificate else None, "revoked")
 
@@ -93,7 +98,7 @@ async def publish_accepted_documents(call: ApiCall, data: Upload[RootStatement])
     if key_ids := signer.key_ring.revocations.keys() - set(accepted.revoked_key_ids):
         message = f"the list predates the revocation of key {min(key_ids)}; repeat the command"
         raise LatticeError(ErrorCode.VERSION_CONFLICT, message)
-    await signer.ring_store.put_accepted_documents(data.signed)
+    await call.caller.commit_write(partial(signer.ring_store.put_accepted_documents, data.signed))
     return await _list_node_keys(call)
 
 

@@ -1,5 +1,7 @@
 """Handlers for the cluster version."""
 
+from functools import partial
+
 from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.http.endpoints import ApiCall, implement_route
 from lattice_exchange.exchange.parties.directory import build_action_put
@@ -25,7 +27,7 @@ async def finalize_upgrade(call: ApiCall, data: UpgradeRequest) -> UpgradeStatus
     action = build_action_put(
         services.clock(), "finalize_upgrade", str(version.latest_version), call.identity.key_name
     )
-    await version.finalize_upgrade(nodes, [action])
+    await call.caller.commit_write(partial(version.finalize_upgrade, nodes, [action]))
     return _describe_upgrade(version)
 
 

@@ -1,7 +1,7 @@
 """Signs with this node's key, verifies the other nodes' signatures, and follows the key ring."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
@@ -130,9 +130,14 @@ class NodeSigner:
             await self.extend_ring(self.key_ring)
         self._is_published = True
 
-    async def extend_ring(self, key_ring: KeyRing, puts: Sequence[Put] = ()) -> None:
-        """Store the verified entries of `key_ring`, with `puts` if one of them is new."""
-        await self._adopt_ring(await self.ring_store.extend_ring(key_ring, puts))
+    async def extend_ring(
+        self,
+        key_ring: KeyRing,
+        puts: Sequence[Put] = (),
+        condition: Mapping[str, str | None] | None = None,
+    ) -> None:
+        """Store the verified entries of `key_ring`, as `RingStore.extend_ring` does."""
+        await self._adopt_ring(await self.ring_store.extend_ring(key_ring, puts, condition))
 
     def get_candidate_key(self) -> bytes:
         """Return the public key for the next rotation. Its private key is only in memory."""
@@ -143,7 +148,12 @@ class NodeSigner:
             )
         return self._candidate_key.public_key().public_bytes_raw()
 
-    async def activate_key(self, certificate: KeyCertificate, puts: Sequence[Put]) -> None:
+    async def activate_key(
+        self,
+        certificate: KeyCertificate,
+        puts: Sequence[Put],
+        condition: Mapping[str, str | None] | None = None,
+    ) -> None:
         """Sign with the candidate key from now on, and destroy the previous key."""
         verify_certificate(certificate, self.public_key)
         if certificate.key_id == self.key_id:
@@ -152,7 +162,7 @@ class NodeSigner:
         if certificate.public_key != self.get_candidate_key():
             message = "the certificate is not for this node's candidate key; repeat the rotation"
             raise LatticeError(ErrorCode.INVALID_REQUEST, message)
-        await self.extend_ring(KeyRing({certificate.key_id: certificate}, {}), puts)
+        await self.extend_ring(KeyRing({certificate.key_id: certificate}, {}), puts, condition)
         # An interrupted rotation leaves the candidate in the ring, where it looks retired.
         if certificate.key_id in self.key_ring.revocations:
             self._candidate_key = Ed25519PrivateKey.generate()

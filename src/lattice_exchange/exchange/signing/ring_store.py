@@ -1,7 +1,7 @@
 """The key ring of one root key, in the store."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -36,21 +36,36 @@ class RingStore:
         document = await self._store.get_monotonic(self._key)
         return None if document is None else document.decode(KeyRing)
 
-    async def extend_ring(self, key_ring: KeyRing, puts: Sequence[Put] = ()) -> KeyRing:
-        """Add the entries of `key_ring`. If one is new, `puts` are written atomically with it."""
+    async def extend_ring(
+        self,
+        key_ring: KeyRing,
+        puts: Sequence[Put] = (),
+        condition: Mapping[str, str | None] | None = None,
+    ) -> KeyRing:
+        """Add the entries of `key_ring`. If one is new, `puts` are written atomically with it.
+
+        That write raises `version_conflict` unless the revisions of `condition` hold.
+        """
+        condition = condition or {}
         while True:
             document = await self._store.get_document(self._key)
             stored = None if document is None else document.decode(KeyRing)
             merged = key_ring if stored is None else stored.merge_with(key_ring)
             if merged == stored or await self._store.write_documents(
                 [Put(self._key, msgspec.msgpack.encode(merged)), *puts],
-                expected_revisions={self._key: None if document is None else document.revision},
+                expected_revisions={
+                    self._key: document.revision if document else None,
+                    **condition,
+                },
             ):
                 return merged
+            await self._store.require_revisions(condition)
 
-    async def put_accepted_documents(self, signed: SignedDocument) -> None:
-        """Replace the verified list of accepted documents."""
-        await put_blob(self._store, self._key, msgspec.msgpack.encode(signed))
+    async def put_accepted_documents(
+        self, signed: SignedDocument, condition: Mapping[str, str | None] | None = None
+    ) -> None:
+        """Replace the verified list of accepted documents, if the revisions of `condition` hold."""
+        await put_blob(self._store, self._key, msgspec.msgpack.encode(signed), condition=condition)
 
     async def find_accepted_documents(self, key_ring: KeyRing) -> SignedDocument | None:
         """Return the list of accepted documents, if it follows all revocations of `key_ring`."""

@@ -1,0 +1,19 @@
+# A revoked operator key finalized an upgrade and changed the key ring
+
+**Found by** an independent model tester, in a review of [the check at the commit](revoked-key-commits-late.md).
+
+**Symptom.** `finalize-upgrade`, `rotate-key` and both steps of `revoke-key` took effect after the revocation of their API key
+had returned, if their node was held before its write. The first one ends the possibility of a rollback. This was shown
+on in-process nodes only.
+
+**Cause.** These four routes checked the key only before their handlers.
+
+**Fix.** Their writes expect the revision of the row that each operator's revocation rewrites, as a schema's does.
+
+**Tests.** `test_upgrade_and_key_ring_change_only_with_a_valid_key`.
+
+**Cost.** One more read, and one refresh of the directory, for each of these calls. Not timed. No format changes.
+
+**Open.** A buyer's request that has passed authentication still stores its task, quote or valuation job, or cancels a job, after
+the key's revocation. No funds move. Those documents can be in a buyer store, which has no row that a revocation rewrites.
+`test_task_or_valuation_is_stored_only_with_a_valid_key` is an expected failure.
