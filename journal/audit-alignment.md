@@ -33,6 +33,8 @@ Under 500 parameters, only a change of nearly zero fails. Privacy noise always e
 which was 3 of 85 such pairs. The direction is therefore not tested once over a third of a class is erased, as the operator's task already allows. The
 [current figures](../docs/measurements/pricing.md#outcome-audits) are from further seeds.
 
+**A start that already fits.** With separable classes, one class or rare positives, [honest updates are noise](bugs/fitted-start-fails-honest-audit.md), so the direction is not tested either.
+
 **The start is stored with the result.** Computing it again rounds differently on another processor, and that offset would align any audit. Only a result of 0.4.0 has its start computed again.
 
 **The consequence.** The prototype reported a shortfall, which ends the audit: 95% of the faker's later payments would have settled unaudited. A lock is too harsh for a

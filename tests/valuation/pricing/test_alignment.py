@@ -26,6 +26,20 @@ def simulate_seller(family_name, history, row_count):
     return context, simulate_trials(context, *tables, history, generator)
 
 
+def simulate_gaussian_seller(mean_deviation, class_shares):
+    """Return the context, and the MLP's trial of a seller with unit variance in each class."""
+    generator, class_count = np.random.default_rng(1), len(class_shares)
+    means = generator.normal(scale=mean_deviation, size=(class_count, 32))
+
+    def draw_records(row_count, shares=None):
+        labels = generator.choice(class_count, row_count, p=shares)
+        return Records(generator.normal(means[labels]).astype(np.float32), labels)
+
+    context = build_market_context(draw_records(600), class_count)
+    table = build_table(context.transform, *draw_records(50_000, class_shares))
+    return context, simulate_trials(context, table, table, "unchanged", generator)[-1]
+
+
 def list_failures(context, trial, **changes):
     return {
         behavior
@@ -53,6 +67,18 @@ def test_direction_is_not_tested_after_most_of_a_class_is_erased():
     context, (trial,) = simulate_seller("dermatology", "unchanged", 30_000)
 
     assert list_failures(context, trial._replace(erased_shares={0: 0.5})) == {"start"}
+
+
+@pytest.mark.parametrize(
+    ("mean_deviation", "class_shares"),
+    [(1.3, [0.25] * 4), (0.6, [0.99, 0.01]), (0.3, [1.0, 0.0])],
+    ids=["separable classes", "rare positives", "one class"],
+)
+def test_honest_seller_passes_if_its_start_fits_its_rows(mean_deviation, class_shares):
+    context, trial = simulate_gaussian_seller(mean_deviation, class_shares)
+
+    assert trial.solo.architecture.hidden_units
+    assert list_failures(context, trial) & {"honest", "start"} == {"start"}
 
 
 def test_small_model_fails_only_if_it_returns_its_start():

@@ -140,6 +140,18 @@ def test_stated_scores_are_those_of_their_models_rounded_once(market, valuator):
         assert min(quote.overfitting_deduction, quote.cap_deduction) >= 0
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a target sees the rounded score")
+@pytest.mark.parametrize("valuator", ["auroc"], indirect=True)
+def test_unrounded_score_of_a_sold_model_reaches_its_target(market, valuator):
+    task, fusion = valuator.session.task, valuator.session.fusion
+    search = TargetSearch(valuator, market.snapshot, ValuationRequest(SELLER_IDS), Tariff(), {}, {})
+
+    for point in search.list_price_points():
+        quote = search.value_requirements(Requirements(point.delivered_score))
+        fused = fusion.fuse_sellers(market.snapshot.profiles[key] for key in get_amounts(quote))
+        assert task.scorer.score_logits(fused.logits) >= point.delivered_score - 1e-3
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a search maximizes the pooled gain")
 @pytest.mark.parametrize("valuator", ["sensitivity"], indirect=True)
 def test_budget_search_delivers_the_score_of_the_price_curve(market, valuator):

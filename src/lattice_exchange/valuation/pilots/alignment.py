@@ -7,6 +7,7 @@ can: honest updates lead towards the solo pilot, and privacy noise leads nowhere
 
 import math
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,7 +20,7 @@ from lattice_exchange.models.network import (
     split_layers,
     sum_layer_gradients,
 )
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.pilots.coordinator import PilotResult, decode_parameters
 from lattice_exchange.valuation.pilots.shortfall import is_large_enough, list_depleted_class_ids
 from lattice_exchange.valuation.pilots.start import (
@@ -36,7 +37,18 @@ _MIN_ALIGNMENT = 2.5
 _MIN_PARAMETER_COUNT = 500
 # Relative to the start's norm. A smaller change is rounding, since privacy noise alone exceeds it.
 _MIN_RELATIVE_CHANGE = 1e-3
+# Under this mean probability of a wrong class, the start leaves honest gradients too little signal.
+_MIN_START_ERROR = 0.07
 _GRADIENT_ROW_COUNT = 8_192
+
+
+class _Start(NamedTuple):
+    """An audit's initial model, and Gaussian rows of its sketch as that model's inputs."""
+
+    input_map: InputMap
+    parameters: FloatArray
+    inputs: FloatArray
+    labels: IntArray
 
 
 def has_useless_updates(
@@ -60,6 +72,7 @@ def has_useless_updates(
         and audit.commitment_ids == solo.commitment_ids
         and not list_depleted_class_ids(erased_shares)
         and is_large_enough(audit.checkpoints[-1].effective_size, architecture)
+        and _compute_error(_load_start(context, sketch, audit), architecture) >= _MIN_START_ERROR
     )
 
 
@@ -73,10 +86,8 @@ def measure_alignment(
     difference of the parameters shows most if both pilots had the same start. The gradient towards
     the predictions of `solo` also holds for a continued pilot, or one of another release.
     """
-    architecture, moments = audit.architecture, estimate_moments(context, sketch)
-    start = audit.start or compute_start(context, architecture, moments)
-    input_map = InputMap.decode(start.input_map, architecture.dimension, start.residual_scale)
-    initial = decode_parameters(start.initial_parameters)
+    architecture = audit.architecture
+    input_map, initial, inputs, _ = _load_start(context, sketch, audit)
     audited, target = (
         input_map.unfold_parameters(decode_parameters(x.checkpoints[-1].parameters), x.architecture)
         for x in (audit, solo)
@@ -84,24 +95,40 @@ def measure_alignment(
     change = _remove_decay(audited - initial, initial, architecture)
     if np.linalg.norm(change) < _MIN_RELATIVE_CHANGE * np.linalg.norm(initial):
         return None
-    inputs, _ = draw_mapped_rows(moments, input_map, _GRADIENT_ROW_COUNT, np.random.default_rng(0))
     parts = (target - initial, _compute_descent(initial, target, architecture, inputs))
     direction = np.sum([_normalize(_remove_decay(x, initial, architecture)) for x in parts], axis=0)
     return float(_normalize(change) @ _normalize(direction)) * math.sqrt(len(initial))
+
+
+def _load_start(context: MarketContext, sketch: ReleasedSketch, audit: PilotResult) -> _Start:
+    architecture, moments = audit.architecture, estimate_moments(context, sketch)
+    start = audit.start or compute_start(context, architecture, moments)
+    input_map = InputMap.decode(start.input_map, architecture.dimension, start.residual_scale)
+    rows = draw_mapped_rows(moments, input_map, _GRADIENT_ROW_COUNT, np.random.default_rng(0))
+    return _Start(input_map, decode_parameters(start.initial_parameters), *rows)
+
+
+def _compute_error(start: _Start, architecture: Architecture) -> float:
+    """Return the mean probability that `start` gives to the wrong classes of its rows."""
+    _, probabilities = _predict_rows(start.parameters, architecture, start.inputs)
+    return 1 - float(probabilities[np.arange(len(start.labels)), start.labels].mean())
+
+
+def _predict_rows(
+    parameters: FloatArray, architecture: Architecture, inputs: FloatArray
+) -> tuple[list[FloatArray], FloatArray]:
+    """Return each layer's input, and probabilities of shape (row_count, class_count)."""
+    layers = split_layers(parameters.astype(np.float32), architecture)
+    activations = compute_activations(layers, inputs)
+    return activations, compute_softmax(activations[-1] @ layers[-1][0] + layers[-1][1], axis=1)
 
 
 def _compute_descent(
     parameters: FloatArray, target: FloatArray, architecture: Architecture, inputs: FloatArray
 ) -> FloatArray:
     """Return the negative gradient of the cross-entropy against the predictions of `target`."""
-
-    def predict_rows(values: FloatArray) -> tuple[list[FloatArray], FloatArray]:
-        layers = split_layers(values.astype(np.float32), architecture)
-        activations = compute_activations(layers, inputs)
-        return activations, compute_softmax(activations[-1] @ layers[-1][0] + layers[-1][1], axis=1)
-
-    activations, probabilities = predict_rows(parameters)
-    errors = predict_rows(target)[1] - probabilities
+    activations, probabilities = _predict_rows(parameters, architecture, inputs)
+    errors = _predict_rows(target, architecture, inputs)[1] - probabilities
     deltas = propagate_errors(split_layers(parameters, architecture), activations, errors)
     return sum_layer_gradients(architecture, activations, deltas)
 
