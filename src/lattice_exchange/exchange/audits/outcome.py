@@ -22,6 +22,7 @@ from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.audits.locks import OUTCOME_AUDIT_FAILED_REASON, delist_if_locked
 from lattice_exchange.exchange.audits.outcome_pilots import MissingPilot, OutcomePilots
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
+from lattice_exchange.exchange.audits.reviews import USELESS_UPDATES_REASON
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_caches import MarketCaches
@@ -80,7 +81,7 @@ _VERDICTS_WITHOUT_PILOT = {
 _REPORT_REASONS = {
     _Verdict.PASSED: "",
     _Verdict.DECLINED: "the seller refused the pilot, or reported too little budget for it",
-    _Verdict.USELESS: "the pilot's updates did not lead towards the solo pilot",
+    _Verdict.USELESS: USELESS_UPDATES_REASON,
     _Verdict.SHORTFALL: "the pilot fell clearly short of the solo pilot on the buyer's task",
     _Verdict.CONFIRMED_SHORTFALL: (
         "the pilot fell clearly short of the solo pilot on the operator's task"

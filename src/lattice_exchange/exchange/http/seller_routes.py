@@ -75,6 +75,8 @@ async def review_audit(
     )
     if pilot_ids:
         await reviews.release_withheld_pilots(evidence, report.seller_id)
+    # A repeated request returns its first result, which a later review may have replaced.
+    await reviews.withhold_upheld_pilots(evidence, await reports.get_failed_report(store, audit_id))
     await delist_if_locked(services.config.market, store, services.ledger, report.seller_id)
     return report
 

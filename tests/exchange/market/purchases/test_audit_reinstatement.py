@@ -78,3 +78,17 @@ async def test_reinstatement_offers_the_pilots_that_a_useless_audit_has_withheld
     assert await count_offered_pilots(market, seller) == 2
     payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
     assert payment.status == "settled"
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_upholding_a_reinstated_useless_audit_withholds_the_pilots_again(market):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    await wait_for_solo_pilots(market, seller)
+    seller.logistic_step = 0.0
+    await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+    (report,) = await list_failures(market)
+    await send_review(market, report.audit_id, "reinstate")
+
+    await send_review(market, report.audit_id, "uphold")
+
+    assert await count_offered_pilots(market, seller) == 0
