@@ -3,8 +3,8 @@
 **Found by** an independent model tester, in a review of [the check at the commit](revoked-key-commits-late.md).
 
 **Symptom.** `finalize-upgrade`, `rotate-key` and both steps of `revoke-key` took effect after the revocation of their API key
-had returned, if their node was held before its write. The first one ends the possibility of a rollback. This was shown
-on in-process nodes only.
+had returned, if their node was paused before its write. The first one ends the possibility of a rollback. On real nodes
+and replicas, `revoke-key` committed late in 4 of 5 trials, and in none of 5 after the fix. The others were shown in process.
 
 **Cause.** These four routes checked the key only before their handlers.
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.exchange.http import access_routes, operator_routes
 from lattice_exchange.exchange.parties.approvals import APPROVAL_LIFETIME_SECONDS
-from lattice_exchange.exchange.parties.directory import LOG_PREFIX, LogEntry
+from lattice_exchange.exchange.parties.directory import LOG_PREFIX, LogEntry, hash_request
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SettingsUpdate, TransferRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
@@ -79,6 +79,22 @@ async def test_withdrawal_is_completed_after_a_crash_that_follows_its_debit(mark
     assert await staff.get_debit_cents() == AMOUNT_CENTS
     assert staff.get_approval(approval_id).status == "completed"
     assert (await staff.approve_request(approval_id)).status == "completed"
+
+
+@run_with_market()
+async def test_completion_is_logged_once_beside_a_node_of_the_previous_release(market):
+    staff = await Staff(market).set_threshold()
+    approval_id, directory = await staff.request_withdrawal(), staff.node.directory
+    completed = await staff.approve_request(approval_id)
+
+    # Release 0.4.0 appends this entry after its debit, whatever the request's status is by then.
+    await directory.append_entry(
+        lambda: directory.build_approval_entry("complete_request", completed, "alice"),
+        request_hash=hash_request(approval_id, "complete_request"),
+    )
+
+    actions = [item.action for item in (await directory.list_actions(None, 100)).items]
+    assert actions.count("complete_request") == 1
 
 
 @pytest.mark.parametrize("status", ["rejected", "expired"])

@@ -507,8 +507,10 @@ class Directory:
             key_name = ended.decided_by if ended.status == "rejected" else ended.requested_by
             return self.build_approval_entry(_ENDING_ACTIONS[ended.status], ended, key_name or "")
 
+        # A node of release 0.4.0 recognizes a logged completion only by its `request_hash`.
+        request_hash = hash_request(ended.approval_id, _ENDING_ACTIONS[ended.status])
         with suppress_error(ErrorCode.VERSION_CONFLICT):
-            await self.append_entry(build_entry)
+            await self.append_entry(build_entry, request_hash=request_hash)
 
     def build_restoration_entry(self, party_id: str) -> LogEntry:
         """Return the entry that logs the party's restrictions which only this node has."""
