@@ -7,6 +7,7 @@
 **Cause.** The SDK knew only `C`, and no test ran with versions above the lock's.
 
 **Fix.** It reads `alpha`, and knows the new solvers. `scripts/test-newest` runs the SDK's tests on Python 3.13 with a lock file of its own.
+Its first version only warned if `python3.13` was missing. It now installs one from conda-forge, and builds nothing, so no later release changes it.
 
 **Test.** `test_penalty_has_the_names_of_scikit_learn_1_10`, and that script.
 

@@ -4,6 +4,7 @@ import asyncio
 import os
 import platform
 import subprocess
+from datetime import datetime
 from pathlib import Path
 
 from filelock import FileLock
@@ -42,8 +43,12 @@ def _install_once() -> Path:
         raise LatticeError(error.code, f"{error.message}; {_ALTERNATIVES}") from error
 
 
-def install_package(name: str, version: str) -> Path:
-    """Install a conda-forge package in the user's cache directory once, and return its prefix."""
+def install_package(name: str, version: str, exclude_newer: datetime | None = None) -> Path:
+    """Install a conda-forge package in the user's cache directory once, and return its prefix.
+
+    Args:
+        exclude_newer: Later builds of the package and of its dependencies are ignored.
+    """
     cache_root = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
     cache_directory = cache_root / "lattice-exchange"
     cache_directory.mkdir(parents=True, exist_ok=True)
@@ -51,18 +56,23 @@ def install_package(name: str, version: str) -> Path:
     completion_marker = prefix / ".installed"
     with FileLock(cache_directory / "install.lock"):
         if not completion_marker.exists():
-            asyncio.run(_solve_and_install(f"{name} =={version}", prefix))
+            asyncio.run(_solve_and_install(f"{name} =={version}", prefix, exclude_newer))
             completion_marker.touch()
     return prefix
 
 
-async def _solve_and_install(specification: str, prefix: Path) -> None:
+async def _solve_and_install(
+    specification: str, prefix: Path, exclude_newer: datetime | None
+) -> None:
     # Imported here because a running supervisor has no further use for its 40 MB library.
     import rattler
 
     try:
         records = await rattler.solve(
-            ["conda-forge"], [specification], virtual_packages=rattler.VirtualPackage.detect()
+            ["conda-forge"],
+            [specification],
+            virtual_packages=rattler.VirtualPackage.detect(),
+            exclude_newer=exclude_newer,
         )
         await rattler.install(records, prefix, show_progress=False)
     except Exception as error:  # rattler's exceptions have no common base class.
