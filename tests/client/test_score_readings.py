@@ -161,3 +161,57 @@ def test_logits_of_impossible_classes_are_accepted(decode_model):
     model = decode_model(range(4), (FEATURES, labels), logits, metric="auroc")
 
     np.testing.assert_array_equal(model.scores, np.eye(4)[labels])
+
+
+@pytest.mark.parametrize("has_class_list", [False, True])
+@pytest.mark.parametrize(
+    ("groups", "targets"),
+    [
+        ({"malignant": [0, 2], "benign": "*"}, [1, 0, 1, 0]),
+        ({"malignant": [1], "benign": "*"}, [1, 2, 1, 1]),
+        ({"a": [2], "b": [0, 3], "c": [1]}, [1, 2, 0, 1]),
+    ],
+    ids=["from 0", "from 1", "three groups"],
+)
+def test_numbered_groups_are_not_read_as_classes(decode_model, groups, targets, has_class_list):
+    labels, schema = np.resize(range(4), ROW_COUNT), np.arange(4)
+    table = {"features": FEATURES, "labels": labels}
+    if has_class_list:
+        table["class_names"] = schema = np.array(SCHEMAS["sorted"])
+        groups = {name: x if x == "*" else schema[x] for name, x in groups.items()}
+    predictions = np.take(targets, labels)
+    classes, indices = np.unique(predictions, return_inverse=True)
+    frame = pd.DataFrame(np.eye(len(classes))[indices], columns=classes)
+    estimator = SimpleNamespace(classes_=classes, predict=lambda _: predictions)
+
+    for scores in (estimator, frame, dict(frame.items()), predictions):
+        with pytest.raises(InputError, match=r"may be labels|a column of 0 and 1"):
+            decode_model(schema, table, scores, label_groups=groups)
+
+
+def test_default_columns_may_be_the_sorted_names_of_a_class_list(decode_model):
+    names, labels = SCHEMAS["unsorted"], np.resize(range(4), ROW_COUNT)
+    table = {"features": FEATURES, "labels": labels, "class_names": np.array(names)}
+    probabilities = pd.get_dummies(np.take(names, labels), dtype=float).to_numpy()
+
+    with pytest.raises(InputError, match="may be labels"):
+        decode_model(names, table, pd.DataFrame(probabilities))
+
+
+@pytest.mark.parametrize(
+    ("other_classes", "options"),
+    [("*", {}), ([0, 2, 3], {"metric": "average_precision", "positive_label": "melanoma"})],
+)
+def test_unnamed_columns_are_refused_if_the_positive_group_sorts_first(
+    decode_model, other_classes, options
+):
+    table, risks = (FEATURES, np.resize(range(4), ROW_COUNT)), np.linspace(0.01, 0.99, ROW_COUNT)
+    scores = np.stack([1 - risks, risks], axis=1)
+
+    model = decode_model(
+        range(4), table, scores, label_groups={"melanoma": [1], "benign": other_classes}, **options
+    )
+    np.testing.assert_array_equal(model.predictions, risks > 0.5)
+    groups = {"melanoma": [1], "other": other_classes}
+    with pytest.raises(InputError, match="name the columns"):
+        decode_model(range(4), table, scores, label_groups=groups, **options)

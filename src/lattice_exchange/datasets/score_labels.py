@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lattice_exchange.datasets.class_lists import ClassList
-from lattice_exchange.datasets.label_groups import resolve_label_groups
+from lattice_exchange.datasets.label_groups import OTHER_CLASSES, resolve_label_groups
 from lattice_exchange.datasets.labels import normalize_label
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -55,6 +55,7 @@ class ScoreLabels:
             if class_list is not None
         ]
         self.keys_by_index = next(iter(self._index_maps), {})
+        self._group_orders = self._list_group_orders(request)
 
     def is_label(self, name: object) -> bool:
         """Return whether `name` is a class, a group or an index into the class list."""
@@ -89,12 +90,18 @@ class ScoreLabels:
             if may_be_positions and is_numbered and set(keys) <= keys_by_position.keys():
                 readings.append([keys_by_position[key] for key in keys])
         if may_be_default and self.keys_by_index and keys == list(map(str, range(len(keys)))):
-            readings += [x for x in [self._list_train_keys_by_index()] if len(x) == len(keys)]
+            orders = self._list_train_keys_by_index(), self.train_keys
+            readings += [order for order in orders if len(order) == len(keys)]
+        # One column of 0 and 1 may also have probabilities, so its caller judges it.
+        is_indicator = not is_complete and set(keys) == {"0", "1"}
+        names_groups = set(keys) <= self._group_keys
+        if not (is_indicator or names_groups or self._covers_train_labels(readings[0])):
+            readings += self._list_numbered_group_readings(keys)
         return self._select_reading(
             readings,
-            f"the numbers {keys[:10]} may be labels, or indices into the classes of the training "
-            "rows: pass a mapping with a column for each of the task's labels, and store the "
-            "rows' labels as names",
+            f"the numbers {keys[:10]} may be labels, or indices into the label groups or the "
+            "classes of the training rows: pass a mapping with a column for each of the task's "
+            "labels, and store the rows' labels as names",
         )
 
     def resolve_positions(self, column_count: int) -> list[str]:
@@ -103,6 +110,7 @@ class ScoreLabels:
         seen_names = [x for x in self.names if normalize_label(x) in train_groups]
         readings = [self._list_train_keys_by_index()] if self.keys_by_index else []
         readings.append([self.keys_by_index[x] for x in sorted(self.keys_by_index, key=int)])
+        readings += self._group_orders
         for names in (self.names, self._class_names, self._train_labels, seen_names):
             keys = self._sort_labels(names)
             readings += [keys, [key for key in self.names_by_key if key in keys]]
@@ -138,6 +146,28 @@ class ScoreLabels:
         if len({tuple(self.groups.get(key, key) for key in keys) for keys in readings}) != 1:
             raise LatticeError(ErrorCode.INVALID_REQUEST, message)
         return readings[0]
+
+    def _list_group_orders(self, request: TaskRequest) -> list[list[str]]:
+        """Return the groups sorted by name, and as the values of a binary target if it is known."""
+        if not request.label_groups:
+            return []
+        keys = self._sort_labels(self.names)
+        # The training rows themselves, or numeric names, state the targets of the buyer's model.
+        if len(keys) > 2 or set(self.train_keys) <= set(keys) or all(map(str.isdecimal, keys)):
+            return [keys]
+        if request.positive_label is not None:
+            return [keys, sorted(keys, key=normalize_label(request.positive_label).__eq__)]
+        rest = {normalize_label(x) for x, y in request.label_groups.items() if OTHER_CLASSES in y}
+        return [keys, sorted(keys, key=lambda key: key not in rest)]
+
+    def _list_numbered_group_readings(self, keys: Sequence[str]) -> list[list[str]]:
+        """Return the groups that `keys` stand for, if a model's targets number them from 0 or 1."""
+        return [
+            [order[int(key) - start] for key in keys]
+            for order in self._group_orders
+            for start in (0, 1)
+            if set(keys) == set(map(str, range(start, start + len(order))))
+        ]
 
     def _covers_train_labels(self, keys: Sequence[str]) -> bool:
         return all(key in keys or self.groups.get(key) in keys for key in self.train_keys)
