@@ -55,3 +55,16 @@ def test_full_disk_under_stdout_gives_outcome_unknown(is_unbuffered):
 
     assert process.returncode == 4
     assert process.stderr.startswith("error: outcome_unknown: No space left on device")
+
+
+@pytest.mark.parametrize("is_unbuffered", ["", "1"])
+@pytest.mark.parametrize(("redirection", "expected_status"), [(">/dev/full 2>&1", 4), (">&-", 0)])
+def test_unwritable_streams_are_no_refusal(redirection, expected_status, is_unbuffered):
+    command = [sys.executable, "-c", PAYMENT_PROGRAM, "buyer", "pay", "quote", "--id-only"]
+
+    process = subprocess.run(
+        ["sh", "-c", f'exec "$@" {redirection}', "sh", *command],
+        env=os.environ | {"PYTHONUNBUFFERED": is_unbuffered},
+    )
+
+    assert process.returncode == expected_status

@@ -135,6 +135,25 @@ def test_payment_is_repeated_with_its_key_after_the_answer_of_a_proxy(proxy, fau
     assert len({json.loads(body)["idempotency_key"] for body in proxy.bodies}) == 1
 
 
+@pytest.mark.parametrize(("status", "code"), [(404, "not_found"), (400, "invalid_request")])
+def test_common_code_after_a_timeout_leaves_the_payment_in_doubt(proxy, status, code):
+    """A gateway that has lost its route may use the same code as the exchange."""
+    proxy.responses = [FAULTS["timeout code"], (status, {"code": code, "message": "text"})]
+
+    with pytest.raises(LatticeError, match="outcome_unknown"):
+        proxy.connect_client().settle_quote(SIGNED_QUOTE)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A refusal has no proof of origin")
+def test_proxy_with_a_code_and_status_of_the_exchange_cannot_refuse(proxy):
+    proxy.responses = [(403, {"code": "forbidden", "message": "blocked by the firewall"})]
+
+    with pytest.raises(LatticeError) as error:
+        proxy.connect_client(retry_seconds=0).settle_quote(SIGNED_QUOTE)
+
+    assert error.value.code == "outcome_unknown"
+
+
 @pytest.mark.parametrize(
     "content",
     [MODEL_FILE[:2_000], b"<html>Down</html>", MODEL_FILE.replace(b"\xf0?", b"\xf0@", 1)],

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import PurePath
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, TextIO
 
 import msgspec
 import typer
@@ -78,7 +78,21 @@ def print_error(error: LatticeError, *, as_json: bool) -> None:
         text = msgspec.json.encode({"code": error.code, "message": error.message}).decode()
     else:
         text = f"error: {error}"
-    print(text, file=sys.stderr)
+    try:
+        print(text, file=sys.stderr)
+    except OSError:  # The exit status must still tell a refusal from an unknown outcome.
+        _close_failed_stream(sys.stderr)
+
+
+def _close_failed_stream(stream: TextIO) -> None:
+    """Discard the buffer of `stream`. The interpreter would flush it again, and exit with 120."""
+    with suppress(OSError):
+        stream.close()
+
+
+def _flush_stdout() -> None:
+    if sys.stdout is not None:  # It is None if the process has started without that descriptor.
+        sys.stdout.flush()
 
 
 @contextmanager
@@ -88,17 +102,16 @@ def report_output_errors() -> Iterator[None]:
         try:
             yield
         except typer.Exit:
-            sys.stdout.flush()
+            _flush_stdout()
             raise
-        sys.stdout.flush()
+        _flush_stdout()
     except OSError as error:
         if error.filename is not None:
             raise
         try:
-            sys.stdout.flush()
-        except OSError:  # The interpreter would flush it again, and exit with 120.
-            with suppress(OSError):
-                sys.stdout.close()
+            _flush_stdout()
+        except OSError:
+            _close_failed_stream(sys.stdout)
         if isinstance(error, BrokenPipeError):  # A reader such as `head` needs no message.
             raise typer.Exit(4) from None
         message = f"{error.strerror or error}; the command may have applied"

@@ -46,6 +46,8 @@ _INCONCLUSIVE_CODES = (
     # Release 0.2.0 ignores `request_id`, so there a retry conflicts with its own applied attempt.
     ErrorCode.VERSION_CONFLICT,
 )
+# A gateway without a route has these codes too, so they cannot settle a movement of funds.
+_GATEWAY_CODES = (ErrorCode.NOT_FOUND, ErrorCode.INVALID_REQUEST)
 # Only an exchange of 0.3.0 or earlier refuses a payment with these.
 _RETIRED_REFUSALS = ((409, "already_purchased"), (409, "purchase_refunded"))
 _PROXY_CODES_BY_STATUS = {413: ErrorCode.BODY_TOO_LARGE, 429: ErrorCode.RATE_LIMITED}
@@ -244,7 +246,10 @@ def classify_failure(route: Route[Any], failure: Failure) -> Failure:
 
 def build_final_error(route: Route[Any], failure: Failure, is_ambiguous: bool) -> LatticeError:
     """Return the error of a call that ends with `failure`. `is_ambiguous` covers all attempts."""
-    if is_ambiguous and route.may_apply_on_failure and failure.code in _INCONCLUSIVE_CODES:
+    is_inconclusive = failure.code in _INCONCLUSIVE_CODES or (
+        route in _FUND_MOVING_ROUTES and failure.code in _GATEWAY_CODES
+    )
+    if is_ambiguous and route.may_apply_on_failure and is_inconclusive:
         advice = (
             "retry with the same idempotency_key"
             if route in _FUND_MOVING_ROUTES

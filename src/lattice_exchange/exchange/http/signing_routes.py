@@ -11,6 +11,7 @@ from lattice_exchange.exchange.http.endpoints import (
     Upload,
     implement_route,
 )
+from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.exchange.parties.directory import build_action_put
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page
@@ -43,9 +44,11 @@ async def get_key_ring(call: ApiCall) -> KeyRing:
 
 
 @implement_route(api_routes.LIST_NODE_KEYS)
-async def list_node_keys(call: ApiCall) -> Page[NodeKey]:
-    """List every key that a node has signed with or that is revoked, in one page."""
-    return await _list_node_keys(call)
+async def list_node_keys(
+    call: ApiCall, cursor: Cursor = None, limit: PageSize = 1_000
+) -> Page[NodeKey]:
+    """List every key that a node has signed with or that is revoked, by node ID and key ID."""
+    return slice_page((await _list_node_keys(call)).items, _format_key_cursor, cursor, limit)
 
 
 @implement_route(api_routes.GET_CANDIDATE_KEY)
@@ -113,7 +116,11 @@ async def _list_node_keys(call: ApiCall) -> Page[NodeKey]:
             keys[node.key_id] = NodeKey(node.key_id, node.node_id, "active")
     for key_id in key_ring.revocations:
         keys[key_id] = NodeKey(key_id, keys[key_id].node_id if key_id in keys else None, "revoked")
-    return Page(sorted(keys.values(), key=lambda key: key.node_id or ""), None)
+    return Page(sorted(keys.values(), key=_format_key_cursor), None)
+
+
+def _format_key_cursor(key: NodeKey) -> str:
+    return f"{key.node_id or ''}!{key.key_id}"
 
 
 ENDPOINTS = [

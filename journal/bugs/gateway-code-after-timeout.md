@@ -1,0 +1,16 @@
+# A gateway's `not_found` after a timeout made a settled payment look refused
+
+**Found by** an independent model tester of the clients' fixes.
+
+**How it showed.** A gateway forwarded a payment, a deposit or a withdrawal, and answered HTTP 504. It answered the retry with its own
+`{"code": "not_found"}` and HTTP 404, or `invalid_request` and 400. The SDK raised that refusal, although the funds had moved.
+
+**Cause.** Both codes counted as proof that no attempt had applied.
+
+**Fix.** After an attempt in doubt, they give `outcome_unknown` on the routes that move funds. A proxy that replaces the first success with a
+code and status of the exchange is still believed: exchanges of 0.4.0 give a refusal no proof of its origin.
+
+**Test.** `test_common_code_after_a_timeout_leaves_the_payment_in_doubt`. The open case is
+`test_proxy_with_a_code_and_status_of_the_exchange_cannot_refuse`.
+
+**Cost.** A transfer to an unknown party whose first response is lost ends in `outcome_unknown`.
