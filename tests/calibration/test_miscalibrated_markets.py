@@ -1,4 +1,4 @@
-"""Quotes for single sellers of kinds of market on which the 90% intervals miss."""
+"""Quotes in kinds of market on which the 90% intervals miss."""
 
 import numpy as np
 import pytest
@@ -17,31 +17,37 @@ def mark_failure(reason):
     return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
-def measure_misses(reference, task, records, true_gain, draw_count=2):
+def measure_misses(reference, task, tables, true_gain, draw_count=2):
     """Return the result of `measure_interval_miss` for `draw_count` draws of the privacy noise."""
     market = InProcessMarket(reference)
     valuator = market.create_valuator(task)
-    quotes = (market.add_sellers(clinic=records).request_quote(valuator) for _ in range(draw_count))
+    sellers = {f"clinic{index}": table for index, table in enumerate(tables)}
+    quotes = (market.add_sellers(**sellers).request_quote(valuator) for _ in range(draw_count))
     return [measure_interval_miss(quote.gain_interval, true_gain) for quote in quotes]
 
 
-def measure_corpus_misses(directory, name, task_index, seller_id, metric):
-    """The task at `task_index` must have no label groups and no fixed share of the loss."""
+def measure_corpus_misses(directory, name, task_index, seller_ids, metric, draw_count=2):
+    """The task at `task_index` must have no fixed share of the loss."""
     market = load_market(directory, name)
     task = list_tasks(market)[task_index]
-    buyer = market.buyers[task.baseline.buyer_id]
-    rows = *buyer.train.load_rows(), *buyer.validation.load_rows()
+    baseline, buyer = task.baseline, market.buyers[task.baseline.buyer_id]
+    train, validation = (
+        (table.load_rows()[0], baseline.map_labels(table.labels))
+        for table in (buyer.train, buyer.validation)
+    )
+    groups = None if baseline.class_groups is None else np.array(baseline.class_groups)
     return measure_misses(
         market.reference.load_rows(),
-        TaskData(*rows, task.baseline.model, metric),
-        market.sellers[seller_id].load_rows(),
-        TrueScores().get_gain(market, task, (seller_id,), metric),
+        TaskData(*train, *validation, baseline.model, metric, class_groups=groups),
+        [market.sellers[seller_id].load_rows() for seller_id in seller_ids],
+        TrueScores().get_gain(market, task, seller_ids, metric),
+        draw_count,
     )
 
 
 @mark_failure("the surrogate shows only a part of the cameras' harm")
 def test_interval_holds_if_cameras_are_confounded_with_classes(tmp_path):
-    misses = measure_corpus_misses(tmp_path, "modes-confounded_cameras1", 0, "s0001", "accuracy")
+    misses = measure_corpus_misses(tmp_path, "modes-confounded_cameras1", 0, ("s0001",), "accuracy")
 
     assert max(misses) == 0
 
@@ -50,7 +56,14 @@ def test_interval_holds_if_cameras_are_confounded_with_classes(tmp_path):
 def test_interval_holds_if_sites_differ_strongly(tmp_path):
     name, metric = "modes-distinct_sites0", "balanced_accuracy"
 
-    assert max(measure_corpus_misses(tmp_path, name, 2, "s0000", metric)) == 0
+    assert max(measure_corpus_misses(tmp_path, name, 2, ("s0000",), metric)) == 0
+
+
+@mark_failure("the gain is overstated for a buyer with three cameras and weighted label groups")
+def test_interval_holds_for_a_strong_penalty_and_several_cameras(tmp_path):
+    name, seller_ids = "isotropic-strong_penalty4", ("s0000", "s0001", "s0002")
+
+    assert measure_corpus_misses(tmp_path, name, 0, seller_ids, "auroc", draw_count=1) == [0]
 
 
 @mark_failure("the estimate understates how much training overfits wrong labels")
@@ -69,7 +82,7 @@ def test_logistic_interval_holds_with_few_rows_for_each_feature():
     records = draw_rows(2_000, shuffled_count=500)
 
     true_gain = measure_task_gain(task, [records])
-    assert max(measure_misses(draw_rows(2_000), task, records, true_gain, draw_count=3)) == 0
+    assert max(measure_misses(draw_rows(2_000), task, [records], true_gain, draw_count=3)) == 0
 
 
 @mark_failure("the estimate understates the nonlinear gain in 512 features")
@@ -85,7 +98,7 @@ def test_mlp_interval_holds_for_wide_nonlinear_features():
     records = draw_rows(2, 20_000)
 
     true_gain = measure_task_gain(task, [records])
-    assert max(measure_misses(draw_rows(3, 2_000), task, records, true_gain)) == 0
+    assert max(measure_misses(draw_rows(3, 2_000), task, [records], true_gain)) == 0
 
 
 @mark_failure("no fitted market has the sampled surrogate")
