@@ -202,7 +202,10 @@ class Valuator:
         *,
         is_final: bool,
     ) -> Valuation:
-        estimate = self.session.estimate_mix(profiles, is_final=is_final).estimate
+        if is_final:
+            estimate = self.session.estimate_mix(profiles, is_final=True).estimate
+        else:
+            estimate = self.session.estimate_ranking_entry(profiles, is_exact=True)
         valuation = replace(
             valuation,
             predicted_gain=round_figure(estimate.predicted_gain),

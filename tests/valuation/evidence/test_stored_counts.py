@@ -14,6 +14,7 @@ from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.market.profile import build_seller_profile
 from lattice_exchange.valuation.market.stored_counts import build_profile_with_counts
 from lattice_exchange.valuation.pricing import offers
+from lattice_exchange.valuation.pricing.screening import get_ranked_gain
 from lattice_exchange.valuation.types import Tariff, TaskData
 from testing.in_process_market import GaussianClasses, InProcessMarket, measure_task_gain
 
@@ -67,6 +68,29 @@ def test_prediction_is_for_all_stored_records(market):
     assert quote.predicted_gain == pytest.approx(true_gain, abs=1.5)
     assert quote.gain_interval[0] <= true_gain <= quote.gain_interval[1]
     assert sketch_quote.gain_interval[1] < true_gain - 10
+
+
+def test_ranking_interval_is_for_all_stored_records(market):
+    stored = StoredCounts(tuple(np.bincount(STORED_RECORDS[1]).tolist()), (100,) * 4)
+    quote = quote_with_counts(market, TASK, stored)[0]
+
+    (entry,) = market.create_valuator(TASK).rank_sellers(market.snapshot, ["clinic"], Tariff())
+
+    lower, upper = entry.gain_interval
+    assert lower <= measure_task_gain(TASK, [STORED_RECORDS]) <= upper
+    assert lower <= min(entry.predicted_gain, quote.gain_interval[0])
+    assert upper >= max(entry.predicted_gain, quote.gain_interval[1])
+
+
+def test_approximate_ranking_interval_is_for_all_stored_records(market):
+    stored = StoredCounts(tuple(np.bincount(STORED_RECORDS[1]).tolist()), (100,) * 4)
+    expected_gain = quote_with_counts(market, TASK, None)[1][0]
+    quote_with_counts(market, TASK, stored)
+
+    solo = get_ranked_gain(market.create_valuator(TASK).session, market.snapshot.profiles["clinic"])
+
+    assert solo.gain == pytest.approx(expected_gain, abs=0.051)
+    assert solo.lower <= measure_task_gain(TASK, [STORED_RECORDS]) <= solo.upper
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the count clips large patients")

@@ -12,7 +12,7 @@ from lattice_exchange.exchange.market.worker_state import (
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.valuation.estimation.seller_features import FeatureBuilder, SellerFeatures
 from lattice_exchange.valuation.pricing.min_prices import apply_min_prices
-from lattice_exchange.valuation.pricing.screening import SoloGain, get_solo_gain
+from lattice_exchange.valuation.pricing.screening import SoloGain, get_ranked_gain
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 
@@ -51,7 +51,7 @@ def screen_sellers(
 ) -> list[SoloGain]:
     """Return the screening gain of each of `seller_ids`."""
     session, profiles = load_valuator(task_file).session, load_market(files).profiles
-    return [get_solo_gain(session, profiles[seller_id]) for seller_id in seller_ids]
+    return [get_ranked_gain(session, profiles[seller_id]) for seller_id in seller_ids]
 
 
 @report_missing_profiles

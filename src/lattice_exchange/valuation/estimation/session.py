@@ -1,7 +1,7 @@
 """One task's estimates, with the work that its requests share cached by evidence ID."""
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
 import numpy as np
@@ -71,6 +71,27 @@ class TaskSession:
         mix = self._weight_sellers(profiles)
         estimate = self._get_final_estimate(mix) if is_final else self._get_screening_estimate(mix)
         return EstimatedMix(mix, estimate)
+
+    def estimate_ranking_entry(
+        self, profiles: Iterable[SellerProfile], *, is_exact: bool
+    ) -> Estimate:
+        """Return the screening estimate, with an interval that also holds for the whole tables.
+
+        Stored counts are unproven, so they move no gain that orders a ranking. The interval spans
+        that of the final estimate if `is_exact`, and otherwise that of a screening of those tables.
+        """
+        mix = self._weight_sellers(profiles)
+        estimate, stored = self._get_screening_estimate(mix), self.include_stored_rows(mix)
+        if stored is mix:
+            return estimate
+        if is_exact:
+            whole = self._get_final_estimate(mix)
+        else:
+            whole = include_unsketched_classes(
+                self.fusion, mix, self._get_screening_estimate(stored)
+            )
+        bounds = *estimate.gain_interval, *whole.gain_interval
+        return replace(estimate, gain_interval=(min(bounds), max(bounds)))
 
     def screen_seller(self, profile: SellerProfile) -> Estimate:
         """Return the screening estimate of `profile` alone, under pooled weighting."""

@@ -56,6 +56,14 @@ def get_solo_gain(session: TaskSession, profile: SellerProfile) -> SoloGain:
     )
 
 
+def get_ranked_gain(session: TaskSession, profile: SellerProfile) -> SoloGain:
+    """Return `get_solo_gain`, with an interval that also holds for the seller's whole table."""
+    if profile.stored_profile is None:
+        return get_solo_gain(session, profile)
+    estimate = session.estimate_ranking_entry([profile], is_exact=False)
+    return SoloGain(get_solo_gain(session, profile).gain, *estimate.gain_interval)
+
+
 class Screening:
     """The state of the rounds. It depends only on `features` and on the recorded `gains`.
 
