@@ -178,3 +178,13 @@ def test_one_column_of_tiny_probabilities_ranks_the_rows_for_both_labels(label):
 
     ranks = {tuple(rankdata(column)) for column in model.scores.T}
     assert ranks == {tuple(rankdata(risks)), tuple(rankdata(-risks))}
+
+
+def test_booleans_under_the_label_false_are_ambiguous():
+    is_high = RISKS > 0.3
+
+    with pytest.raises(LatticeError, match="may have predictions, or mark the rows of that label"):
+        decode_scores({False: ~is_high}, ["False", "True"])
+    assert (
+        decode_scores({True: is_high}, ["False", "True"]).predictions.tolist() == is_high.tolist()
+    )

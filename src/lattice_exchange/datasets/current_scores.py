@@ -151,6 +151,11 @@ class CurrentScoreEncoder:
         # A decision tree's probabilities are 0 and 1, which may also be labels or indices.
         is_indicator = set(distinct_keys) <= {"0", "1"}
         is_named = column_name != "0" and labels.is_label(column_name)
+        if is_named and normalize_label(column_name) == "false" and {*keys} <= {"false", "true"}:
+            raise _build_error(
+                f"the booleans of the column {column_name!r} may have predictions, or mark the "
+                "rows of that label: pass predictions without a name, or scores as numbers"
+            )
         is_ranked = self._metric in RANKING_METRICS
         if len(labels.names) == 2 and (
             not has_labels
