@@ -14,4 +14,4 @@ so that a deadlock ends. A stopped fork server is replaced when a worker is need
 **Test.** `tests/exchange/node/test_stopped_worker.py`.
 
 **Cost.** One timer for each call; not timed. A debugger cannot hold a busy worker. A worker that spins or waits for the disk
-still has only the timeout.
+still has only the timeout, but [holds no audit](busy-worker-blocks-payments.md).

@@ -18,6 +18,10 @@ def add_offset(value: Index):
     return FACTOR * value + get_offset()
 print(add_offset(10), sum(add_offset.stats.cache_hits.values()))
 """
+START_CHILD = (
+    "import subprocess, sys\n"
+    "if len(sys.argv) == 1: subprocess.run([sys.executable, '-B', __file__, 'child'])"
+)
 
 
 def run_kernel(directory, offset=1, factor=1, epilogue=""):
@@ -53,12 +57,23 @@ def test_kernel_runs_without_a_writable_cache_directory(tmp_path):
 def test_child_process_loads_the_kernel_although_the_cache_directory_is_not_writable(tmp_path):
     for name in ("__pycache__", "cache"):
         (tmp_path / name).touch()
-    epilogue = (
-        "import subprocess, sys\n"
-        "if len(sys.argv) == 1: subprocess.run([sys.executable, '-B', __file__, 'child'])"
-    )
 
-    output, _ = run_kernel(tmp_path, epilogue=epilogue)
+    output, _ = run_kernel(tmp_path, epilogue=START_CHILD)
+
+    assert sorted(output.splitlines()) == ["11 0", "11 1"]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="the workers compile their own kernels, which round differently from loaded ones",
+)
+def test_child_process_loads_the_kernel_although_no_directory_is_writable(tmp_path, monkeypatch):
+    for name in ("__pycache__", "cache"):
+        (tmp_path / name).touch()
+    monkeypatch.setenv("LATTICE_FALLBACK_KERNEL_CACHE", str(tmp_path / "cache"))
+
+    output, _ = run_kernel(tmp_path, epilogue=START_CHILD)
 
     assert sorted(output.splitlines()) == ["11 0", "11 1"]
 

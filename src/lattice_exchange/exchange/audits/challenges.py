@@ -7,6 +7,7 @@ sent the same seed by whichever node it connects to next, and for whichever comm
 import asyncio
 import os
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
@@ -40,6 +41,8 @@ from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.store.base import MarketClock, Put, Store
 
 _PENDING_PREFIX = "audit/pending/"
+# A payment waits for the verdict, and another job can hold a worker for as long as a hold lasts.
+_WORKER_TIMEOUT_SECONDS = 15.0
 
 
 class PendingAudit(msgspec.Struct, frozen=True):
@@ -165,8 +168,9 @@ class Challenger:
             return f"the seller refused: {answer.code}"
         versions = await self.evidence.get_versions(audit.commitment_id)
         arguments = versions, audit.pending.challenge, answer
-        with suppress_error(ErrorCode.UNAVAILABLE):
-            return await self.workers.run_urgent(find_proof_error, *arguments)
+        with suppress(TimeoutError), suppress_error(ErrorCode.UNAVAILABLE):
+            async with asyncio.timeout(_WORKER_TIMEOUT_SECONDS):
+                return await self.workers.run_urgent(find_proof_error, *arguments)
         # Only this node has the seller's connection, so no other one can take the audit over.
         return await asyncio.to_thread(find_proof_error, *arguments)
 

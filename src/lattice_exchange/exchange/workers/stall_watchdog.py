@@ -10,6 +10,8 @@ CHECK_INTERVAL_SECONDS = 1.0
 # Checks are counted instead of seconds, so that a pause of the whole node is not a stall.
 MAX_STOPPED_CHECK_COUNT = 5
 MAX_BLOCKED_CHECK_COUNT = 30
+# A runnable process with less of one core is limited by the load of its machine.
+MIN_CPU_SHARE = 0.5
 
 
 class StallWatchdog:
@@ -27,7 +29,13 @@ class StallWatchdog:
         self._on_stall = on_stall
         self._observation: tuple[str, float] | None = None
         self._unchanged_count = 0
+        self._runnable_seconds = self._cpu_seconds = 0.0
         self._schedule_check()
+
+    @property
+    def is_starved(self) -> bool:
+        """Whether the process has had less than `MIN_CPU_SHARE` of a core while it was runnable."""
+        return self._cpu_seconds < MIN_CPU_SHARE * self._runnable_seconds
 
     def close(self) -> None:
         """Stop checking."""
@@ -49,6 +57,9 @@ class StallWatchdog:
         with suppress(psutil.Error, OSError):
             status, times = self._process.status(), self._process.cpu_times()
             previous, self._observation = self._observation, (status, times.user + times.system)
+            if previous is not None:
+                self._cpu_seconds += self._observation[1] - previous[1]
+                self._runnable_seconds += CHECK_INTERVAL_SECONDS * (status == psutil.STATUS_RUNNING)
             self._unchanged_count = 1 + (
                 self._unchanged_count if previous == self._observation else 0
             )

@@ -43,6 +43,7 @@ from lattice_exchange.exchange.workers.worker_process import (
     WorkerMemoryError,
     WorkerProcess,
     WorkerSetup,
+    WorkerStarvedError,
     WorkerTimeoutError,
     WorkerUnusableError,
 )
@@ -526,13 +527,18 @@ def _set_idle_priority() -> None:
 
 def _build_crash_error(
     error: WorkerExitedError, function: Callable[..., Any], exit_count: int
-) -> WorkerCrashError | None:
+) -> LatticeError | None:
     """Return the final error of a job that has lost `exit_count` workers, or None to rerun it."""
     error_type: type[WorkerCrashError] = WorkerOutOfMemoryError
     if isinstance(error, WorkerMemoryError):
         cause = "exhausted a worker's memory"
     elif exit_count < _MAX_EXIT_COUNT:
         return None
+    elif isinstance(error, WorkerStarvedError):
+        return LatticeError(
+            ErrorCode.UNAVAILABLE,
+            f"the node was too busy to finish the job {function.__name__} in {error.args[0]:g} s",
+        )
     elif isinstance(error, WorkerTimeoutError):
         error_type, cause = (
             WorkerCrashError,

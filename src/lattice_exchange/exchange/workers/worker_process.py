@@ -46,6 +46,10 @@ class WorkerTimeoutError(WorkerExitedError):
     """The call exceeded the worker's `timeout_seconds`, which is the error's argument."""
 
 
+class WorkerStarvedError(WorkerTimeoutError):
+    """The call has timed out while other processes used most of the CPU time."""
+
+
 class WorkerBlockedError(WorkerExitedError):
     """The call has neither answered nor used CPU time, as in a deadlock."""
 
@@ -95,7 +99,8 @@ class WorkerProcess:
                 prefix = await self._reader.readexactly(_LENGTH_PREFIX.size)
                 response = await self._reader.readexactly(*_LENGTH_PREFIX.unpack(prefix))
         except TimeoutError as error:
-            raise WorkerTimeoutError(self.timeout_seconds) from error
+            error_type = WorkerStarvedError if watchdog.is_starved else WorkerTimeoutError
+            raise error_type(self.timeout_seconds) from error
         except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
             if watchdog.stalled_status == psutil.STATUS_SLEEPING:
                 raise WorkerBlockedError from error
