@@ -10,4 +10,4 @@
 
 **Test.** `test_decimal_id_is_named_without_its_scale`.
 
-**Cost.** A clinic that stored such IDs links them once. Until then, `add` refuses the new spelling and `erase` names the similar records.
+**Cost.** None, since [stored IDs keep their spelling](stored-decimal-ids-lose-their-records.md).

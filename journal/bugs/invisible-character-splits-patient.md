@@ -12,9 +12,10 @@ quotes. The exact hash is unchanged, so the ID is refused until the clinic decid
 an early format is known only by its normalized hash. An ID that the index has in the former form keeps it.
 
 The node has only hashes, so it cannot convert an ID that an earlier release stored. `erase --patient` therefore also hashes 38 usual variants of each
-named ID in the former way, and lists their records as similar.
+named ID in the former way, and lists their records as similar. `add` and `correct-records` hash those variants of each new patient, and refuse one
+that is stored.
 
 **Test.** `tests/seller/records/test_similar_ids.py`, the first four tests.
 
-**Cost.** No format change; not timed. An ID that an earlier release stored with an invisible character in its middle is not found, and `add` does not
-compare a plain ID with such stored ones.
+**Cost.** No format change. The variants take 56 microseconds for each new patient of a clinic that has others. An ID that an earlier release
+stored with an invisible character in its middle is not found.

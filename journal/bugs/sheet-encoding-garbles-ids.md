@@ -12,5 +12,5 @@ Guessing was rejected: the bytes of `Sol’s` and `Solís` are equal.
 
 **Test.** The encodings in `tests/datasets/test_csv_forms.py`.
 
-**Cost.** A Windows-1252 file with `’` or `Š` in a label or ID must be saved as UTF-8. Other code pages, and a few capitals of Mac OS Roman in a file
+**Cost.** A Windows-1252 file with `’` or `Š` in an ID, or in [some labels](windows-1252-label-is-refused.md), must be saved as UTF-8. Other code pages, and a few capitals of Mac OS Roman in a file
 with other line ends, cannot be told from Windows-1252.

@@ -10,4 +10,4 @@
 
 **Test.** The short and long rows in `tests/datasets/test_csv_forms.py`.
 
-**Cost.** A sheet that omits only its last, empty cells is refused too, since nothing tells the two apart.
+**Cost.** A sheet that omits only the empty cells of its last named columns is refused too, since nothing tells the two apart.

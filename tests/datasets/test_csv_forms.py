@@ -92,6 +92,10 @@ def test_sheet_row_is_commented_out_in_any_first_column(write_file, cell):
         ('record_id,note\nR1,"x\nR2,ok\n', "data row 1 has an unclosed quote"),
         ('record_id\n"R1\nR2\n', "unclosed quote"),
         ("record_id,patient_id,label\nR1,5\nR2,5\n", "has 2 fields"),
+        ('record_id,note\nR1,"x\nR2, ok\n', "data row 1 has an unclosed quote"),
+        ('note,record_id\n"x, R1\n"y, R2\n', "data row 1 has an unclosed quote"),
+        ("record_id,patient_id,label,\nR1,P1,nv,\nR2,5,\n", "has 3 fields"),
+        ("record_id,patient_id,label,note\nR1,P1,nv,ok\nR2,nv,ok\n", "has 3 fields"),
         ("record_id\nR1\n#AB\n", "data row 2 .* may be a comment"),
         ("record_id,label\nR1,P1,5\n", "has 3 fields"),
         ("record_id,diagnosis,target\nR1,nv,0\n", "'diagnosis', 'target' .*label_column"),
@@ -101,6 +105,26 @@ def test_sheet_row_is_commented_out_in_any_first_column(write_file, cell):
 def test_ambiguous_sheet_is_refused_with_its_cause(write_file, text, expected_message):
     with pytest.raises(LatticeError, match=expected_message):
         Sheet(write_file(text), ("record_id", "patient_id", "label")).get_ids("patient_id")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'patient_id,note\nP1,"withdrew\nsee letter, 3 May"\nP2,\nP3,\n',
+        'patient_id, note\nP1, ok\nP2, "left, arm"\nP3, ok\n',
+        "Title\n\npatient_id,label,,\nP1,nv,,\n\n# checked\nP2,nv\nP3,nv,,\n",
+        "patient_id,label,,\nP1,nv\nP2,nv\nP3,nv\n",
+    ],
+    ids=["prose", "padded quotes", "unnamed columns", "only short rows"],
+)
+def test_unambiguous_sheet_gives_its_rows_in_order(write_file, text):
+    assert READERS["ids"](write_file(text)) == ["P1", "P2", "P3"]
+
+
+def test_file_column_of_windows_1252_may_have_an_apostrophe(write_file):
+    path = write_file("file,label\r\nBowen\u2019s/1.jpg,nv\r\n".encode("cp1252"))
+
+    assert read_label_sheet(path, ColumnNames(), None)[0].file == "Bowen\u2019s/1.jpg"
 
 
 @pytest.mark.parametrize("placeholder", ["-1", "-1.0", "-999"])

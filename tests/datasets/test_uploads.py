@@ -171,6 +171,15 @@ def test_labels_are_text_only_if_their_source_stores_strings(tmp_path, labels, i
     assert flags == [is_text, is_text, is_text, False]
 
 
+def test_task_label_of_windows_1252_may_have_an_apostrophe(tmp_path):
+    path = tmp_path / "table.csv"
+    path.write_text("f0,f1,label\r\n0.5,1.5,Bowen\u2019s\r\n", "cp1252")
+
+    train, _, _ = read_task_datasets(path, path, lambda: None)
+
+    assert list(train.labels) == ["Bowen\u2019s"]
+
+
 def test_arrow_table_with_separate_labels_is_matched_by_name():
     table = pa.Table.from_pandas(ROTATED_FRAME.drop(columns="label"))
 

@@ -106,6 +106,28 @@ def test_grey_table_of_8_bit_entries_does_not_wrap(syntax, sequence_name):
     assert_picture(content, np.dstack([values // 16] * 3))
 
 
+@pytest.mark.parametrize("syntax", NATIVE_SYNTAXES, ids=lambda x: x.keyword)
+def test_grey_table_may_start_at_a_negative_rescaled_value(syntax):
+    values, table = np.arange(4096, dtype=np.uint16).reshape(64, 64), pydicom.Dataset()
+    table.add_new("LUTDescriptor", "SS", [4096, -1024, 16])
+    table.add_new("LUTData", "OW", encode_words(values * 16, syntax))
+    attributes = {"RescaleSlope": 1, "RescaleIntercept": -1024, "VOILUTSequence": [table]}
+
+    content = encode_dicom(values, "MONOCHROME2", syntax, 12, **attributes)
+
+    assert_picture(content, np.dstack([values // 16] * 3))
+
+
+def test_grey_table_with_entries_above_its_bit_count_is_refused():
+    values, table = np.arange(256, dtype=np.uint16).reshape(16, 16), pydicom.Dataset()
+    syntax = uid.ExplicitVRLittleEndian
+    table.add_new("LUTDescriptor", "US", [256, 0, 8])
+    table.add_new("LUTData", "OW", encode_words(values * 257, syntax))
+
+    with pytest.raises(LatticeError, match="entries of 8 bits"):
+        decode_pixels(encode_dicom(values, "MONOCHROME2", syntax, 12, VOILUTSequence=[table]))
+
+
 @pytest.mark.parametrize("planar_configuration", [0, 1])
 @pytest.mark.parametrize(
     ("interpretation", "segments", "options"),

@@ -69,6 +69,28 @@ def test_oversampling_of_discrete_rows_before_a_random_split_is_refused(rows):
         require_distinct_rows(rows[:1_000], rows[1_000:])
 
 
+def test_oversampling_of_sparse_rows_is_refused():
+    rng = np.random.default_rng(0)
+    rows = rng.permutation(np.tile(rng.random((200, 1_000)) < 0.01, (8, 1))).astype(np.float32)
+
+    with pytest.raises(LatticeError, match="split before any oversampling"):
+        require_distinct_rows(rows[:1_000], rows[1_000:])
+
+
+@pytest.mark.parametrize("encoding", ["products", "embeddings", "shares"])
+def test_features_derived_from_few_discrete_variables_are_accepted(encoding):
+    rng = np.random.default_rng(0)
+    values = rng.integers(1, 5, (3_000, 4))
+    derived = {
+        "products": values[:, :, None] * values[:, None],
+        "embeddings": rng.normal(size=(5, 4))[values],
+        "shares": values / values.sum(axis=1, keepdims=True),
+    }[encoding]
+    rows = np.hstack([values, derived.reshape(len(values), -1)]).astype(np.float32)
+
+    assert require_distinct_rows(rows[:2_000], rows[2_000:]) is None
+
+
 @pytest.mark.parametrize("level_counts", [(200,), (12, 20), (3, 4, 5, 6), (2,) * 16])
 def test_one_hot_rows_that_are_equal_by_chance_are_accepted(level_counts):
     rng = np.random.default_rng(0)

@@ -3,6 +3,7 @@
 import atexit
 import gc
 import sys
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -74,6 +75,8 @@ def embed_images(
     columns = ColumnNames(label_column, group_column, patient_column, record=record_column)
     if labels_file is None and (file_column or columns != ColumnNames()):
         raise LatticeError(ErrorCode.INVALID_REQUEST, "a column option requires `labels_file`")
+    if encoder_file is None:  # A schema exists, so `add` or the task validates the labels.
+        columns = replace(columns, validated_roles=("label",))
     rows = read_label_sheet(labels_file, columns, file_column) if labels_file else None
     directory = ImageDirectory(image_directory)
     if encoder_file is None:

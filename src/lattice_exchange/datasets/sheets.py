@@ -92,13 +92,13 @@ class Sheet:
                 header.delimiter, header.line_count, header.rows, indices.values()
             )
             values = text.read_columns(layout, indices.values(), MAX_ROW_COUNT)
-            for index, column in values.items():
-                text.require_certain_encoding(column, f"column {cells[index]!r}")
-                self.row_count = len(column)
+            self.row_count = max(map(len, values.values()))
             require_at_most("the row count", self.row_count, MAX_ROW_COUNT)
             if not self.row_count:
                 raise build_file_error("it has no data rows")
         self._columns = {name: values[index] for name, index in indices.items()}
+        self._path, self._text, self._validated_roles = path, text, columns.validated_roles
+        self._header_cells = {name: cells[index] for name, index in indices.items()}
         self.other_names = [
             cells[index]
             for index in list_included_indices(cells, columns)
@@ -114,8 +114,15 @@ class Sheet:
         return list(map(str.strip, self._columns.get(name, [""] * self.row_count)))
 
     def get_texts(self, name: str, default_role: Role = "record") -> NDArray[np.str_]:
-        """Return `get_cells` of a column with the length limit of a label or an ID."""
+        """Return `get_cells` of a column with the encoding and length checks of its role."""
         role = _ROLES.get(name, default_role)
+        if self.has_column(name):
+            with _name_file_in_errors(self._path):
+                self._text.require_certain_encoding(
+                    self._columns[name],
+                    f"column {self._header_cells[name]!r}",
+                    is_validated=role in self._validated_roles,
+                )
         return convert_to_text(np.array(self.get_cells(name), object), role)
 
     def get_ids(self, name: str) -> NDArray[np.str_]:

@@ -58,7 +58,8 @@ class ColumnNames:
 
     A named column must exist, unless its role is in `optional_roles`. `record` has no usual name.
     `excluded` names other numeric columns, such as an age. They must exist too, unless
-    `has_optional_exclusions` is set.
+    `has_optional_exclusions` is set. The caller ignores the values of `validated_roles`, or accepts
+    only known ones, so their text encoding need not be certain.
     """
 
     label: str | None = None
@@ -69,6 +70,7 @@ class ColumnNames:
     optional_roles: tuple[Role, ...] = ()
     excluded: tuple[str, ...] = ()
     has_optional_exclusions: bool = False
+    validated_roles: tuple[Role, ...] = ()
 
     def list_required_roles(self) -> list[Role]:
         """Return the roles whose named column must exist."""
@@ -109,6 +111,7 @@ class Table:
         has_text_labels: The source stores its labels as strings. False for CSV, which has no types.
         encoder_hashes: The encoders that the rows name in the column of `encoder_ids`.
         class_list: The source's names for its label indices. `labels` has the names.
+        scaled_ids: The IDs of each decimal column with their trailing zeros.
     """
 
     features: NDArray[np.float32]
@@ -123,6 +126,7 @@ class Table:
     usage: ColumnUsage = ColumnUsage()
     encoder_hashes: frozenset[str] = frozenset()
     class_list: ClassList | None = None
+    scaled_ids: Mapping[Role, NDArray[np.str_]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -211,6 +215,11 @@ def validate_block(
         usage=block.usage,
         encoder_hashes=block.encoder_hashes,
         class_list=block.class_lists.get("label"),
+        scaled_ids={
+            role: np.array([f"{x:f}" if isinstance(x, Decimal) else "" for x in values.flat])
+            for role, values in block.categories.items()
+            if role in ID_ROLES and values.dtype.kind == "O" and Decimal in map(type, values.flat)
+        },
     )
 
 

@@ -112,7 +112,10 @@ def read_task_datasets(
         )
 
     columns = _build_column_names(label_column, group_column, excluded_columns)
-    columns = replace(columns, has_optional_exclusions=True)
+    # A label must name a class of the schema, and a task has no patients or sites.
+    columns = replace(
+        columns, has_optional_exclusions=True, validated_roles=("label", "patient", "site")
+    )
     with prefix_errors("train"):
         train_columns = replace(columns, optional_roles=("group",))
         train_dataset = read_dataset(train, train_columns, "train")

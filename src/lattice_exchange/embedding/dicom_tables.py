@@ -21,8 +21,17 @@ def apply_grey_table(
     values: NDArray[Any], table: pydicom.Dataset, dataset: pydicom.Dataset
 ) -> NDArray[Any]:
     """Return the entries of `values` in `table`, a modality or VOI table of `dataset`."""
-    entries = _read_entries(table.LUTData, table.LUTDescriptor, dataset)
-    return _look_up_values(values, entries, table.LUTDescriptor)
+    entry_count, first_value, bit_count = descriptor = table.LUTDescriptor
+    entries = _read_entries(table.LUTData, descriptor, dataset)
+    if bit_count == 8 and entries.max() > 255:
+        raise build_file_error(
+            f"LUTDescriptor states entries of 8 bits, but LUTData has the entry {entries.max()}"
+        )
+    # Without explicit value representations, pydicom takes the sign from `PixelRepresentation`.
+    # It is that of the rescaled values (PS3.3, section C.11.2.1.1).
+    if first_value >= 2**15 and _has_signed_rescale(dataset):
+        first_value -= 2**16
+    return _look_up_values(values, entries, (entry_count, first_value))
 
 
 def apply_palette(values: NDArray[Any], dataset: pydicom.Dataset) -> tuple[NDArray[Any], int]:
@@ -37,6 +46,13 @@ def apply_palette(values: NDArray[Any], dataset: pydicom.Dataset) -> tuple[NDArr
     # An entry of 8 bits may be padded to a word, in which some writers use the high byte.
     has_bytes = entries.itemsize == 1 or (descriptor[2] == 8 and entries.max() <= 255)
     return _look_up_values(values, entries, descriptor), 255 if has_bytes else 2**16 - 1
+
+
+def _has_signed_rescale(dataset: pydicom.Dataset) -> bool:
+    slope, intercept = dataset.get("RescaleSlope"), dataset.get("RescaleIntercept")
+    if dataset.get("ModalityLUTSequence") or slope is None or intercept is None:
+        return False
+    return bool(intercept + min(0, slope * (2**dataset.BitsStored - 1)) < 0)
 
 
 def _read_entries(data: Any, descriptor: Sequence[int], dataset: pydicom.Dataset) -> NDArray[Any]:

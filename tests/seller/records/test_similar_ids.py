@@ -1,18 +1,29 @@
 """An ID that looks like a known one, or that has another image, is never accepted silently."""
 
+from contextlib import closing
 from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.records import identifiers
+from lattice_exchange.seller.records.changes.corrections import correct_records
 from lattice_exchange.seller.records.changes.ingestion import IngestionOptions, ingest_file
 from lattice_exchange.seller.records.record_index import UNKNOWN_SPELLING, RecordIndex
+from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import SourceFile
-from tests.seller.harness import FEATURES, add_selection, erase_selection, write_sheet
+from tests.seller.harness import (
+    FEATURES,
+    SCHEMA,
+    add_selection,
+    create_state,
+    erase_selection,
+    write_sheet,
+)
 
 SPELLINGS = ["P-1\u200b", "\ufeffP-1", "P\xad-1", "P-1\ufe0f", "P-1\x7f", '="P-1"', "'P-1"]
 
@@ -64,6 +75,18 @@ def test_decimal_id_is_named_without_its_scale(state, tmp_path):
     assert erase_selection(state, patient_ids=["900", "0", "1.5"]).erased_count == 3
 
 
+def test_decimal_id_that_an_earlier_release_stored_with_its_scale_keeps_its_record(state, tmp_path):
+    texts = ["900.00", "1.50", "7.00"]
+    add_selection(state, [0, 1], patients=texts[:2], record_id=texts[:2])
+    ids = pa.array(map(Decimal, [texts[2], texts[1]]), pa.decimal128(9, 2))
+    columns = {"features": list(FEATURES[2:0:-1]), "label": [0, 0], "record_id": ids}
+    pq.write_table(pa.table(columns | {"patient_id": ids}), tmp_path / "rows")
+
+    report = erase_selection(state, sources=[SourceFile(tmp_path / "rows")])
+
+    assert (report.erased_count, report.unmatched_count, report.similar_count) == (1, 1, 0)
+
+
 @pytest.mark.parametrize("offset", [20, 1_000])
 def test_other_image_under_a_stored_id_is_refused_far_from_the_reference_mean(state, offset):
     indices, features = np.arange(200), FEATURES[:200] + offset
@@ -82,6 +105,24 @@ def test_two_images_of_a_file_cannot_share_an_id_far_from_the_reference_mean(sta
         add_selection(state, indices, features=FEATURES[:200] + 20, record_id=indices % 199)
 
 
+def test_label_of_windows_1252_is_accepted_if_it_names_a_class(tmp_path):
+    class_names = ("Bowen\u2019s", *SCHEMA.class_names[1:])
+    header = ["record_id", "patient_id", "label", *(f"f{i}" for i in range(FEATURES.shape[1]))]
+    rows = [header, *([f"R{i}", f"P{i}", class_names[0], *FEATURES[i]] for i in range(3))]
+    path = tmp_path / "export.csv"
+    path.write_text("".join(",".join(map(str, x)) + "\r\n" for x in rows), "cp1252")
+    sheet_path = tmp_path / "sheet.csv"
+    sheet_path.write_text(f"record_id,label\r\nR0,{class_names[0]}\r\n", "cp1252")
+
+    with closing(
+        create_state(tmp_path / "data", replace(SCHEMA, class_names=class_names))
+    ) as state:
+        added = ingest_file(state, SourceFile(path), IngestionOptions())
+        corrected = correct_records(state, SourceFile(sheet_path), SimilarityOptions())
+
+    assert (added.record_count, corrected.known_count) == (3, 1)
+
+
 def test_label_sheet_without_record_id_names_the_option(state):
     source = SourceFile(write_sheet(state, image_id=["IMG-1"], dx=[1]))
 
@@ -89,13 +130,28 @@ def test_label_sheet_without_record_id_names_the_option(state):
         erase_selection(state, sources=[source])
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="The stored hash includes the character"
+@pytest.mark.parametrize(
+    "spelling",
+    [
+        "P-1\u200b",
+        '="P-1"',
+        pytest.param(
+            "P\xad-1",
+            marks=pytest.mark.xfail(
+                raises=pytest.fail.Exception,
+                strict=True,
+                reason="The stored hash includes the character",
+            ),
+        ),
+    ],
+    ids=ascii,
 )
-def test_plain_id_resembles_an_invisibly_different_one_of_an_earlier_release(state, monkeypatch):
+def test_plain_id_resembles_an_invisibly_different_one_of_an_earlier_release(
+    state, monkeypatch, spelling
+):
     with monkeypatch.context() as patch:
         patch.setattr(identifiers, "_extract_visible_text", str)
-        add_selection(state, [0], patients=["P-1\u200b"])
+        add_selection(state, [0], patients=[spelling])
 
     with pytest.raises(LatticeError, match="invisible characters"):
         add_selection(state, [1], patients=["P-1"])

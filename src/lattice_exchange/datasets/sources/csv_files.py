@@ -26,9 +26,11 @@ from lattice_exchange.datasets.sources.csv_layout import (
     DELIMITERS,
     MAX_LINE_BYTES,
     Layout,
+    complete_sheet_row,
     find_layout,
     has_row_lines,
     is_ambiguous_comment,
+    is_prose,
     spans_rows,
 )
 from lattice_exchange.datasets.table import ColumnNames, RawBlock, build_file_error
@@ -68,7 +70,8 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
             for index in converter.list_metadata_indices():
                 _require_closed_quotes(rows, index, layout, block.features.shape[1], row_count)
             for role, values in block.categories.items():
-                text.require_certain_encoding(values, role, row_count)
+                is_validated = role in columns.validated_roles
+                text.require_certain_encoding(values, role, row_count, is_validated=is_validated)
             row_count += rows.num_rows
             yield block
             totals.add_rows(block.features)
@@ -115,8 +118,12 @@ class CsvText:
         row_count = 0
         for batch in self.read_batches(layout, columns):
             _refuse_marked_rows(batch, row_count)
+            is_padded = any(pc.any(pc.starts_with(x, " ")).as_py() for x in batch.columns[1:])
             for index in range(batch.num_columns):
-                _require_closed_quotes(batch, index, layout, 0, row_count)
+                allows_prose = not is_padded and index not in columns
+                _require_closed_quotes(
+                    batch, index, layout, 0, row_count, allows_prose=allows_prose
+                )
             for index, cells in columns.items():
                 cells += batch[index].to_pylist()
             if (row_count := row_count + batch.num_rows) > max_row_count:
@@ -124,9 +131,18 @@ class CsvText:
         return columns
 
     def require_certain_encoding(
-        self, values: Iterable[str], noun: str, first_row_index: int = 0
+        self,
+        values: Iterable[str],
+        noun: str,
+        first_row_index: int = 0,
+        *,
+        is_validated: bool = False,
     ) -> None:
-        """Refuse a label or an ID that Windows-1252 may have decoded to other characters."""
+        """Refuse a label or an ID that Windows-1252 may have decoded to other characters.
+
+        Args:
+            is_validated: The role of `values` is in `ColumnNames.validated_roles`.
+        """
         for index, value in enumerate(values if self.encoding == "cp1252" else ()):
             if value.isascii():
                 continue
@@ -136,7 +152,7 @@ class CsvText:
                     f"{subject} is UTF-8, but other text in the file is not: save the whole file "
                     "as UTF-8"
                 )
-            if self._has_mac_line_ends or _MAC_WORD_PATTERN.search(content):
+            if not is_validated and (self._has_mac_line_ends or _MAC_WORD_PATTERN.search(content)):
                 raise build_file_error(
                     f"the encoding of {subject} could be Windows-1252 or Mac OS Roman: save the "
                     "file as UTF-8"
@@ -157,6 +173,44 @@ class _TotalsRowCheck:
         is_testable = min(row_count, int(np.count_nonzero(self._last_row))) >= _MIN_TOTALS_SIZE
         if is_testable and error < _MAX_TOTALS_ERROR * np.linalg.norm(self._last_row):
             raise build_file_error(f"data row {row_count} is the sum of the rows above: remove it")
+
+
+class _CompletedRows:
+    """Restores rows that Arrow skipped for their field count to their positions in the file."""
+
+    def __init__(self, header_line_count: int) -> None:
+        self._skipped_count = header_line_count
+        # The number of parsed rows that precede each row, and its cells.
+        self._rows = collections.deque[tuple[int, list[str]]]()
+
+    def skip_row(self) -> None:
+        self._skipped_count += 1
+
+    def add_row(self, row_number: int, cells: list[str]) -> None:
+        self.skip_row()
+        self._rows.append((row_number - self._skipped_count, cells))
+
+    def insert_rows(self, batches: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
+        start = 0
+        for batch in batches:
+            yield self._merge_rows(batch, start, start + batch.num_rows)
+            start += batch.num_rows
+        if self._rows:
+            empty_batch = pa.RecordBatch.from_pylist([], batches.schema)
+            yield self._merge_rows(empty_batch, start, self._rows[-1][0])
+
+    def _merge_rows(self, batch: pa.RecordBatch, start: int, stop: int) -> pa.RecordBatch:
+        positions, rows = [], []
+        while self._rows and self._rows[0][0] <= stop:
+            position, cells = self._rows.popleft()
+            positions.append(position - start)
+            rows.append(dict(zip(batch.schema.names, cells, strict=True)))
+        if not rows:
+            return batch
+        order = np.argsort([*positions, *range(batch.num_rows)], kind="stable")
+        return pa.concat_batches([pa.RecordBatch.from_pylist(rows, batch.schema), batch]).take(
+            order
+        )
 
 
 def _refuse_ambiguous_comments(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
@@ -190,12 +244,20 @@ def _refuse_marked_rows(batch: pa.RecordBatch, first_row_index: int) -> None:
 
 
 def _require_closed_quotes(
-    rows: pa.RecordBatch, column_index: int, layout: Layout, feature_count: int, row_offset: int
+    rows: pa.RecordBatch,
+    column_index: int,
+    layout: Layout,
+    feature_count: int,
+    row_offset: int,
+    *,
+    allows_prose: bool = False,
 ) -> None:
     """Refuse a cell that holds other rows. Arrow ends a quote at the next one, or with the file."""
     cells, delimiter, column_count = rows[column_index], layout.delimiter, len(layout.names)
     indices = pc.indices_nonzero(pc.match_substring_regex(cells, r"[\r\n]"))
     for index, cell in zip(indices.to_pylist(), cells.take(indices).to_pylist(), strict=True):
+        if allows_prose and is_prose(cell, delimiter):
+            continue
         if (
             spans_rows(cell, delimiter, column_count, feature_count)
             if feature_count
@@ -225,11 +287,17 @@ def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.Rec
     field_names = [str(index) for index in range(len(layout.names))]
     problems, comment_cells = [], set[str]()
 
+    completed_rows = _CompletedRows(layout.header_line_count)
+
     def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
         if _is_comment(row.text, layout) and _hides_rows(row.text, layout):
             problems.append(_OPEN_COMMENT_MESSAGE)
             return "error"
         if _is_comment(row.text, layout) or not row.text.strip(DELIMITERS + '"'):
+            completed_rows.skip_row()
+            return "skip"
+        if not layout.number_count and (cells := complete_sheet_row(row.text, layout)):
+            completed_rows.add_row(row.number, cells)
             return "skip"
         problems.append(
             f"row {row.number} has {row.actual_columns} fields separated by "
@@ -256,7 +324,7 @@ def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.Rec
                 ),
                 pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(field_names, pa.string())),
             )
-            for batch in batches:
+            for batch in completed_rows.insert_rows(batches):
                 if not layout.starts_with_free_text:
                     _require_closed_comments(batch, layout)
                 if layout.starts_with_metadata_id:

@@ -147,6 +147,31 @@ def has_row_lines(cell: str, delimiter: str, column_count: int, column_index: in
     )
 
 
+def complete_sheet_row(text: str, layout: Layout) -> list[str] | None:
+    """Return the cells of a row with another field count, or None if their columns are uncertain.
+
+    Excel omits the unnamed last columns in some rows, and a space may precede an opening quote.
+    """
+    lines = io.StringIO(text, newline="")
+    try:
+        (cells,) = csv.reader(lines, delimiter=layout.delimiter, skipinitialspace=True, strict=True)
+    except (csv.Error, ValueError):
+        return None
+    if len(cells) == len(layout.names):
+        return cells
+    required_count = max((i + 1 for i, name in enumerate(layout.names) if name), default=0)
+    # An empty last cell could be an unnamed column's, in a row that lacks an earlier cell.
+    is_complete = len(cells) == required_count and cells[-1]
+    return cells + layout.names[required_count:] if is_complete else None
+
+
+def is_prose(cell: str, delimiter: str) -> bool:
+    """Return whether `cell` has text at both ends, and a space and a word after each delimiter."""
+    _, *later_parts = cell.split(delimiter)
+    is_spaced = all(re.match(r" \S", part) for part in later_parts)
+    return is_spaced and bool(later_parts) and cell == cell.strip(f"{delimiter} \r\n")
+
+
 def count_numbers(cells: list[str]) -> int:
     """Return the number of numeric `cells`, in which a vector counts as its elements."""
     return sum(

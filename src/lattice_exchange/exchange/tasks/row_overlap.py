@@ -29,6 +29,7 @@ _SAMPLE_ROW_COUNT = 1_000
 _MIN_ISOLATION_FEATURE_COUNT = 4
 _PROBE_ROW_COUNT = 16
 _MAX_CROWDED_PROBE_SHARE = 0.25
+_MIN_COMBINATION_SHARE = 0.25
 # The centered copy of a block fits in a core's cache.
 _BLOCK_VALUE_COUNT = 2**16
 
@@ -59,7 +60,10 @@ def require_distinct_rows(train: FloatArray, validation: FloatArray) -> None:
     if _is_overlap_significant(copy_ids, train_count) or (
         len(copied_ids) > usual_count + 3 * math.sqrt(usual_count)
         and len(sample) >= _MIN_CONTINUOUS_VALUE_COUNT
-        and (_has_continuous_features(sample) or _are_rows_isolated(probes, train, validation))
+        and (
+            _has_continuous_features(sample)
+            or (not _has_few_variables(sample) and _are_rows_isolated(probes, train, validation))
+        )
     ):
         is_repeated = np.isin(copy_ids[train_count:], copy_ids[:train_count])
         index = int(is_repeated.argmax())
@@ -121,6 +125,24 @@ def _are_rows_isolated(probes: FloatArray, train: FloatArray, validation: FloatA
             if is_crowded.sum() > max_crowded_count:
                 return False
     return bool(probes.shape[1] >= _MIN_CONTINUOUS_FEATURE_COUNT)
+
+
+def _has_few_variables(sample: FloatArray) -> bool:
+    """Return whether the distinct rows `sample` cover many combinations of a few features' values.
+
+    Those features determine the others, as for products or for embeddings of categories.
+    """
+    row_count = len(sample)
+    group_ids, group_count, combination_count = np.zeros(row_count, np.int64), 1, 1
+    columns = (np.unique(values, return_inverse=True)[1] for values in sample.T)
+    for value_ids in sorted(columns, key=np.max):
+        keys, group_ids = np.unique(group_ids * row_count + value_ids, return_inverse=True)
+        if len(keys) > group_count:
+            group_count = len(keys)
+            combination_count *= int(value_ids.max()) + 1
+        if row_count < _MIN_COMBINATION_SHARE * combination_count:
+            return False
+    return True
 
 
 def _has_continuous_features(sample: FloatArray) -> bool:

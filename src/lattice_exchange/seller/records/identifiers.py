@@ -75,10 +75,45 @@ def hash_visible_ids(identifiers: NDArray[Any], hash_key: bytes, index: RecordIn
     return ids
 
 
+def restore_scaled_ids(ids: Entries, scaled_ids: Entries, known_ids: Entries) -> None:
+    """Make each of `ids` a reference to its entry of `scaled_ids`, if that is in `known_ids`.
+
+    Releases before 0.5.0 stored a decimal column's IDs with their trailing zeros.
+    """
+    is_restored = find_members(scaled_ids["exact"], known_ids["exact"])
+    is_restored &= scaled_ids["exact"] != ids["exact"]
+    ids[is_restored] = scaled_ids[is_restored]
+    ids["normalized"][is_restored] = 0
+
+
+def hash_role_ids(
+    identifiers: NDArray[Any], hash_key: bytes, index: RecordIndex, role: IdRole
+) -> Entries:
+    """Return `hash_visible_ids`, in which a new patient resembles its former spelling in `index`.
+
+    A record needs no such comparison, because its features resemble the stored ones.
+    """
+    ids, known = hash_visible_ids(identifiers, hash_key, index), index.patient_ids
+    if role != "patient_id" or not len(known):
+        return ids
+    is_new = (ids["normalized"] != 0) & ~find_members(ids["normalized"], known["normalized"])
+    if is_new.any():
+        distinct_ids, inverse = np.unique(identifiers[is_new], return_inverse=True)
+        texts = (_extract_visible_text(str(text)) for text in distinct_ids.tolist())
+        hashes = hash_former_spellings(texts, hash_key)
+        hashes *= find_members(hashes, known["normalized"][known["exact"] != UNKNOWN_SPELLING])
+        former = hashes.reshape(len(_FORMER_SPELLINGS), -1).max(axis=0)[inverse]
+        ids["normalized"][is_new] = np.where(former != 0, former, ids["normalized"][is_new])
+    return ids
+
+
 def hash_former_spellings(texts: Iterable[str], hash_key: bytes) -> Keys:
     """Return the normalized hashes that releases before 0.5.0 gave to usual variants of `texts`."""
-    variants = (template.format(text) for text in texts for template in _FORMER_SPELLINGS)
-    return fingerprint_texts(map(normalize_label, variants), hash_key)
+    # Each variant has the normal form of its text between quotes, which is never a number.
+    texts = [normalize_label(f'"{text}"')[1:-1] for text in texts]
+    return np.concatenate(
+        [fingerprint_texts(map(template.format, texts), hash_key) for template in _FORMER_SPELLINGS]
+    )
 
 
 def _extract_visible_text(text: str) -> str:

@@ -15,12 +15,16 @@ from lattice_exchange.datasets.feature_order import align_features
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import stream_table
 from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.datasets.table import ColumnNames, Table, build_file_error
+from lattice_exchange.datasets.table import ColumnNames, Role, Table, build_file_error
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.extreme_rows import FeatureSummary, RowSizes
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
-from lattice_exchange.seller.records.identifiers import hash_visible_ids
+from lattice_exchange.seller.records.identifiers import (
+    hash_ids,
+    hash_role_ids,
+    restore_scaled_ids,
+)
 from lattice_exchange.seller.records.keys import Keys
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import (
@@ -48,6 +52,8 @@ RECORD_ID_COLUMN = "record_id"
 # Repeated and erased records are skipped, so a file may exceed a table's limit.
 MAX_FILE_ROW_COUNT = 4 * MAX_ROW_COUNT
 _WRITE_BLOCK_ROW_COUNT = 65_536
+# A label must name a class of the schema, and a clinic stores no group or site.
+_VALIDATED_ROLES: tuple[Role, ...] = ("label", "group", "site")
 
 
 @dataclass(frozen=True)
@@ -64,7 +70,7 @@ class SourceFile:
 
     def read_blocks(self, schema: Schema) -> Iterator[Table]:
         """Yield the file's blocks, with their features in the order of `schema`."""
-        columns = self.columns
+        columns = replace(self.columns, validated_roles=_VALIDATED_ROLES)
         if columns.record is None and normalize_name(columns.patient or "") != RECORD_ID_COLUMN:
             columns = replace(columns, record=RECORD_ID_COLUMN, optional_roles=("record",))
         for block in stream_table(
@@ -86,7 +92,7 @@ class SourceFile:
         names = (*ID_ROLES, "label")
         if not is_sheet(self.path, names, self.columns, schema.input_width):
             return None
-        sheet = Sheet(self.path, names, self.columns)
+        sheet = Sheet(self.path, names, replace(self.columns, validated_roles=_VALIDATED_ROLES))
         if sheet.other_names:  # A column such as "new_label" or "withdrawn" may change the meaning.
             raise build_file_error(
                 f"{self.path} has no features, and its columns {format_names(sheet.other_names)} "
@@ -154,8 +160,11 @@ def read_records(
             ids = (
                 np.zeros(len(features), ID_DTYPE)
                 if column is None
-                else hash_visible_ids(column, key, index)
+                else hash_role_ids(column, key, index, role)
             )
+            scaled_ids = block.scaled_ids.get("record" if role == "record_id" else "patient")
+            if scaled_ids is not None:
+                restore_scaled_ids(ids, hash_ids(scaled_ids, key), index.get_ids(role))
             id_bytes[role] += ids.tobytes()
     identities = np.frombuffer(identity_bytes, IDENTITY_DTYPE)
     token_shape = (len(identities), len(hashers[1:]), TOKEN_COUNT)

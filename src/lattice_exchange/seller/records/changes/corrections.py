@@ -8,7 +8,7 @@ import numpy as np
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.changes.delisting import DelistingReporter
-from lattice_exchange.seller.records.identifiers import generate_keys, hash_visible_ids
+from lattice_exchange.seller.records.identifiers import generate_keys, hash_role_ids
 from lattice_exchange.seller.records.keys import Keys, find_members, rank_within_groups
 from lattice_exchange.seller.records.matching import FileMatch, describe_selection, refuse_rows
 from lattice_exchange.seller.records.patient_budgets import PatientChange
@@ -121,7 +121,7 @@ def _read_corrections(
         np.empty((sheet.row_count, 0), np.int8),
         np.where(texts == "", NO_LABEL, labels).astype(np.int16),
         np.zeros(sheet.row_count, IDENTITY_DTYPE),
-        {role: hash_visible_ids(sheet.get_ids(role), hash_key, index) for role in ID_ROLES},
+        {role: hash_role_ids(sheet.get_ids(role), hash_key, index, role) for role in ID_ROLES},
     )
     return records, lambda role: sheet.get_texts(role).tolist()
 
