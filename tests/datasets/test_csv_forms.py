@@ -1,5 +1,7 @@
 """Feature files, sheets and score files give one verdict on each form of a CSV file."""
 
+from contextlib import suppress
+
 import pytest
 
 from lattice_exchange.datasets.reader import read_table
@@ -138,3 +140,12 @@ def test_negative_placeholder_is_no_patient(write_file, placeholder):
         with pytest.raises(LatticeError, match="data row 2 has no patient"):
             read_table(source)
     assert read_table(arrays | {"patient": [0, -4711]}).patients.tolist() == [0, -4711]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is valid Windows-1252 too")
+@pytest.mark.parametrize(("patient_id", "encoding"), [("Иванов", "cp1251"), ("Dvořák", "cp1250")])
+def test_id_in_another_code_page_is_not_garbled(write_file, patient_id, encoding):
+    path = write_file(TEXT.replace(PATIENT_IDS[0], patient_id).encode(encoding))
+
+    with suppress(LatticeError):
+        assert READERS["ids"](path)[0] == patient_id

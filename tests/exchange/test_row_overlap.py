@@ -99,3 +99,13 @@ def test_one_hot_rows_that_are_equal_by_chance_are_accepted(level_counts):
     )
 
     assert require_distinct_rows(rows[:4_000], rows[4_000:]) is None
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="such rows repeat by chance too"
+)
+def test_oversampling_of_a_few_binary_features_is_refused():
+    rows = np.random.default_rng(1).permutation(np.tile(ROWS[:200, :16] > 0, (8, 1)))
+
+    with pytest.raises(LatticeError, match="split before any oversampling"):
+        require_distinct_rows(*np.split(rows.astype(np.float32), [1_000]))
