@@ -58,6 +58,7 @@ class ModelBuilder:
             await self.tasks.load_upload(task),
             await self._load_profiles(sellers, schema.version),
             Requirements.from_message(quote),
+            quote.get_delivered_baseline_score(),
             await self.evidence.get_pilot_results(await self._list_job_ids(quote, sellers)),
         )
         label_names = task.get_label_names(schema.class_names)

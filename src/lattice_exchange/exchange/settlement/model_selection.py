@@ -21,7 +21,12 @@ from lattice_exchange.valuation.estimation.fusion.delivery import (
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import PilotModel
-from lattice_exchange.valuation.pricing.prices import GAIN_TOLERANCE_POINTS, rebase_gain
+from lattice_exchange.valuation.pricing.prices import (
+    GAIN_TOLERANCE_POINTS,
+    rebase_gain,
+    round_baseline_score,
+    round_figure,
+)
 from lattice_exchange.valuation.pricing.requirements import (
     NO_REQUIREMENTS,
     Requirements,
@@ -48,11 +53,13 @@ def select_model(
     upload: TaskUpload,
     profiles: Mapping[str, SellerProfile],
     requirements: Requirements,
+    quoted_baseline_score: float,
     job_results: list[PilotResult],
 ) -> tuple[ModelSource, float, tuple[Layer, ...], DeliveredGains]:
     """Return the result of `select_task_model`, with its gains by class and by subgroup.
 
-    Its gain is over the rounded baseline, like those of a quote.
+    Its gain is over the rounded `quoted_baseline_score`, like those of the quote. The node that
+    issued the quote may have scored the baseline differently, for example in another release.
     """
     valuator = worker_state.load_valuator(task_file)
     context = worker_state.load_shared_object(upload.context_file)
@@ -60,7 +67,11 @@ def select_model(
     model = select_task_model(context, data, valuator, profiles, job_results, requirements)
     breakdown, logits = valuator.breakdown, apply_layers(model.layers, sort_validation_rows(data))
     subset_gains = breakdown.describe_gains(breakdown.measure_gains(logits))
-    gain = rebase_gain(valuator.session.task.baseline_score, model.gain)
+    baseline_score = valuator.session.task.baseline_score
+    offset = round_figure(round_baseline_score(baseline_score)) - round_figure(
+        quoted_baseline_score
+    )
+    gain = rebase_gain(baseline_score, model.gain) + offset
     return model.source, gain, model.layers, subset_gains
 
 

@@ -200,6 +200,21 @@ async def test_undelivered_gain_is_refunded_by_a_balanced_entry(market):
 
 
 @run_with_market()
+async def test_delivery_is_measured_against_the_baseline_that_its_quote_states(market):
+    # Release 0.4.0 understated the baseline of a ranking metric, and its quotes stay payable.
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    gains = dict.fromkeys(
+        ["predicted_gain", "deliverable_gain", "priced_gain", "surrogate_gain"], 50.0
+    )
+
+    payment = await market.pay_quote([seller], task_id=task_id, baseline_score=10.0, **gains)
+    delivery, estimator = await wait_for_delivery(market, payment)
+
+    score = 100 * estimator.score(FEATURES, LABELS)
+    assert (delivery.realized_score, delivery.refunded_cents) == (pytest.approx(score, abs=0.11), 0)
+
+
+@run_with_market()
 async def test_model_that_loses_to_the_free_alternative_is_replaced_and_refunded(market):
     # The buyer's labels are opposite to the seller's, and so easy that no noise can improve them.
     offsets = 20 * FEATURES.std() * LABELS[:, None]
