@@ -96,3 +96,10 @@ def test_small_model_fails_if_it_returns_only_noise():
     context, (trial,) = simulate_seller("teacher", "unchanged", 30_000)
 
     assert "noise" in list_failures(context, trial)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="honest updates are noise too")
+def test_seller_whose_start_fits_its_rows_fails_if_it_returns_only_noise():
+    context, trial = simulate_gaussian_seller(0.6, [0.99, 0.01])
+
+    assert "noise" in list_failures(context, trial)
