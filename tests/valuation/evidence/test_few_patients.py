@@ -44,7 +44,7 @@ def test_prediction_includes_classes_whose_records_belong_to_few_patients():
     assert gain == pytest.approx(measure_task_gain(task, [records]), abs=4)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="noisy pilots lower it")
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="sketch noise lowers it")
 def test_prediction_holds_for_the_repeated_pilots_of_450_patients():
     draw_records = GaussianClasses(class_count=4, separation=0.55).draw_records
     task = TaskData(*draw_records(20, 2), *draw_records(2_000, 3), ModelSpec())
