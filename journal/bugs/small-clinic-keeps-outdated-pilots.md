@@ -8,7 +8,7 @@ on sale, and a gain of -36 points was quoted for a true +9.
 **Cause.** The test of the table had a threshold of 400 patients at every size.
 
 **Fix.** Below a noisy count of 1,500 patients, the noise and the threshold fall in proportion, down to a third. A batch
-that cannot pay for that gets the least noise that it can afford.
+that cannot pay for that gets [more noise](small-erasure-outdates-small-clinic.md).
 
 **Test.** `test_small_clinic_that_erases_most_training_rows_outdates_its_pilots`.
 

@@ -4,12 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lattice_exchange.privacy.accounting import compute_gaussian_curve
 from lattice_exchange.privacy.table_changes import MAX_NOISE_SCALE, compute_test_rho
 from lattice_exchange.protocol.gateway.training_messages import (
     TrainingUpdate,
     derive_pilot_id,
     name_outcome_pilot,
 )
+from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.documents import TrainingBaseline, TrainingSession
 from tests.seller.harness import (
     add_new_records,
@@ -182,3 +184,28 @@ def test_correction_of_a_sixth_of_the_labels_outdates_the_pilots(node, gateway):
         correct_by_sheet(clinic.state, record_id=record_ids[:1_500], label=1 - labels[:1_500])
 
         assert list_retained_ids(clinic, gateway) == []
+
+
+def test_small_clinic_with_little_budget_can_pay_for_the_tests_of_all_its_pilots(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        options, patients = {"max_records_per_patient": 3}, np.arange(1_500) % 500
+        add_new_records(clinic.state, 1_500, 1, options, patients=patients, labels=0 * patients)
+        clinic.request_commit()
+        gateway.enroll_node()
+        run_pilot(gateway, "solo-first")
+        add_new_records(clinic.state, 1_500, seed=2, patients=patients)
+        clinic.request_commit()
+        clinic.wait_for_listing(300)
+        run_pilot(gateway, "solo-both.1")
+        accountant, batch_id = Accountant(clinic.state), list_batch_ids(clinic.state)[0]
+        for purpose, remaining_rho in (("pilot", 0.06), ("training", 0.0001)):
+            rho = accountant.get_unreserved_budget().compute_remaining_rho(batch_id, purpose)
+            cost = compute_gaussian_curve(rho - remaining_rho)
+            accountant.charge_batches({batch_id: cost}, purpose)
+
+        erase_selection(clinic.state, record_ids=[str(list_record_ids(1_500, seed=2)[0])])
+
+        assert list_retained_ids(clinic, gateway) is None
+        assert accountant.get_unreserved_budget().compute_remaining_rho(batch_id, "pilot") >= 0.03

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 import numpy as np
 
 from lattice_exchange.privacy import table_changes
-from lattice_exchange.privacy.accounting import Curve, compute_gaussian_curve
+from lattice_exchange.privacy.accounting import ZERO_CURVE, Curve, compute_gaussian_curve
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.seller.records.record_index import NO_LABEL, Entries, number_units
 from lattice_exchange.seller.records.record_store import RecordStore
@@ -17,6 +17,8 @@ from lattice_exchange.seller.state.documents import Batch, TrainingBaseline, Tra
 from lattice_exchange.seller.state.segments import list_training_batches
 
 _CHANGE_DTYPE = np.dtype([("row_index", "<u4"), ("label", "<i2")])
+# Of a purpose's remaining budget, for all unpaid tests. Those at `MAX_NOISE_SCALE` may exceed it.
+_MAX_BUDGET_SHARE = 1 / 2
 
 
 def record_row_changes(
@@ -43,7 +45,8 @@ def record_row_changes(
         is_new = session.next_round_index and session.request.pilot_id not in known_ids
         if is_new and (is_correction or has_patients or _has_unsketched_rows(session)):
             groups[session.batch_ids, session.later_batch_ids].append(session)
-    baselines += [_create_baseline(store, old, group) for group in groups.values()]
+    unpaid_count = len(groups) + sum(baseline.threshold_noise is None for baseline in baselines)
+    baselines += [_create_baseline(store, old, group, unpaid_count) for group in groups.values()]
     old_labels, labels = old["label"][: len(new)], new["label"].copy()
     labels[store.map_replacements()["row_index"]] = NO_LABEL
     for baseline in baselines:
@@ -71,6 +74,8 @@ def outdate_changed_sessions(store: RecordStore) -> None:
             elif _has_large_change(store, baseline):
                 state.delete_document(TrainingBaseline, baseline.key)
                 revisions.start_revision(state, baseline.pilot_ids)
+                # The checkpoint must change, or a restored disk would repeat the test unpaid.
+                Accountant(state).charge_paying_purposes(baseline.paying_ids, ZERO_CURVE)
 
 
 def _has_unsketched_rows(session: TrainingSession) -> bool:
@@ -79,10 +84,10 @@ def _has_unsketched_rows(session: TrainingSession) -> bool:
 
 
 def _create_baseline(
-    store: RecordStore, metadata: Entries, sessions: list[TrainingSession]
+    store: RecordStore, metadata: Entries, sessions: list[TrainingSession], unpaid_count: int
 ) -> TrainingBaseline:
     state, first = store.state, sessions[0]
-    noise_scale, paying_ids = _plan_test(state, first.batch_ids)
+    noise_scale, paying_ids = _plan_test(state, first.batch_ids, unpaid_count)
     baseline = TrainingBaseline(
         pilot_ids=tuple(session.request.pilot_id for session in sessions),
         batch_ids=first.batch_ids,
@@ -98,16 +103,22 @@ def _create_baseline(
     return baseline
 
 
-def _plan_test(state: SellerState, batch_ids: tuple[int, ...]) -> tuple[int, tuple[int, ...]]:
-    """Return the noise scale and the paying batches. A small table pays more, if it can."""
+def _plan_test(
+    state: SellerState, batch_ids: tuple[int, ...], unpaid_count: int
+) -> tuple[int, tuple[int, ...]]:
+    """Return the noise scale and the paying batches.
+
+    A small table pays more, if those batches can afford that for each of the `unpaid_count` tests.
+    """
+    accountant, max_scale = Accountant(state), table_changes.MAX_NOISE_SCALE
+    paying_ids = tuple(accountant.find_paying_purposes(batch_ids, _compute_test_cost(max_scale)))
     unit_count = sum(list_training_batches(state, state.list_segments("verified")).values())
-    plans = [
-        (scale, tuple(Accountant(state).find_paying_purposes(batch_ids, _compute_test_cost(scale))))
-        for scale in range(
-            table_changes.select_noise_scale(unit_count), table_changes.MAX_NOISE_SCALE + 1
-        )
-    ]
-    return max(plans, key=lambda plan: len(plan[1]))
+    for scale in range(table_changes.select_noise_scale(unit_count), max_scale):
+        required_rho = unpaid_count * table_changes.compute_test_rho(scale) / _MAX_BUDGET_SHARE
+        purposes = accountant.find_paying_purposes(paying_ids, compute_gaussian_curve(required_rho))
+        if len(purposes) == len(paying_ids):
+            return scale, paying_ids
+    return max_scale, paying_ids
 
 
 def _compute_test_cost(noise_scale: int) -> Curve:
