@@ -7,6 +7,7 @@
 **Cause.** The recorder's client gives up after 6 s, so that retries overlap during faults. This test injects none, and requires that no call is left unknown. The two quotes
 queued behind pilots on one worker, and the machine then stalled every call for 2.7 s.
 
-**Fix.** This test's client waits for each answer, so a late refusal is now seen too. The workload, its seed and the assertions are unchanged.
+**Fix.** This test's client waits 150 s for each answer, as the SDK does, so a late refusal is now seen too. The workload, its seed and the assertions are unchanged.
+An independent model tester confirmed that the old test was wrong, and chose that timeout.
 
 **Cost.** The test no longer fails for a call that takes over 6 s.

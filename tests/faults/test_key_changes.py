@@ -25,9 +25,10 @@ from testing.faults.history import HISTORY_FILE_NAME, read_history
 from testing.faults.local_run import HANG_TIMEOUT_SECONDS
 from testing.faults.workload import Workload
 from testing.key_changes import load_node_signer, restart_with_new_keys, run_key_command
-from testing.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
+from testing.waiting import wait_until
 from tests.faults.harness import WORKLOAD, create_fault_cluster
 
+SDK_TIMEOUT_SECONDS = 150.0
 NODE_IDS = ("exchange-0", "exchange-1")
 
 
@@ -56,8 +57,8 @@ def history(cluster):
         wait_for_receipt(calls, new_key["key_id"])
 
     async def record_history():
-        # No fault is injected, so the client's timeout would only measure the machine's speed.
-        options = dataclasses.replace(WORKLOAD, request_timeout_seconds=DEFAULT_TIMEOUT_SECONDS)
+        # No fault is injected, so a shorter timeout would only measure the machine's speed.
+        options = dataclasses.replace(WORKLOAD, request_timeout_seconds=SDK_TIMEOUT_SECONDS)
         workload = Workload(cluster, options, cluster.state_directory / HISTORY_FILE_NAME)
         async with asyncio.timeout(HANG_TIMEOUT_SECONDS), aclosing(workload):
             await workload.prepare_market()
