@@ -104,6 +104,47 @@ async def test_backup_saves_the_ledger_beside_a_dead_buyer_store(
     assert archiver.read_saved_head(open_backup(path)).journal_sequence == 1
 
 
+async def test_archiver_survives_a_conflict_of_a_slow_marker_write(
+    store, spare_store, tmp_path, monkeypatch
+):
+    """The write to `east` loses to another archiver's, and ends during a read of `west`."""
+    west = await SqliteStore.open(tmp_path / "west.sqlite3")
+    write_documents, read_changes = spare_store.write_documents, west.read_changes
+    is_writing, is_reading, is_rewriting = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    async def conflict_once(*arguments, **options):
+        if is_writing.is_set():
+            is_rewriting.set()
+            return await write_documents(*arguments, **options)
+        is_writing.set()
+        await is_reading.wait()
+        return None
+
+    async def read_after_write(position):
+        if is_writing.is_set():
+            is_reading.set()
+        return await read_changes(position)
+
+    await record_deposits(store, "first")
+    stores, objects = {"": store, "east": spare_store, "west": west}, open_objects(tmp_path / "a")
+    await archiver.write_backup(stores, objects)
+    monkeypatch.setattr(spare_store, "write_documents", conflict_once)
+    monkeypatch.setattr(west, "read_changes", read_after_write)
+    # Without a commit, the earlier read of `east` stays among the captures.
+    monkeypatch.setattr(archiver.Archiver, "_commit_captures", lambda _: None)
+    follower = await archiver.Archiver.open(stores, objects)
+    tasks = [asyncio.create_task(x) for x in (follower.follow_stores(), is_rewriting.wait())]
+    try:
+        done, _ = await await_with_timeout(asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))
+
+        assert [task.result() for task in done] == [True]
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await west.close()
+
+
 async def test_archiver_follows_its_configuration_to_a_new_store(store, spare_store, tmp_path):
     await record_deposits(store, "first")
     _, config_file = write_config(tmp_path, "store", archive="archive")

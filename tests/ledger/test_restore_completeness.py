@@ -15,6 +15,7 @@ from lattice_exchange.cli import replica as replica_cli
 from lattice_exchange.exchange import wiring
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.recovery.receipt_import import ReceiptImporter
 from lattice_exchange.exchange.settlement.sold_documents import build_quote_key
 from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.exchange.tasks.task_store import TaskStore
@@ -370,6 +371,18 @@ async def test_buyer_that_is_admitted_after_its_import_keeps_its_sold_quote(open
 
     assert await (await buyer_stores.get_store("b2")).get_document(quote_key) is not None
     assert await buyer_stores.get_store("b") is east
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="an import looks only in the ledger's store"
+)
+async def test_import_finds_the_surviving_store_of_a_buyer_whose_admission_is_lost(open_store):
+    """`force-recovery` of the ledger's store leaves the buyer stores as they were."""
+    store, east = await open_store("new"), await open_store("new-east")
+    await east.put_document(build_quote_key("b", "q"), b"sold")
+    importer = ReceiptImporter({"": store, "east": east})
+
+    assert await importer._get_buyer_store("b") is east
 
 
 async def test_forced_recovery_refuses_another_markets_archive(open_store, tmp_path, monkeypatch):

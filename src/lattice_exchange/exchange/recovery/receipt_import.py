@@ -151,7 +151,8 @@ class ReceiptImporter:
             is_new = True
         result = _build_result(receipt, "imported" if is_new else "already_present")
         if needs_delivery and (task_id is None or task_id in self._lost_task_ids):
-            return msgspec.structs.replace(result, lost_data="task" if task_id else "model")
+            is_final = copy is not None and copy.is_final  # No model is built without its task.
+            return msgspec.structs.replace(result, lost_data="task" if is_final else "model")
         return result
 
     async def _import_purchase(self, receipt: Receipt) -> Purchase | None:

@@ -58,6 +58,8 @@ def read_final_purchase(directory: Path, payment_id: str) -> Purchase | None:
 async def import_purchase_copy(store: Store, directory: Path, payment_id: str) -> Purchase | None:
     """Add the copy in `directory` to the ledger's `store`, unless that has a final purchase.
 
+    A copy that lacks its model is added as undelivered, so another copy or a build completes it.
+
     Returns:
         The stored purchase, or None if `directory` has no copy.
 
@@ -67,6 +69,8 @@ async def import_purchase_copy(store: Store, directory: Path, payment_id: str) -
     for suffix in (RELEASED_SUFFIX, SETTLED_SUFFIX):
         if (path := directory / f"{payment_id}{suffix}").exists():
             copy = await asyncio.to_thread(read_copy, path, _PurchaseCopy)
-            purchases = PurchaseStore(store)
-            return await purchases.restore_purchase(payment_id, copy.purchase, copy.model_file)
+            purchase, purchases = copy.purchase, PurchaseStore(store)
+            if purchase.model_sha256 is not None and copy.model_file is None:
+                purchase = msgspec.structs.replace(purchase, result=None, model_sha256=None)
+            return await purchases.restore_purchase(payment_id, purchase, copy.model_file)
     return None

@@ -298,6 +298,7 @@ class Archiver:
             name: partial(self._write_marker, name, publisher.build_puts(name))
             for name in names
             if not self._buyer_calls.is_pending(name)
+            and name in self._marker_conditions  # After a conflict, the next read renews it.
             and start_time - self._marker_times.get(name, -math.inf) >= _HEARTBEAT_INTERVAL_SECONDS
         }
         self._marker_times |= dict.fromkeys(writes, start_time)

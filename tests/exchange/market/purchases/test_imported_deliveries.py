@@ -146,6 +146,29 @@ async def test_damaged_model_does_not_withhold_its_receipt(market):
 
 
 @run_with_market()
+async def test_copy_without_its_model_leaves_the_delivery_unfinished(market):
+    payment = await purchase_after_backup(market)
+    expected_state = await read_state(market.nodes[0].store, payment)
+    intact_directory = market.directory / "intact"
+    await asyncio.to_thread(shutil.move, get_receipt_directory(market), intact_directory)
+    (manifest,) = await market.nodes[0].store.scan_documents("blob/purchased-model/")
+    flip_stored_bit(market.directory / "store.db", manifest.key)
+    await confirm_payment(market, payment)
+    config = write_restore_config(market)
+
+    restore = await invoke_command("restore", market.directory / "backup", *config)
+
+    assert (await invoke_command("verify", *config)).exit_code == 0
+    assert f"the model of payment {payment.payment_id} is lost" in restore.stderr
+    async with open_restored_store(market) as store:
+        assert len(await Ledger(store).list_undelivered_payments()) == 1
+
+    assert (await invoke_command("import-receipts", intact_directory, *config)).exit_code == 0
+    async with open_restored_store(market) as store:
+        assert await read_state(store, payment) == expected_state
+
+
+@run_with_market()
 async def test_import_names_each_copy_that_it_cannot_apply(market):
     payment = await purchase_after_backup(market)
     await confirm_transfer(market, market.ledger.record_deposit, 7)
