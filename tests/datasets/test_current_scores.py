@@ -188,3 +188,12 @@ def test_booleans_under_the_label_false_are_ambiguous():
     assert (
         decode_scores({True: is_high}, ["False", "True"]).predictions.tolist() == is_high.tolist()
     )
+
+
+@pytest.mark.parametrize("values", [1 - RISKS, 1.0 * (RISKS < 0.3)], ids=["scores", "indicators"])
+@pytest.mark.parametrize(
+    ("class_names", "options"), [(["0", "1"], {}), (NAMES, GROUPS | SENSITIVITY)]
+)
+def test_column_named_false_is_not_read_as_the_positive_label(values, class_names, options):
+    with pytest.raises(LatticeError, match="the column 'False' is named by none of the labels"):
+        decode_scores(pd.Series(values, name=False), class_names, **options)

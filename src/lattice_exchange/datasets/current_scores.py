@@ -151,7 +151,13 @@ class CurrentScoreEncoder:
         # A decision tree's probabilities are 0 and 1, which may also be labels or indices.
         is_indicator = set(distinct_keys) <= {"0", "1"}
         is_named = column_name != "0" and labels.is_label(column_name)
-        if is_named and normalize_label(column_name) == "false" and {*keys} <= {"false", "true"}:
+        is_named_false = normalize_label(column_name) == "false"
+        if is_named_false and not is_named:  # A model of boolean targets names its negatives so.
+            raise _build_error(
+                f"the column {column_name!r} is named by none of the labels {labels.names}: name "
+                "the column by its label, as in {label: scores}"
+            )
+        if is_named_false and {*keys} <= {"false", "true"}:
             raise _build_error(
                 f"the booleans of the column {column_name!r} may have predictions, or mark the "
                 "rows of that label: pass predictions without a name, or scores as numbers"
