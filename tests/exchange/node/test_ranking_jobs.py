@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import fields, replace
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
@@ -13,9 +14,13 @@ from lattice_exchange.exchange.quotes.mix_preparation import prepare_mix
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection
 from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT, QuoteRequest, RankingRequest
+from lattice_exchange.protocol.gateway.seller_messages import StoredCounts
 from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.valuation.estimation import classifiers
 from lattice_exchange.valuation.estimation.pilot_logits import evaluate_teacher
+from lattice_exchange.valuation.market.market import build_market
+from lattice_exchange.valuation.market.profile import build_seller_profile
+from lattice_exchange.valuation.market.stored_counts import build_profile_with_counts
 from lattice_exchange.valuation.pricing.screening import screen_market
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
@@ -188,6 +193,66 @@ def test_leaders_are_exact_and_the_other_entries_have_no_price(market, rank_sell
     assert np.all((lower <= gains[len(leaders) :]) & (gains[len(leaders) :] <= upper))
     exact_gains = [exact[x.seller_id].predicted_gain for x in others]
     assert np.mean((lower <= exact_gains) & (exact_gains <= upper)) >= 0.9
+
+
+@pytest.fixture
+def rank_with_stored_counts(market, rank_sellers, monkeypatch):
+    def request_ranking(seller_id, task=TASK):
+        """Return the entries by ID, after `seller_id` has stored 30,000 rows of one class."""
+        profiles, (sketch, pilots) = dict(market.snapshot.profiles), market.evidence[seller_id]
+        build_profile = partial(
+            build_seller_profile,
+            market.context,
+            market.context.reference_moments,
+            seller_id=seller_id,
+            commitment_id=seller_id,
+            listing_sequence=0,
+            sketch=sketch,
+            pilots=pilots,
+        )
+        counts = StoredCounts((30_000,) + (0,) * (CLASS_COUNT - 1), (100,) * CLASS_COUNT)
+        stored = build_profile_with_counts(build_profile, counts).stored_profile
+        profiles[seller_id] = replace(profiles[seller_id], stored_profile=stored)
+        monkeypatch.setattr(market, "snapshot", build_market(list(profiles.values())))
+        entries = rank_sellers(market.create_valuator(task), DEFAULT_EXACT_COUNT)
+        return {entry.seller_id: entry for entry in entries}
+
+    return request_ranking
+
+
+def test_stored_counts_move_no_gain_rank_or_price(valuator, rank_sellers, rank_with_stored_counts):
+    expected = rank_sellers(valuator, DEFAULT_EXACT_COUNT)
+
+    entries = rank_with_stored_counts(expected[0].seller_id)
+
+    assert [(x.seller_id, x.predicted_gain, x.price_cents) for x in entries.values()] == [
+        (x.seller_id, x.predicted_gain, x.price_cents) for x in expected
+    ]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the regression reads stored counts")
+def test_stored_counts_do_not_widen_the_intervals_of_other_sellers(
+    valuator, rank_sellers, rank_with_stored_counts
+):
+    leader, *others = rank_sellers(valuator, DEFAULT_EXACT_COUNT)
+
+    entries = rank_with_stored_counts(leader.seller_id)
+
+    assert [entries[x.seller_id].gain_interval for x in others] == [x.gain_interval for x in others]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the index has no stored counts")
+def test_unscreened_interval_covers_stored_counts(market, rank_with_stored_counts):
+    validation = draw_records(1_500, 3, [0] * 45 + [1, 2, 3, 4, 5])
+    task = TaskData(*draw_records(120, 2), *validation, ModelSpec())
+    session = market.create_valuator(task).session
+    screened = screen_market(session, market.snapshot, sorted(market.evidence)).gains
+    seller_id = min(market.evidence.keys() - screened.keys())
+
+    lower, upper = rank_with_stored_counts(seller_id, task)[seller_id].gain_interval
+
+    quote = market.quote_task(task, [seller_id])
+    assert lower <= quote.predicted_gain <= upper
 
 
 def test_exact_count_sets_the_number_of_exact_entries(valuator, rank_sellers):
