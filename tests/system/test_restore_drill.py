@@ -70,25 +70,33 @@ def read_node_state(cluster, seller_id):
         )
 
 
-def assert_only_first_audits_were_charged(earlier, later):
-    """A payment that was held at the crash can draw an outcome audit, which then costs once."""
+def assert_only_first_sessions_were_charged(earlier, later):
+    """A purchase that the crash interrupted can start its seller's first audit and first job."""
     new_ids = later.charged_sessions.keys() - earlier.charged_sessions.keys()
-    if not new_ids:
-        assert later.spending == earlier.spending
-        return
-    (pilot_id,) = new_ids
-    assert re.fullmatch(r"outcome-\w+", pilot_id)  # A repeated audit has a suffix.
-    session = later.charged_sessions[pilot_id]
-    shares = dict(zip(session.batch_ids, session.cost_shares, strict=True))
-    for before, after in zip(earlier.spending, later.spending, strict=True):
-        if after.purpose != "pilot" or after.batch_id not in shares:
-            assert after == before
+    for pilot_id in new_ids:
+        assert re.fullmatch(r"(outcome|job)-\w+", pilot_id)  # A repeated audit has a suffix.
+    if any(pilot_id.startswith("job") for pilot_id in new_ids):
+        assert sum(pilot_id.startswith("job") for pilot_id in later.charged_sessions) == 1
+    assert sum(pilot_id.startswith("outcome") for pilot_id in new_ids) <= 1
+
+    new_costs = {
+        (batch_id, session.request.purpose): share * session.rho
+        for session in map(later.charged_sessions.get, new_ids)
+        for batch_id, share in zip(session.batch_ids, session.cost_shares, strict=True)
+    }
+    before, after = (
+        {(entry.batch_id, entry.purpose): entry for entry in state.spending}
+        for state in (earlier, later)
+    )
+    assert after.keys() == before.keys() | new_costs.keys()
+    for key, entry in after.items():
+        if key not in new_costs:
+            assert entry == before[key]
             continue
-        expected_rho = (
-            get_rho(before.divergences, later.order) + shares[after.batch_id] * session.rho
-        )
-        assert after.release_count == before.release_count + 1
-        assert get_rho(after.divergences, later.order) == pytest.approx(expected_rho)
+        release_count = before[key].release_count if key in before else 0
+        rho = get_rho(before[key].divergences, later.order) if key in before else 0.0
+        assert entry.release_count == release_count + 1
+        assert get_rho(entry.divergences, later.order) == pytest.approx(rho + new_costs[key])
 
 
 def write_backup_under_load(cluster, backup_file, task):
@@ -354,7 +362,7 @@ def test_archive_has_every_confirmed_write_after_all_disks_are_destroyed_under_l
         assert (status.quotable, status.commitment_id) == (True, expected.commitment_id)
         assert status.completed_pilot_count == expected.completed_pilot_count
         state = read_node_state(cluster, seller_id)
-        assert_only_first_audits_were_charged(expected_states[seller_id], state)
+        assert_only_first_sessions_were_charged(expected_states[seller_id], state)
     run_lattice("ledger", "verify", *get_config_option(cluster))
 
 
