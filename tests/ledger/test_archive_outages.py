@@ -1,6 +1,7 @@
 """A failed, moved or replaced store, and another writer, keep no other store from the archive."""
 
 import asyncio
+import itertools
 import math
 from contextlib import asynccontextmanager
 from unittest.mock import Mock
@@ -13,6 +14,7 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.confirmations import Confirmations
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.ledger.recovery import archiver, daemon, store_calls
+from lattice_exchange.ledger.recovery.restore_marker import require_finished_restore
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive.commits import CommitConflictError
 from lattice_exchange.store.archive.locations import open_objects
@@ -23,7 +25,7 @@ from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, restore_backup, write_backup
 from testing.waiting import await_with_timeout
 from tests.ledger import test_service
-from tests.ledger.test_archive import follow_stores, record_deposits, write_config
+from tests.ledger.test_archive import follow_stores, read_data, record_deposits, write_config
 from tests.ledger.test_archive_losses import invoke_command
 
 pytestmark = [pytest.mark.anyio, pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)]
@@ -263,23 +265,35 @@ async def test_backup_reads_the_whole_store_if_only_its_change_log_times_out(
         assert (await write_backup(store, path)).entry_count == 1
 
 
-@pytest.mark.xfail(
-    raises=StoreError, strict=True, reason="a restore repeats only the batches of its copy"
-)
-async def test_restore_outlasts_a_timeout_after_its_last_batch(
-    store, spare_store, tmp_path, monkeypatch
-):
+@pytest.mark.parametrize("is_applied", [False, True])
+async def test_restore_outlasts_a_timeout_of_each_write(store, tmp_path, monkeypatch, is_applied):
     await record_deposits(store, "first")
     await write_backup(store, path := tmp_path / "archive")
-    import_documents, failures = spare_store.import_documents, iter([raise_timeout])
 
-    async def import_after_timeout(documents):
-        is_last_write = list(documents) == ["ledger/head"]
-        await (next(failures, import_documents) if is_last_write else import_documents)(documents)
+    async def restore_with_timeout(failing_index):
+        target = await SqliteStore.open(tmp_path / f"{failing_index}.sqlite3")
+        write, indexes = target._writer.run_exclusively, itertools.count()
 
-    monkeypatch.setattr(spare_store, "import_documents", import_after_timeout)
+        async def write_or_time_out(operation):
+            if next(indexes) != failing_index:
+                return await write(operation)
+            if is_applied:
+                await write(operation)
+            return await raise_timeout()
 
-    assert (await restore_backup(spare_store, path)).entry_count == 1
+        monkeypatch.setattr(target._writer, "run_exclusively", write_or_time_out)
+        try:
+            assert (await restore_backup(target, path)).entry_count == 1
+            await require_finished_restore(target)
+            assert await read_data(target) == await read_data(store)
+        finally:
+            await target.close()
+        return next(indexes)
+
+    write_count = await restore_with_timeout(None)
+    assert write_count >= 5
+    for failing_index in range(write_count):
+        assert await restore_with_timeout(failing_index) > write_count
 
 
 async def test_backup_saves_the_ledger_beside_an_absent_buyer_store(store, tmp_path):

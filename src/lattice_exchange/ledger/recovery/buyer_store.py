@@ -27,6 +27,7 @@ from lattice_exchange.store.archive.snapshot import (
 from lattice_exchange.store.base import Document, Store
 from lattice_exchange.store.blobs import MANIFEST_PREFIX, delete_damaged_blobs, list_chunk_keys
 from lattice_exchange.store.key_families import KeyFamily, list_prefixes
+from lattice_exchange.store.retries import retry_store_call
 
 # It tells a buyer store's documents from the others in a shared store.
 _BUYER_KEY_PREFIXES = (MARKER_PREFIX, *list_prefixes(KeyFamily.BUYER, KeyFamily.SOLD))
@@ -78,12 +79,12 @@ async def restore_buyer_store(
     passes += [_iterate_earlier_documents(x, name, saved.archived_at) for x in earlier_copies]
     for documents in passes:
         await load_documents(buyer_store, documents, resolve)
-        await delete_damaged_blobs(buyer_store, _TASK_BLOB_PREFIX)
+        await retry_store_call(delete_damaged_blobs, buyer_store, _TASK_BLOB_PREFIX)
     for source in (saved, *earlier_copies):
         await record_loaded_state(buyer_store, source, name)
     if repair_store is not None:
-        await repair_store()
-    await buyer_store.delete_document(RESTORE_MARKER_KEY)
+        await retry_store_call(repair_store)
+    await retry_store_call(buyer_store.delete_document, RESTORE_MARKER_KEY)
     problems = [
         problem
         for key, problem in deletion_problems.items()

@@ -29,6 +29,7 @@ from lattice_exchange.store.archive.snapshot import (
     load_snapshot,
 )
 from lattice_exchange.store.base import DamagedStoreError, Document, Store
+from lattice_exchange.store.retries import retry_store_call
 
 _STATE_ID_PREFIX = "state-"
 # The position and state key of each archived store. An archiver retries a stale store at each pass.
@@ -119,7 +120,7 @@ async def record_loaded_state(store: Store, saved: SavedStores, name: str) -> No
     """
     if isinstance(saved, Snapshot):
         key = await asyncio.to_thread(_build_state_key, saved, name)
-        await store.put_object(key, ArchiveMarker(saved.commit.number))
+        await retry_store_call(store.put_object, key, ArchiveMarker(saved.commit.number))
 
 
 def is_loaded_state_saved(saved: SavedStores, snapshot: Snapshot, name: str) -> bool:

@@ -32,6 +32,7 @@ from lattice_exchange.store.archive.snapshot import (
     find_saved_document,
 )
 from lattice_exchange.store.base import Document, RowChanges, Store
+from lattice_exchange.store.retries import retry_store_call
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES
 
 
@@ -62,8 +63,8 @@ async def restore_stores(
     else:
         report = await _load_stores(stores, saved)
     if finish_restore is not None:
-        report = await finish_restore(report)
-    await stores[""].delete_document(UNFINISHED_RESTORE_KEY)
+        report = await retry_store_call(finish_restore, report)
+    await retry_store_call(stores[""].delete_document, UNFINISHED_RESTORE_KEY)
     return report
 
 
@@ -85,13 +86,12 @@ async def _load_stores(stores: Mapping[str, Store], saved: SavedStores) -> Verif
     if head_value != (placeholder := _encode_placeholder(saved)):
         await _require_empty_stores(stores)
     report = await require_consistent_ledger(saved)
-    await stores[""].run_transaction(_ReplaceHead(head_value, placeholder))
+    await _replace_head(stores[""], head_value, placeholder)
     await _load_ledger_store(stores[""], saved)
     for name in filter(None, saved.list_store_names()):
         await _load_buyer_store(stores[name], saved, name)
-    await stores[""].put_object(
-        UNFINISHED_RESTORE_KEY, _LoadedState(saved.digest, saved.archived_at)
-    )
+    loaded = _LoadedState(saved.digest, saved.archived_at)
+    await retry_store_call(stores[""].put_object, UNFINISHED_RESTORE_KEY, loaded)
     await _load_head(stores[""], saved)
     return report
 
@@ -112,7 +112,7 @@ async def complete_store(store: Store, snapshot: Snapshot, name: str) -> bool:
     if name:
         await store.put_document(RESTORE_MARKER_KEY, b"")
         await _load_buyer_store(store, snapshot, name)
-        await store.delete_document(RESTORE_MARKER_KEY)
+        await retry_store_call(store.delete_document, RESTORE_MARKER_KEY)
         return True
     head = decode_journal_end(head_value := await _read_head_value(store))
     if not await asyncio.to_thread(is_head_saved, snapshot, head):
@@ -123,11 +123,11 @@ async def complete_store(store: Store, snapshot: Snapshot, name: str) -> bool:
             "receipts of this store's later payments",
         )
     # A node that still runs must not append to the journal during the verification.
-    await store.run_transaction(_ReplaceHead(head_value, _encode_placeholder(snapshot)))
+    await _replace_head(store, head_value, _encode_placeholder(snapshot))
     try:
         await require_consistent_ledger(snapshot)
     except LatticeError:
-        await store.run_transaction(_ReplaceHead(_encode_placeholder(snapshot), head_value))
+        await _replace_head(store, _encode_placeholder(snapshot), head_value)
         raise
     await _load_ledger_store(store, snapshot)
     await _load_head(store, snapshot)
@@ -157,7 +157,11 @@ async def _load_buyer_store(store: Store, saved: SavedStores, name: str) -> None
 
 async def _load_head(store: Store, saved: SavedStores) -> None:
     head = await asyncio.to_thread(find_saved_document, saved, "", keys.HEAD_KEY)
-    await store.import_documents({keys.HEAD_KEY: prefer_saved(None, head)})
+    await retry_store_call(store.import_documents, {keys.HEAD_KEY: prefer_saved(None, head)})
+
+
+async def _replace_head(store: Store, expected_value: bytes | None, value: bytes | None) -> None:
+    await retry_store_call(store.run_transaction, _ReplaceHead(expected_value, value))
 
 
 async def _read_head_value(store: Store) -> bytes | None:
@@ -195,6 +199,8 @@ class _ReplaceHead(msgspec.Struct):
         return [keys.HEAD_KEY]
 
     def compute_changes(self, rows: Mapping[str, bytes | None]) -> RowChanges:
+        if rows[keys.HEAD_KEY] == self.value:  # An attempt with an unknown outcome has committed.
+            return RowChanges()
         if rows[keys.HEAD_KEY] != self.expected_value:
             message = "the ledger is changing; stop every exchange node, and repeat the command"
             raise LatticeError(ErrorCode.INVALID_REQUEST, message)

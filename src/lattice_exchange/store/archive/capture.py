@@ -9,7 +9,6 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from typing import Protocol, TypeVar
 
 from lattice_exchange.store.archive.objects import ObjectStore
@@ -91,14 +90,16 @@ class StoreCapture:
     async def scan_store(self, archived_rows: Iterator[Row]) -> None:
         """Compare all documents with `archived_rows`. `position` must precede this call."""
         writer, read_time = RunWriter(self._objects), time.monotonic()
-        read_batch = partial(retry_store_call, self._store.read_changes)
         async for pairs in iterate_document_pairs(self._store, archived_rows):
             await asyncio.to_thread(self._add_differences, writer, pairs)
             if time.monotonic() - read_time > _CHANGE_READ_INTERVAL_SECONDS:
-                await self._read_batches(read_batch)
+                await self._read_batches(self._retry_read_changes)
                 read_time = time.monotonic()
-        await self._read_batches(read_batch)
+        await self._read_batches(self._retry_read_changes)
         self.runs = writer.finish_run() + self.runs
+
+    async def _retry_read_changes(self, position: str) -> ChangeBatch:
+        return await retry_store_call(self._store.read_changes, position)
 
     async def _read_batches(self, read_batch: Callable[[str], Awaitable[ChangeBatch]]) -> None:
         is_complete = False
@@ -169,7 +170,7 @@ async def iterate_document_pairs(
             yield item.key, None, item
             item = next(items, None)
 
-    documents = await store.export_documents(None)
+    documents = await retry_store_call(store.export_documents, None)
     while documents:
         next_read = asyncio.create_task(retry_store_call(store.export_documents, documents[-1].key))
         try:
