@@ -42,3 +42,15 @@ The same commands, with `af13850`, which adds the checks of SQLite reads and fur
 | p99 then, ms | 385; 324; 365 | 411; 439; 415 |
 
 The median of the saturated throughput is 19% lower, and each pair 5 to 34%.
+
+## After 0.4.0
+
+`c56b0176` has the first fixes of 0.5.0. It ran alternately with `4a562861` on an idle 32-core AMD EPYC machine, with `--sellers 40`, `--rate 200000 2500000` and the upload budget of 0.4.0.
+
+| Three runs each | `4a562861` | `c56b0176` |
+| --- | --- | --- |
+| Thousands of quotes an hour, saturated | 1,621; 1,591; 1,854 | 1,501; 1,410; 1,501 |
+| Core-ms a quote then: workers | 49.3; 49.5; 45.3 | 51.4; 55.4; 54.6 |
+| p99 at about 170,000 an hour, ms | 265; 258; 215 | 270; 262; 233 |
+
+The median of the saturated throughput is 7% lower. Its periods last 15 s, so these are no sustained rates. The time of a settlement was not compared.

@@ -1,0 +1,34 @@
+# Promises that the documents stated in two ways
+
+An independent model reviewer listed 17 places where the documents of 0.4.0 disagreed. The stronger statement was to be made true where a fix is possible.
+
+## The code now keeps the stronger one
+
+- A simulation keeps its quote's sellers and price.
+- No node holds a root key, also after an upgrade.
+- A payment or transfer that a slow archiver lacks has a copy on the node's disk, or is not confirmed.
+
+## The stronger one is still broken
+
+Each has a row in the README's known issues.
+
+- Padding with copies earns more than the honest table.
+- An image with new IDs and a new embedding gets a second budget.
+- A restore of a clinic's whole machine can undo an offline erasure.
+- Unproven label counts reach the price cap after a large erasure.
+- A minimum gain is compared after rounding, as a target is.
+
+## The weaker one is the design, and the other page now says so
+
+| Subject | Why the code stays |
+| --- | --- |
+| A partial refund leaves each line's reserve | Without [it](reserve.md), a buyer can spoil the model, take the refund and repair the model |
+| A delivered MLP can be wider than the task's | Otherwise it misses the gain that was paid for |
+| `/metrics` accepts the last known keys without a store | The alert for a lost majority would otherwise never fire |
+| `erase` destroys the matching names although another matches nothing | One typing error would otherwise keep every other patient's records |
+| The console stores a session's key encrypted, and a repeated admission returns its secrets | Neither is readable from the store alone |
+| The SDK asks for 8 exact ranking entries, and plain HTTP for all | Both were true, of different interfaces |
+| Only a changed credit or a pending delivery outdates a quote | That refuses less than the guide said |
+| The first compilation takes a minute or more | It depends on the machine |
+
+The founding description has federated pilots and a scaling law on distances. Each seller [trains its pilots alone](pilots.md), so that any mix can be priced without a new release, and distance is one input of [the estimator](estimator.md).
