@@ -18,6 +18,4 @@ So the two gains can still differ.
 **Cost.** Such sellers' ranking intervals are wider, and a forged count can change the approximate intervals of other sellers. A ranking computes one more estimate for
 each such seller. That was not timed. Searches compute nothing more.
 
-**Still open.** The regression cannot tell which unscreened sellers have stored counts, since the stored index lacks that field. So such a seller's interval ignores its own counts, and was 13.3 to 19.7 for a quote of -6.9
-(`test_unscreened_interval_covers_stored_counts`). And one screened seller's counts, even honest ones, widen all approximate intervals: on a cluster, from a mean of 7 points to 19
-(`test_stored_counts_do_not_widen_the_intervals_of_other_sellers`). Forged counts moved no gain, order, shortlist or price in a simulated market of 50 sellers.
+That left [the unscreened sellers](approximate-intervals-misuse-stored-counts.md).

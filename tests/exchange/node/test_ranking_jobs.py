@@ -21,6 +21,7 @@ from lattice_exchange.valuation.estimation.pilot_logits import evaluate_teacher
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.market.profile import build_seller_profile
 from lattice_exchange.valuation.market.stored_counts import build_profile_with_counts
+from lattice_exchange.valuation.pricing import screening
 from lattice_exchange.valuation.pricing.screening import screen_market
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
@@ -230,7 +231,6 @@ def test_stored_counts_move_no_gain_rank_or_price(valuator, rank_sellers, rank_w
     ]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the regression reads stored counts")
 def test_stored_counts_do_not_widen_the_intervals_of_other_sellers(
     valuator, rank_sellers, rank_with_stored_counts
 ):
@@ -241,18 +241,23 @@ def test_stored_counts_do_not_widen_the_intervals_of_other_sellers(
     assert [entries[x.seller_id].gain_interval for x in others] == [x.gain_interval for x in others]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the index has no stored counts")
-def test_unscreened_interval_covers_stored_counts(market, rank_with_stored_counts):
+@pytest.mark.parametrize("sample_count", [40, 1], ids=["sampled", "beyond the sample"])
+def test_unscreened_interval_covers_stored_counts(
+    market, rank_with_stored_counts, monkeypatch, sample_count
+):
+    monkeypatch.setattr(screening, "_STORED_SAMPLE_COUNT", sample_count)
     validation = draw_records(1_500, 3, [0] * 45 + [1, 2, 3, 4, 5])
     task = TaskData(*draw_records(120, 2), *validation, ModelSpec())
     session = market.create_valuator(task).session
     screened = screen_market(session, market.snapshot, sorted(market.evidence)).gains
-    seller_id = min(market.evidence.keys() - screened.keys())
+    seller_ids = sorted(market.evidence.keys() - screened.keys())[:2]
+    rank_with_stored_counts(seller_ids[0], task)
 
-    lower, upper = rank_with_stored_counts(seller_id, task)[seller_id].gain_interval
+    entries = rank_with_stored_counts(seller_ids[1], task)
 
-    quote = market.quote_task(task, [seller_id])
-    assert lower <= quote.predicted_gain <= upper
+    for seller_id in seller_ids:
+        lower, upper = entries[seller_id].gain_interval
+        assert lower <= market.quote_task(task, [seller_id]).predicted_gain <= upper
 
 
 def test_exact_count_sets_the_number_of_exact_entries(valuator, rank_sellers):

@@ -12,7 +12,7 @@ from lattice_exchange.exchange.market.worker_state import (
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.valuation.estimation.seller_features import FeatureBuilder, SellerFeatures
 from lattice_exchange.valuation.pricing.min_prices import apply_min_prices
-from lattice_exchange.valuation.pricing.screening import SoloGain, get_ranked_gain
+from lattice_exchange.valuation.pricing.screening import SoloGain, get_ranked_gain, get_solo_gain
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 
@@ -50,6 +50,15 @@ def screen_sellers(
     files: MarketFiles, task_file: FilePath, seller_ids: Sequence[str]
 ) -> list[SoloGain]:
     """Return the screening gain of each of `seller_ids`."""
+    session, profiles = load_valuator(task_file).session, load_market(files).profiles
+    return [get_solo_gain(session, profiles[seller_id]) for seller_id in seller_ids]
+
+
+@report_missing_profiles
+def screen_stored_tables(
+    files: MarketFiles, task_file: FilePath, seller_ids: Sequence[str]
+) -> list[SoloGain]:
+    """Return the result of `get_ranked_gain` for each of `seller_ids`."""
     session, profiles = load_valuator(task_file).session, load_market(files).profiles
     return [get_ranked_gain(session, profiles[seller_id]) for seller_id in seller_ids]
 

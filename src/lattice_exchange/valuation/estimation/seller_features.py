@@ -19,7 +19,7 @@ from lattice_exchange.models.compilation import (
     pack_floats,
 )
 from lattice_exchange.models.kernels import normalize_logits
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.estimation.class_holders import compute_row_ratios
 from lattice_exchange.valuation.estimation.scores import rank_in_histograms
@@ -52,12 +52,14 @@ class SellerFeatures(NamedTuple):
         values: Shape (seller_count, feature_count).
         sample_keys: Pseudorandom, and independent of the other sellers.
         row_ratios: See `compute_row_ratios`.
+        has_stored_profile: See `SellerIndex`. It is unproven, so only intervals may depend on it.
     """
 
     seller_ids: Sequence[str]
     values: FloatArray
     sample_keys: IntArray
     row_ratios: FloatArray
+    has_stored_profile: BoolArray
 
     @classmethod
     def select_sellers(cls, parts: Sequence[Self], seller_ids: Sequence[str]) -> Self:
@@ -70,6 +72,7 @@ class SellerFeatures(NamedTuple):
             np.concatenate([part.values for part in parts])[indices],
             np.concatenate([part.sample_keys for part in parts])[indices],
             np.concatenate([part.row_ratios for part in parts])[indices],
+            np.concatenate([part.has_stored_profile for part in parts])[indices],
         )
 
 
@@ -125,7 +128,9 @@ class FeatureBuilder:
         seed = xxh32_intdigest(task.scorer.labels.tobytes())
         keys = [xxh32_intdigest(seller_id.encode(), seed) for seller_id in block.seller_ids]
         row_ratios = compute_row_ratios(task, index.class_row_counts)
-        return SellerFeatures(block.seller_ids, values, np.array(keys), row_ratios)
+        return SellerFeatures(
+            block.seller_ids, values, np.array(keys), row_ratios, index.has_stored_profile
+        )
 
     @cached_property
     def _embedding(self) -> Embedding:

@@ -5,7 +5,7 @@ from typing import NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.statistics.distance import (
     Embedding,
@@ -25,6 +25,7 @@ class SellerIndex(NamedTuple):
         operator_gains: Shape (seller_count,). See `SellerProfile.get_sold_operator_gain`.
         sketch_error_rates: Shape (seller_count,). See `SellerProfile`.
         points: Those of `shorten_embedding`.
+        has_stored_profile: Shape (seller_count,). See `SellerProfile.stored_profile`.
     """
 
     weight_codes: NDArray[np.signedinteger]
@@ -34,6 +35,7 @@ class SellerIndex(NamedTuple):
     operator_gains: FloatArray
     sketch_error_rates: FloatArray
     points: FloatArray
+    has_stored_profile: BoolArray
 
     @classmethod
     def from_profile(cls, profile: SellerProfile) -> Self:
@@ -56,6 +58,7 @@ class SellerIndex(NamedTuple):
             operator_gains=np.array([profile.get_sold_operator_gain()]),
             sketch_error_rates=np.array([profile.sketch_error_rate]),
             points=shorten_embedding(profile.embedding).points[None],
+            has_stored_profile=np.array([profile.stored_profile is not None]),
         )
 
     def estimate_distances(self, other: Embedding, class_shares: FloatArray) -> FloatArray:

@@ -34,6 +34,8 @@ _MIN_ROUND_COUNT, _MAX_ROUND_COUNT = 2, 6
 _MIN_IMPROVEMENT = 0.1
 _PROXY_PENALTY, _FEATURE_PENALTY = 0.01, 1.0
 _MAX_STANDARD_SCORE = 4.0
+# The extremes of a random sample of this size bound a further value with probability 39/41.
+_STORED_SAMPLE_COUNT = 40
 
 
 class SoloGain(NamedTuple):
@@ -69,11 +71,13 @@ class Screening:
 
     Attributes:
         gains: The screening estimates by seller ID. The caller adds those of each round.
+        ranked_gains: The results of `get_ranked_gain` for `select_stored_sellers`.
     """
 
     def __init__(self, features: SellerFeatures) -> None:
         self.features = features
         self.gains: dict[str, SoloGain] = {}
+        self.ranked_gains: dict[str, SoloGain] = {}
         self._indices = {seller_id: index for index, seller_id in enumerate(features.seller_ids)}
         scores = _standardize_columns(features.values)
         self._proxy = _standardize_columns(scores[:, : LOG_ROW_COUNT + 1].sum(axis=1))
@@ -112,6 +116,15 @@ class Screening:
         shortlist_ratios = ratios[[self._indices[seller_id] for seller_id in shortlist_ids]]
         return [seller_ids[order[x]] for x in select_class_holders(ratios[order], shortlist_ratios)]
 
+    def select_stored_sellers(self) -> list[str]:
+        """Return the screened sellers with stored counts, and a bounded sample of the others."""
+        features = self.features
+        order = np.argsort(features.sample_keys, kind="stable")
+        seller_ids = [features.seller_ids[x] for x in order[features.has_stored_profile[order]]]
+        unscreened_ids = [key for key in seller_ids if key not in self.gains]
+        screened_ids = [key for key in seller_ids if key in self.gains]
+        return screened_ids + unscreened_ids[:_STORED_SAMPLE_COUNT]
+
     def order_sellers(self) -> IntArray:
         """Return the indices of `features.seller_ids` by the regression's gain, best first."""
         return np.argsort(-self._fit_gains()[0][:, 0], kind="stable")
@@ -119,13 +132,30 @@ class Screening:
     def approximate_gains(self) -> FloatArray:
         """Return a row of `SoloGain` for each seller: that of `gains`, or else the regression's.
 
-        Each end of such an interval moves outwards by its largest leave-one-out error.
+        Each end of such an interval moves outwards by its largest leave-one-out error. That of a
+        seller with stored counts also spans its entry in `ranked_gains`. Without an entry, each
+        end moves outwards by the largest such move of an unscreened seller.
         """
         values, errors = self._fit_gains()
         values[:, 1] = np.minimum(values[:, 1] + errors[:, 1].min(), values[:, 0])
         values[:, 2] = np.maximum(values[:, 2] + errors[:, 2].max(), values[:, 0])
         values[[self._indices[seller_id] for seller_id in self.gains]] = list(self.gains.values())
+        if self.ranked_gains:
+            self._include_ranked_intervals(values)
         return values
+
+    def _include_ranked_intervals(self, values: FloatArray) -> None:
+        indices = np.array([self._indices[seller_id] for seller_id in self.ranked_gains])
+        ranked = np.array(list(self.ranked_gains.values()))
+        lower_shifts = np.minimum(ranked[:, 1] - values[indices, 1], 0)
+        upper_shifts = np.maximum(ranked[:, 2] - values[indices, 2], 0)
+        values[indices, 1] += lower_shifts
+        values[indices, 2] += upper_shifts
+        is_sampled = np.array([seller_id not in self.gains for seller_id in self.ranked_gains])
+        is_unsampled = self.features.has_stored_profile.copy()
+        is_unsampled[indices] = False
+        values[is_unsampled, 1] += lower_shifts[is_sampled].min(initial=0)
+        values[is_unsampled, 2] += upper_shifts[is_sampled].max(initial=0)
 
     def _fit_gains(self) -> tuple[FloatArray, FloatArray]:
         """Return each seller's fitted `SoloGain`, and the leave-one-out errors of `gains`."""
