@@ -89,7 +89,8 @@ def main() -> None:
                     for path, count in ((first, row_count * 19 // 20), (whole, row_count)):
                         pool.apply(write_records, (path, row_count, arguments.width, count))
                 options = ("--config", create_node(Path(directory), arguments.width))
-                commands = (("add", first), ("add", whole), ("erase", "--patient", "P-0000007"))
+                erasure = ("erase", "--patient", "P-0000007", "--offline")
+                commands = (("add", first), ("add", whole), erasure)
                 results = [measure_command(*command, *options) for command in commands]
             print(f"| {file_format} | {row_count:,} | {' | '.join(results)} |", flush=True)
 

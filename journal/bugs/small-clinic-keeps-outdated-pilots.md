@@ -13,8 +13,8 @@ that cannot pay for that gets [more noise](small-erasure-outdates-small-clinic.m
 **Test.** `test_small_clinic_that_erases_most_training_rows_outdates_its_pilots`.
 
 **Cost.** Up to rho 0.052 instead of 0.0058, which is 14% of what the first pilots leave. The cost grows with the inverse
-square of the threshold, so I stopped at 133 patients: a clinic of 150 patients would pay more than it has left
-(`test_erasure_of_most_records_of_150_patients_is_a_large_change`, an expected failure). Not timed.
+square of the threshold, so I stopped at 133 patients: a clinic of 150 patients would pay more than it has left.
+[A later fix](smallest-clinics-keep-outdated-pilots.md) covers those. Not timed.
 
 The repeated pilots of so few patients are weak evidence. In 21 such clinics, with wrong or right labels in the erased
 batch, 17 quotes were +3 to +10 and 4 were -4 to -14 for a true +9. First pilots gave +8 to +10 in 16 of 16

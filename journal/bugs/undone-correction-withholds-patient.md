@@ -11,5 +11,5 @@ otherwise, and merges budgets from those.
 
 **Tests.** `test_move_that_is_undone_before_a_release_withholds_no_patient`.
 
-**Cost.** None. A connected node tests its counts with the wrong patients at once, so there the undone move still
-withholds them.
+**Cost.** None. A connected node tests its counts with the wrong patients at once, so that case has
+[its own entry](returning-record-withholds-patient.md).

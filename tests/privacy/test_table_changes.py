@@ -56,13 +56,22 @@ def test_one_unit_moves_the_change_by_at_most_one():
         assert abs(first - second) <= 1 + 1e-9
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the threshold is 133 units")
-def test_erasure_of_most_records_of_150_patients_is_a_large_change(monkeypatch):
+@pytest.mark.parametrize(
+    ("unit_count", "noise_scale"), [(30, 10), (150, 10), (450, 10), (450, 30), (3_000, 30)]
+)
+def test_erasure_of_two_thirds_is_a_large_change_at_every_size(
+    monkeypatch, unit_count, noise_scale
+):
+    monkeypatch.setattr(table_changes, "sample_discrete_gaussian", lambda _, count: [0] * count)
     monkeypatch.setattr(table_changes, "sample_discrete_laplace", lambda scale: 0)
-    units, is_erased = np.arange(15_000) % 150, np.arange(15_000) >= 3_000
-    noise_scale = table_changes.select_noise_scale(150)
+    units = np.arange(30 * unit_count) % unit_count
     weights = draw_unit_weights(units, 0 * units, 1, noise_scale)
+    offset = table_changes.compute_table_offset(weights, noise_scale)
 
-    change = measure_table_change(units, -is_erased.astype(int), is_erased, weights)
+    def is_detected(erased_count, threshold_noise):
+        is_erased = np.arange(len(units)) < erased_count
+        change = measure_table_change(units, -is_erased.astype(int), is_erased, weights, (), offset)
+        return table_changes.is_change_large(change, threshold_noise * 2**16, noise_scale)
 
-    assert table_changes.is_change_large(change, 0, noise_scale)
+    assert is_detected(20 * unit_count, threshold_noise=4 * noise_scale)
+    assert unit_count < 150 or not is_detected(1, threshold_noise=-4 * noise_scale)

@@ -117,7 +117,8 @@ def test_every_file_of_an_erasure_is_erased(state, config_file, tmp_path):
 
     dry_run = run_lattice_json("seller", *arguments, "--dry-run")
 
-    assert dry_run | {"is_erasure_pending": True} == run_lattice_json("seller", *arguments)
+    report = run_lattice_json("seller", *arguments, "--offline")
+    assert dry_run | {"is_erasure_pending": True} == report
     assert (dry_run["erased_count"], state.get_settings().erasure_count) == (20, 1)
 
 

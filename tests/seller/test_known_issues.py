@@ -5,14 +5,14 @@ import pytest
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.training_messages import MixtureRequest
-from lattice_exchange.seller.config import write_config
-from testing.cli import run_lattice
+from lattice_exchange.seller.state.accountant import Accountant
 from tests.seller.harness import (
     FEATURES,
     add_new_records,
     add_selection,
     correct_by_sheet,
     erase_selection,
+    list_batch_ids,
     list_budget_numbers,
     release_counts,
 )
@@ -60,26 +60,13 @@ def test_audited_size_is_a_lower_bound_after_a_small_erasure(node, gateway):
     assert gateway.list_credited_counts()[0] <= 20_000 - 600
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it returns as a second unit")
-def test_record_that_no_release_read_under_a_wrong_patient_withholds_nobody(state):
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a count has read it as a unit")
+def test_move_to_a_new_patient_that_only_counts_have_read_withholds_nobody(state):
     add_selection(state, np.arange(4), patients=list("AABB"))
     release_counts(state)
-    correct_by_sheet(state, record_id=[0], patient_id=["B"])  # This withholds the record.
-    release_counts(state)
+    correct_by_sheet(state, record_id=[0], patient_id=["mistyped"])
+    Accountant(state).charge_unit_counts(list_batch_ids(state))
 
     correct_by_sheet(state, record_id=[0], patient_id=["A"])
 
     assert list_budget_numbers(state) == [1, 1, 1, 1]
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it only prints a warning")
-def test_erasure_before_the_first_commit_fails_if_a_restore_could_undo_it(node, gateway, state):
-    add_selection(state, [0, 1])
-    write_config(node.config_file, node.config)
-    gateway.stores_checkpoints = False
-
-    process = run_lattice(
-        "seller", "erase", "--record-id", 0, "--config", node.config_file, check=False
-    )
-
-    assert process.returncode == 4, process.stderr

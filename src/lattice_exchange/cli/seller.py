@@ -510,8 +510,6 @@ def erase_selected_records(
         if not (is_dry_run or report.unmatched_count):
             _wait_for_erasure(clinic, timeout_seconds)
         offline_cause = None if is_dry_run or is_offline else _store_decisions(clinic)
-        if not clinic.has_committed():  # No backup of it releases anything before a `commit`.
-            offline_cause = None
         if not is_dry_run and clinic.acknowledge_restore():
             _print_warnings([RESTORE_PAUSE_REASON])
         if not (is_dry_run or offline_cause or clinic.is_decision_stored()):

@@ -22,6 +22,8 @@ _MAX_CORRECTED_SHARE = 1 / 20
 _MIN_NOISE_SCALE, MAX_NOISE_SCALE = 10, 30
 _THRESHOLD_PER_NOISE_SCALE = 40 / 3
 _UNITS_PER_NOISE_SCALE = 50
+# At every size, a change of this share of the table exceeds the threshold by this many scales.
+_DETECTED_SHARE, _DETECTION_MARGIN = 2 / 3, 5
 # The rho of `draw_unit_weights` at a noise scale of 1.
 _WEIGHT_RHO = 0.72
 
@@ -56,12 +58,29 @@ def draw_unit_weights(
     )
 
 
+def compute_table_offset(
+    earlier_weights: Sequence[int], noise_scale: int, unread_unit_count: int = 0
+) -> float:
+    """Return the units to add to a small table's excess, so that a large change is detected.
+
+    It reads only noisy counts, so it costs nothing. Small changes pass the test more often.
+
+    Args:
+        earlier_weights: The result of `draw_unit_weights`.
+        unread_unit_count: The noisy number of the table's units that the test does not read.
+    """
+    unit_count = max(earlier_weights[-1], 0) / _UNIT_WEIGHT + unread_unit_count
+    required_excess = (_THRESHOLD_PER_NOISE_SCALE + _DETECTION_MARGIN) * noise_scale
+    return max(required_excess - (_DETECTED_SHARE - _MAX_CHANGED_SHARE) * unit_count, 0.0)
+
+
 def measure_table_change(
     units: IntArray,
     labels: IntArray,
     is_changed: BoolArray,
     earlier_weights: Sequence[int],
     ignored_class_ids: Collection[int] = (),
+    table_offset: float = 0.0,
 ) -> float:
     """Return the units that have changed beyond the permitted share, overall or in one class.
 
@@ -71,11 +90,12 @@ def measure_table_change(
         is_changed: Whether it is erased, or has another label or other features.
         earlier_weights: The result of `draw_unit_weights` for the earlier records and units.
         ignored_class_ids: The classes whose weight may have changed by any amount.
+        table_offset: The result of `compute_table_offset`.
     """
     class_count, is_stored = len(earlier_weights) - 1, labels >= 0
     record_counts = np.bincount(units)
     changed_shares = np.bincount(units, is_changed) / np.maximum(record_counts, 1)
-    total_excess = (changed_shares[record_counts > 0] - _MAX_CHANGED_SHARE).sum()
+    total_excess = (changed_shares[record_counts > 0] - _MAX_CHANGED_SHARE).sum() + table_offset
     corrected_shares = np.bincount(units, is_changed & is_stored) / np.maximum(record_counts, 1)
     corrected_excess = (corrected_shares[record_counts > 0] - _MAX_CORRECTED_SHARE).sum()
     units, labels = units[is_stored], labels[is_stored]

@@ -280,10 +280,6 @@ class Clinic:
             )
         return self.get_status()
 
-    def has_committed(self) -> bool:
-        """Return whether any batch has paid for a release."""
-        return bool(Accountant(self.state).list_charged_batch_ids())
-
     def has_enrolled(self) -> bool:
         """Return whether the node has ever offered a segment, which any payment requires."""
         return bool(self.state.get_all(Segment))

@@ -74,6 +74,26 @@ def test_erasure_on_a_stopped_node_survives_a_restore_of_the_machine(node, gatew
     assert gateway.wait_for_heartbeat(lambda heartbeat: True).policy.paused
 
 
+def test_erasure_before_the_first_commit_fails_if_a_restore_could_undo_it(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        add_selection(clinic.state, [0, 1])
+    node.back_up_disk()
+    node.kill()
+    arguments = ("seller", "erase", "--record-id", 0, "--config", node.config_file)
+    gateway.stores_checkpoints = False
+
+    process = run_lattice(*arguments, check=False)
+
+    assert (process.returncode, "erased 1 records" in process.stderr) == (4, True)
+    gateway.stores_checkpoints = True
+    run_lattice(*arguments)
+    node.restore_disk(keeps_checkpoint_file=False)
+    node.start(initial_data_file=None)
+    assert gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.policy.paused)
+
+
 def test_full_disk_before_a_decision_has_an_error_code(node, state, monkeypatch):
     add_selection(state, [0])
     write_config(node.config_file, node.config)

@@ -355,6 +355,37 @@ def test_assigned_ids_name_the_stored_records_and_their_patients(state):
     assert erase_selection(state, patient_ids=["A"], record_ids=["1"]).remaining_count == 0
 
 
+@pytest.mark.parametrize("moved_ids", [[0], [2], [0, 2]])
+def test_record_that_no_release_read_under_a_wrong_patient_withholds_nobody(state, moved_ids):
+    add_selection(state, np.arange(5), patients=list("AAABB"))
+    release_counts(state)
+    correct_by_sheet(state, record_id=moved_ids, patient_id=["B"] * len(moved_ids))
+    assert list_budget_numbers(state)[moved_ids[0]] == 0
+    release_counts(state)
+
+    for record_id in moved_ids:
+        report = correct_by_sheet(state, record_id=[record_id], patient_id=["A"])
+        release_counts(state)
+
+    assert (list_budget_numbers(state), report.warnings) == ([1] * 5, [])
+
+
+@pytest.mark.parametrize("change", ["later record", "other unit"])
+def test_returning_record_withholds_a_patient_whose_released_unit_has_changed(state, change):
+    add_selection(state, np.arange(5), patients=list("AABBC"))
+    release_counts(state)
+    correct_by_sheet(state, record_id=[0], patient_id=["B"])
+    if change == "later record":  # It takes the sketch slot of record 0.
+        add_selection(state, [5], patients=["A"])
+    else:
+        correct_by_sheet(state, record_id=[1, 4], patient_id=["D", "A"])
+    release_counts(state)
+
+    correct_by_sheet(state, record_id=[0], patient_id=["A"])
+
+    assert list_budget_numbers(state)[0] == 0
+
+
 @pytest.mark.parametrize(("is_released", "expected_number"), [(False, 1), (True, 0)])
 def test_move_that_is_undone_before_a_release_withholds_no_patient(
     state, is_released, expected_number

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lattice_exchange.privacy import table_changes
 from lattice_exchange.privacy.accounting import compute_gaussian_curve
 from lattice_exchange.privacy.table_changes import MAX_NOISE_SCALE, compute_test_rho
 from lattice_exchange.protocol.gateway.training_messages import (
@@ -11,6 +12,8 @@ from lattice_exchange.protocol.gateway.training_messages import (
     derive_pilot_id,
     name_outcome_pilot,
 )
+from lattice_exchange.seller.records.record_store import RecordStore, load_schema
+from lattice_exchange.seller.records.releases.baselines import outdate_changed_sessions
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.documents import TrainingBaseline, TrainingSession
 from tests.seller.harness import (
@@ -209,3 +212,29 @@ def test_small_clinic_with_little_budget_can_pay_for_the_tests_of_all_its_pilots
 
         assert list_retained_ids(clinic, gateway) is None
         assert accountant.get_unreserved_budget().compute_remaining_rho(batch_id, "pilot") >= 0.03
+
+
+def test_large_erasure_outdates_the_pilots_of_fewer_patients_than_the_threshold(
+    node, gateway, monkeypatch
+):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        options, patients = {"max_records_per_patient": 3}, np.arange(6_000) % 500
+        labels = np.zeros(1_500, int)
+        add_new_records(clinic.state, 1_500, 1, options, patients=patients[:1_500], labels=labels)
+        clinic.request_commit()
+        gateway.enroll_node()
+        add_new_records(clinic.state, 6_000, seed=2, patients=patients)
+        clinic.request_commit()
+        clinic.wait_for_listing(300)
+        run_pilot(gateway, "solo-first")
+        node.kill()
+        monkeypatch.setattr(table_changes, "select_noise_scale", lambda _: MAX_NOISE_SCALE)
+        monkeypatch.setattr(table_changes, "sample_discrete_gaussian", lambda _, size: [0] * size)
+        monkeypatch.setattr(table_changes, "sample_discrete_laplace", lambda _: 0)
+
+        erase_selection(clinic.state, record_ids=list(map(str, LATER_IDS)))
+        outdate_changed_sessions(RecordStore(clinic.state, load_schema(clinic.state)))
+
+        assert clinic.state.get_document(TrainingSession, "solo-first").is_outdated

@@ -15,6 +15,7 @@ from lattice_exchange.seller.records.keys import (
     find_first_indices,
     find_first_occurrences,
     find_members,
+    look_up,
 )
 from lattice_exchange.seller.records.record_index import (
     METADATA_DTYPE,
@@ -63,19 +64,16 @@ def merge_budgets(
     rows = np.flatnonzero(find_members(metadata["patient"], changed_keys))
     if not len(rows):
         return []
-    batches = state.get_all(Batch)
     patients, units = np.unique(metadata["patient"][rows], return_inverse=True)
-    positions = np.searchsorted([batch.stop_index for batch in batches], rows, side="right")
     history = _list_release_history(index, rows, old_patients[rows])
-    source_ids = np.array([batch.batch_id for batch in batches])[positions]
-    was_released = np.array([batch.buffered_delta > 0 for batch in batches])[positions]
-    was_released |= _find_trained_rows(state, source_ids, history["budget_batch_id"])
+    source_ids, was_released = _find_released_rows(state, rows, history["budget_batch_id"])
     was_released &= ~was_withheld[rows] | np.isin(rows, index.withheld_rows["row_index"])
     old_ids = np.where(was_released, history["budget_batch_id"], source_ids)
     budget_ids = np.full(len(patients), source_ids.max())
     np.minimum.at(budget_ids, units, np.where(is_orphaned[rows], source_ids, old_ids))
 
-    pairs = combine_keys(patients[units], history["unit"])[was_released]
+    unit_keys = _resolve_continued_units(history, units, was_released, len(metadata))
+    pairs = combine_keys(patients[units], unit_keys)[was_released]
     released_units = units[was_released][np.unique(pairs, return_index=True)[1]]
     is_merged = np.bincount(released_units, minlength=len(patients)) > 1
     # The ceiling was promised for one of these patient IDs, and the spending is now a sum.
@@ -92,6 +90,7 @@ def merge_budgets(
     metadata["budget_batch_id"][rows] = np.where(is_withheld[units], NO_BUDGET, new_ids)
     others = index.withheld_rows[~np.isin(index.withheld_rows["row_index"], rows)]
     is_recorded = was_released & (metadata["budget_batch_id"][rows] == NO_BUDGET)
+    _link_continued_units(state, metadata, old_patients, history, is_recorded & ~was_withheld[rows])
     index.withheld_rows = np.concatenate([others, history[is_recorded]])
     warnings = []
     if count := is_merged.sum():
@@ -185,6 +184,17 @@ def _record_moved_rows(state: SellerState, metadata: Entries, is_moved: BoolArra
     recount_units(state, metadata)
 
 
+def _find_released_rows(
+    state: SellerState, rows: IntArray, budget_ids: IntArray
+) -> tuple[IntArray, BoolArray]:
+    """Return the batch that stores each of `rows`, and whether a release may have read the row."""
+    batches = state.get_all(Batch)
+    positions = np.searchsorted([batch.stop_index for batch in batches], rows, side="right")
+    source_ids = np.array([batch.batch_id for batch in batches])[positions]
+    is_sketched = np.array([batch.buffered_delta > 0 for batch in batches])[positions]
+    return source_ids, is_sketched | _find_trained_rows(state, source_ids, budget_ids)
+
+
 def _find_trained_rows(state: SellerState, source_ids: IntArray, budget_ids: IntArray) -> BoolArray:
     """Return which rows training or the stored counts may have read, even without a sketch.
 
@@ -206,6 +216,39 @@ def _list_release_history(index: RecordIndex, rows: IntArray, old_patients: Keys
     positions = find_first_indices(history["row_index"], index.withheld_rows["row_index"])
     history[positions >= 0] = index.withheld_rows[positions[positions >= 0]]
     return history
+
+
+def _link_continued_units(
+    state: SellerState, metadata: Entries, old_patients: Keys, history: Entries, is_new: BoolArray
+) -> None:
+    """Set the unit of each new entry of `history` whose former patient is still released.
+
+    That unit is 1 plus the index of the patient's last released row.
+    """
+    former_patients = old_patients[history["row_index"][is_new]]
+    is_continued = (metadata["patient"] == old_patients) & (old_patients != NO_PATIENT)
+    is_continued &= find_members(old_patients, former_patients)
+    rows = np.flatnonzero(is_continued & (metadata["budget_batch_id"] != NO_BUDGET))[::-1]
+    rows = rows[_find_released_rows(state, rows, metadata["budget_batch_id"][rows])[1]]
+    history["unit"][is_new] = look_up(
+        former_patients, old_patients[rows], rows.astype(np.uint64) + 1, history["unit"][is_new]
+    )
+
+
+def _resolve_continued_units(
+    history: Entries, units: IntArray, was_released: BoolArray, row_count: int
+) -> Keys:
+    """Return the unit keys of `history`, in which a returning row has that of its former patient.
+
+    No release has read the row since it left, so that patient's spending covers it. That does not
+    hold once the patient has a later released row, which may have taken its slot in the sketches.
+    """
+    positions = np.flatnonzero(was_released & (history["unit"] > row_count))
+    last_positions = np.full(units.max() + 1, -1)
+    np.maximum.at(last_positions, units[positions], positions)
+    last = history[last_positions[units]]
+    is_returning = (last_positions[units] >= 0) & (history["unit"] == last["row_index"] + 1)
+    return np.where(is_returning, last["unit"], history["unit"])
 
 
 def _list_divided_units(index: RecordIndex) -> Keys:

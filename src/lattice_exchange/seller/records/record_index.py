@@ -46,6 +46,7 @@ class RecordIndex:
         token_scalings: See `update_token_scalings`. A stored token may have any of them.
         withheld_rows: For each released row with `NO_BUDGET`, the batch that paid for it and a key
             of the privacy unit in which it was released, so that a wrong link can be undone.
+            If that unit is still released, the key is 1 plus the index of its last released row.
     """
 
     metadata: Entries = field(default_factory=lambda: np.empty(0, METADATA_DTYPE))

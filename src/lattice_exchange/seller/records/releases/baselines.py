@@ -164,12 +164,18 @@ def _has_large_change(store: RecordStore, baseline: TrainingBaseline) -> bool:
     is_changed[np.frombuffer(baseline.changed_rows, _CHANGE_DTYPE)["row_index"]] = True
     is_read = _select_rows(state, baseline, metadata) & (is_changed | (metadata["label"] >= 0))
     is_read &= np.isin(metadata["budget_batch_id"], baseline.paying_ids)
+    unit_counts = list_training_batches(state, state.list_segments("verified"))
+    unread_ids = set(baseline.batch_ids) - set(baseline.paying_ids)
+    unread_count = sum(unit_counts.get(batch_id, 0) for batch_id in unread_ids)
     change = table_changes.measure_table_change(
         number_units(metadata["patient"][is_read]),
         metadata["label"][is_read],
         is_changed[is_read],
         baseline.unit_weights,
         _list_erased_class_ids(store),
+        table_changes.compute_table_offset(
+            baseline.unit_weights, baseline.noise_scale, unread_count
+        ),
     )
     return table_changes.is_change_large(change, baseline.threshold_noise, baseline.noise_scale)
 
