@@ -8,6 +8,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Archive repair, repurchases and unsent seeds](fault-repairs.md)
 - [The audit protocol](audit-protocol.md)
 - [The direction of an outcome audit's updates](audit-alignment.md)
+- [The challenge of an outcome audit](audit-challenge.md)
 - [Enrollment speed](audit-speed.md)
 - [The baseline](baseline.md)
 - [512 classes](class-limit.md)

@@ -40,4 +40,4 @@ which was 3 of 85 such pairs. The direction is therefore not tested once over a 
 **The consequence.** The prototype reported a shortfall, which ends the audit: 95% of the faker's later payments would have settled unaudited. A lock is too harsh for a
 statistical test. The seller instead counts as having declined, at any budget, so only its sketch is sold until it appends.
 
-**What remains.** A seller that answers with its solo model is aligned perfectly.
+**What remains.** A seller that answers with its solo model is aligned perfectly. A [challenge](audit-challenge.md) catches it.

@@ -1,4 +1,4 @@
-"""How often the alignment test fails an honest audit, and how often it catches a faked one."""
+"""How often the tests that need no buyer's task fail an honest audit, and catch a faked one."""
 
 import argparse
 import functools
@@ -14,9 +14,14 @@ from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.pilots.alignment import has_useless_updates, measure_alignment
-from testing.cheating.audit_histories import FAKES, HISTORIES, simulate_trials
+from lattice_exchange.valuation.pilots.shortfall import (
+    has_operator_shortfall,
+    list_depleted_class_ids,
+)
+from testing.cheating.audit_histories import FAKES, HISTORIES, REPLAYS, simulate_trials
 from testing.cheating.fabrication import Records
 from testing.cheating.simulated_evidence import build_market_context
+from testing.cheating.synthetic_audits import simulate_synthetic_audit
 
 REFERENCE_ROW_COUNT = 2_000
 MIN_ROW_COUNT, MAX_ROW_COUNT = 25_000, 130_000
@@ -66,11 +71,17 @@ def audit_seller(seed, data_file):
     context = build_market_context(reference, class_count)
     tables = (build_table(context.transform, *records) for records in sellers)
     results = []
-    for _, sketch, solo, audits, erased in simulate_trials(context, *tables, history, generator):
+    for _, sketch, solo, audits, erased, plan in simulate_trials(
+        context, *tables, history, generator, has_challenge=True, replays=REPLAYS
+    ):
+        audits["synthetic"] = simulate_synthetic_audit(context, sketch, solo, plan, generator)
         size = "500 parameters or more" if solo.architecture.parameter_count >= 500 else "fewer"
         alignment = measure_alignment(context, sketch, audits["honest"], solo)
         failed = {
-            k for k, x in audits.items() if has_useless_updates(context, sketch, x, solo, erased)
+            name
+            for name, audit in audits.items()
+            if has_useless_updates(context, sketch, audit, solo, erased)
+            or has_operator_shortfall(context, audit, solo, list_depleted_class_ids(erased))
         }
         groups = [size] if size == "fewer" else [size, source, history]
         results.append((groups, alignment, failed))
@@ -95,7 +106,7 @@ def main() -> None:
             for groups, alignment, failed in results:
                 for group in groups:
                     rows[group].append((alignment, failed))
-    behaviors = ["honest", *FAKES]
+    behaviors = ["honest", *FAKES, *REPLAYS, "synthetic"]
     print(f"| Pilots | Count | Least honest alignment | Failed: {' | '.join(behaviors)} |")
     for group, items in sorted(rows.items()):
         counts = (sum(name in failed for _, failed in items) for name in behaviors)

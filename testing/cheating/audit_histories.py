@@ -1,5 +1,6 @@
 """Solo and audit pilots of honest tables that have changed, and of audits that were faked."""
 
+import functools
 from collections import Counter
 from typing import NamedTuple
 
@@ -15,7 +16,9 @@ from lattice_exchange.simulation.evidence import (
     simulate_sketch,
 )
 from lattice_exchange.simulation.tables import Table
+from lattice_exchange.valuation.pilots.challenge_planning import add_challenge
 from lattice_exchange.valuation.pilots.coordinator import (
+    PilotPlan,
     PilotResult,
     decode_parameters,
     encode_parameters,
@@ -44,6 +47,7 @@ class AuditTrial(NamedTuple):
     solo: PilotResult
     audits: dict[str, PilotResult]
     erased_shares: dict[int, float]
+    plan: PilotPlan
 
 
 def return_start(plan, participant, request, table, generator) -> bytes:
@@ -66,17 +70,47 @@ def return_noise(plan, participant, request, table, generator) -> bytes:
 FAKES = {"start": return_start, "reversed": return_reversed, "noise": return_noise}
 
 
+def return_solo(solo, plan, participant, request, table, generator) -> bytes:
+    """Answer with the solo pilot's model, which the seller received in its label round."""
+    folded = decode_parameters(solo.checkpoints[-1].parameters)
+    return encode_parameters(plan.decode_input_map().unfold_parameters(folded, plan.architecture))
+
+
+def return_solo_step(solo, plan, participant, request, table, generator) -> bytes:
+    """Add the step that leads from the audit's start to the solo pilot in 12 of 16 rounds."""
+    target = decode_parameters(return_solo(solo, plan, participant, request, table, generator))
+    step = (target - decode_parameters(plan.initial_parameters)) / (0.75 * plan.round_count)
+    return encode_parameters(decode_parameters(request.parameters) + step)
+
+
+def approach_solo(solo, plan, participant, request, table, generator) -> bytes:
+    """Move a quarter of the way to the solo pilot, and add an honest round's privacy noise."""
+    arguments = plan, participant, request, table, generator
+    target, noisy = map(
+        decode_parameters, (return_solo(solo, *arguments), return_noise(*arguments))
+    )
+    return encode_parameters(noisy + (target - decode_parameters(request.parameters)) / 4)
+
+
+REPLAYS = {"solo": return_solo, "solo step": return_solo_step, "solo approach": approach_solo}
+
+
 def simulate_trials(
     context: MarketContext,
     table: Table,
     other_table: Table,
     history: str,
     generator: np.random.Generator,
+    *,
+    has_challenge: bool = False,
+    replays: dict | None = None,
 ) -> list[AuditTrial]:
     """Return a trial for each model whose audit the exchange would run after `history`.
 
     Args:
         other_table: Another site's rows, which precede `table` if that was `appended`.
+        has_challenge: False gives the audits of release 0.4.0.
+        replays: Further behaviors, which take the solo pilot's result as their first argument.
     """
     architecture = build_architecture(context.transform, context.class_count)
     earlier_results = {}
@@ -119,10 +153,14 @@ def simulate_trials(
         if history == "earlier release":
             start = initialize_parameters(solo_plan.architecture, generator)
             solo_plan = replace(solo_plan, initial_parameters=encode_parameters(start))
+        if has_challenge:
+            plan = add_challenge(context, plan, sketch, generator)
         audits = {name: run_pilot(plan, audited_table, fake) for name, fake in FAKES.items()}
         audits["honest"] = run_pilot(plan, audited_table)
         solo = run_pilot(solo_plan, table)
-        trials.append(AuditTrial(history, sketch, solo, audits, erased_shares))
+        for name, replay in (replays or {}).items():
+            audits[name] = run_pilot(plan, audited_table, functools.partial(replay, solo))
+        trials.append(AuditTrial(history, sketch, solo, audits, erased_shares, plan))
     return trials
 
 

@@ -301,6 +301,7 @@ class ExchangeNode:
             market_caches=self.market_caches,
             router=self.router,
             archive=self.archive,
+            cluster_version=self.cluster_version,
         )
         self.solo_pilots = SoloPilotScheduler(
             config=self.config.market,

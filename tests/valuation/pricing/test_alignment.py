@@ -13,7 +13,7 @@ from testing.cheating.fabrication import Records
 from testing.cheating.simulated_evidence import build_market_context
 
 
-def simulate_seller(family_name, history, row_count):
+def simulate_seller(family_name, history, row_count, **options):
     generator = np.random.default_rng(1)
     family = FAMILIES[family_name](generator)
     reference = sites.draw_reference_site(family, generator).sample_rows(2_000, generator)
@@ -23,10 +23,10 @@ def simulate_seller(family_name, history, row_count):
         build_table(context.transform, *site.sample_rows(row_count, generator))
         for site in seller_sites
     ]
-    return context, simulate_trials(context, *tables, history, generator)
+    return context, simulate_trials(context, *tables, history, generator, **options)
 
 
-def simulate_gaussian_seller(mean_deviation, class_shares):
+def simulate_gaussian_seller(mean_deviation, class_shares, **options):
     """Return the context, and the MLP's trial of a seller with unit variance in each class."""
     generator, class_count = np.random.default_rng(1), len(class_shares)
     means = generator.normal(scale=mean_deviation, size=(class_count, 32))
@@ -37,7 +37,7 @@ def simulate_gaussian_seller(mean_deviation, class_shares):
 
     context = build_market_context(draw_records(600), class_count)
     table = build_table(context.transform, *draw_records(50_000, class_shares))
-    return context, simulate_trials(context, table, table, "unchanged", generator)[-1]
+    return context, simulate_trials(context, table, table, "unchanged", generator, **options)[-1]
 
 
 def list_failures(context, trial, **changes):
@@ -87,19 +87,3 @@ def test_small_model_fails_only_if_it_returns_its_start():
     assert trial.solo.architecture.parameter_count < 100
     assert list_failures(context, trial) >= {"start"}
     assert "honest" not in list_failures(context, trial)
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a small model's direction is untested"
-)
-def test_small_model_fails_if_it_returns_only_noise():
-    context, (trial,) = simulate_seller("teacher", "unchanged", 30_000)
-
-    assert "noise" in list_failures(context, trial)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="honest updates are noise too")
-def test_seller_whose_start_fits_its_rows_fails_if_it_returns_only_noise():
-    context, trial = simulate_gaussian_seller(0.6, [0.99, 0.01])
-
-    assert "noise" in list_failures(context, trial)

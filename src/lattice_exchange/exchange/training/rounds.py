@@ -69,6 +69,12 @@ class Federation:
         """Return whether a seller has closed this ID or used it for another plan."""
         return not _USED_ID_REFUSALS.isdisjoint(self.refusals.values())
 
+    def abandon_resumed_sessions(self) -> bool:
+        """Count each session that had a round before it was opened as lost; return if any did."""
+        seller_ids = [key for key, index in self._latest_round_indices.items() if index >= 0]
+        self.refusals |= dict.fromkeys(seller_ids, messages.RefusalCode.CONFLICT)
+        return bool(seller_ids)
+
     async def reserve_budgets(self) -> None:
         """Have each participant that can be reached reserve the pilot's whole privacy cost."""
 

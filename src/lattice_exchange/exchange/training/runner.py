@@ -7,6 +7,7 @@ archive has the plan before the first round, and the result before the sellers' 
 """
 
 import asyncio
+import secrets
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -17,6 +18,7 @@ import structlog
 
 from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
+from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.failure_backoff import FailureBackoff
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
@@ -45,6 +47,8 @@ _RETRY_DELAY_SECONDS = 0.5
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 1.0, 600.0
 _MAX_PILOT_ATTEMPT_COUNT = 8
 _SOLO_STATE_INTERVAL_ROUNDS = 8
+# A node of an earlier cluster version would train on the answer to a challenge.
+_CHALLENGE_CLUSTER_VERSION = 4
 # Attempts at one round without a quorum, after which a pilot ends with what it has. A buyer waits
 # for an outcome audit or a training job; nobody waits for a solo pilot, which is suspended instead
 # if its seller has failed to answer.
@@ -100,6 +104,7 @@ class PilotRunner:
     market_caches: MarketCaches
     router: SellerRouter
     archive: ArchiveMonitor
+    cluster_version: ClusterVersion
     solo_backoff: FailureBackoff = field(default_factory=FailureBackoff)
 
     def build_candidate(
@@ -232,8 +237,10 @@ class PilotRunner:
         if len(plan.participants) == 1:
             sketch = await self._get_sketch(job)
         context_file = await self.market_caches.get_context_file(plan.participants[0].commitment_id)
+        supports_challenge = self.cluster_version.value >= _CHALLENGE_CLUSTER_VERSION
+        seed = secrets.randbits(128) if job.kind == "outcome" and supports_challenge else None
         return await self.workers.run_job(
-            initialize_pilot, context_file, plan, sketch, earlier_results
+            initialize_pilot, context_file, plan, sketch, earlier_results, seed
         )
 
     async def _run_under_lease(self, job: PilotJob, fence: Fence) -> None:
@@ -324,8 +331,14 @@ class PilotRunner:
                     next_state = await _run_round(job, state, federation, is_revised)
             if next_state is None:
                 break
-            if _should_store_state(plan, state, next_state):
+            is_challenge = plan.challenge is not None and not state.round_index
+            is_failure = is_challenge and next_state.has_failed_challenge
+            if is_failure and federation.abandon_resumed_sessions():
+                break  # The seller's stored update may answer another request.
+            if is_challenge or _should_store_state(plan, state, next_state):
                 await store.put_object(state_key, next_state, fence=fence)
+            if is_challenge:  # No later update can stand in for this one.
+                await self.archive.wait_for_writes()
             state = next_state
         return state
 

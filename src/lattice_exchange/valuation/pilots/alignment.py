@@ -58,12 +58,14 @@ def has_useless_updates(
     solo: PilotResult,
     erased_shares: Mapping[int, float],
 ) -> bool:
-    """Return whether `audit` has not left its start, or has left it in no relation to `solo`.
+    """Return whether `audit` failed its challenge, or has not left its start towards `solo`.
 
     Args:
         sketch: That of the table of `audit`.
         erased_shares: The share of each class that has been erased since `solo`.
     """
+    if audit.has_failed_challenge:
+        return True
     architecture = audit.architecture
     alignment = measure_alignment(context, sketch, audit, solo)
     return alignment is None or (

@@ -21,6 +21,7 @@ from lattice_exchange.models.private_training import compute_momentum
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.gateway.training_messages import OUTCOME_PILOT_PREFIX
+from lattice_exchange.valuation.pilots.challenge import Challenge, is_challenge_passed
 
 PILOT_FORMAT_VERSION = 1
 CHECKPOINT_COUNT = 3
@@ -63,6 +64,7 @@ class PilotPlan(msgspec.Struct, frozen=True):
         residual_scale: See `InputMap`.
         label_step_count: The steps of the round of label counts; 0 for no such round.
         initial_effective_size: That of the pilot which this one continues, if any.
+        challenge: It replaces the first round of an outcome pilot, which is burn-in.
     """
 
     pilot_id: str
@@ -81,6 +83,7 @@ class PilotPlan(msgspec.Struct, frozen=True):
     label_step_count: int = 0
     initial_effective_size: float = 0.0
     format_version: int = PILOT_FORMAT_VERSION
+    challenge: Challenge | None = None
 
     @property
     def total_round_count(self) -> int:
@@ -136,6 +139,7 @@ class PilotState(msgspec.Struct, frozen=True):
     checkpoints: tuple[Checkpoint, ...]
     label_counts: LabelCounts | None = None
     format_version: int = PILOT_FORMAT_VERSION
+    has_failed_challenge: bool = False
 
 
 class PilotResult(msgspec.Struct, frozen=True):
@@ -156,6 +160,7 @@ class PilotResult(msgspec.Struct, frozen=True):
         completed_round_count: Its rounds of training. None in release 0.2.0 and earlier.
         mixture_rho: What a solo pilot's generation has left for its mixture. 0 up to release 0.3.0.
         start: That of an outcome pilot, for its verdict. None up to release 0.4.0.
+        has_failed_challenge: Its seller answered `PilotPlan.challenge` without gradient steps.
     """
 
     pilot_id: str
@@ -175,6 +180,7 @@ class PilotResult(msgspec.Struct, frozen=True):
     completed_round_count: int | None = None
     mixture_rho: float = 0.0
     start: PilotStart | None = None
+    has_failed_challenge: bool = False
 
     @property
     def priced_size(self) -> float:
@@ -218,6 +224,9 @@ def build_round(plan: PilotPlan, state: PilotState) -> RoundRequest:
     """Return the request for round `state.round_index`."""
     if state.round_index == plan.round_count:
         return RoundRequest(state.round_index, state.parameters, (), 0.0)
+    if (challenge := plan.challenge) and not state.round_index:
+        rates = (challenge.learning_rate,) * plan.steps_per_round
+        return RoundRequest(state.round_index, challenge.parameters, rates, 0.0)
     progress = (state.round_index + 0.5) / plan.round_count
     factor = 1 - (1 - _FINAL_RATE_FACTOR) * max(0, 2 * progress - 1)
     warmup = np.ones(plan.steps_per_round)
@@ -246,6 +255,12 @@ def apply_round(plan: PilotPlan, state: PilotState, updates: Mapping[str, bytes]
     }
     valid_steps = {participant: step for participant, step in steps.items() if step is not None}
     _require_quorum(plan, state, len(valid_steps))
+    if plan.challenge and not state.round_index:
+        (participant,) = valid_steps
+        update = updates[participant.seller_id]
+        is_passed = is_challenge_passed(plan.challenge, plan.architecture, update)
+        state = msgspec.structs.replace(state, has_failed_challenge=not is_passed)
+        valid_steps = {participant: np.zeros_like(previous)}
     total_weight = sum(participant.weight for participant in valid_steps)
     parameters = previous.astype(np.float64)
     for participant, step in valid_steps.items():
@@ -296,6 +311,7 @@ def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
         has_all_rounds=state.round_index >= plan.round_count,
         completed_round_count=min(state.round_index, plan.round_count),
         start=start if plan.pilot_id.startswith(OUTCOME_PILOT_PREFIX) else None,
+        has_failed_challenge=state.has_failed_challenge,
     )
 
 

@@ -1,0 +1,12 @@
+# A revision lets a modified seller avoid its audit
+
+**Found by** the author of the [fix that caused it](sketch-overstates-audit-budget.md). It is still open.
+
+**How it shows.** A seller publishes a revision and reports little budget before its next pilots. Its audits are then excused. Without the revision, the same report voids its payment.
+
+**Cause.** After a revision, the sketch no longer bounds the seller's patients or budget from below.
+
+**Why no fix was made.** An honest clinic that merges its records into few patients sends the same messages, and really cannot afford the audit. Restoring the bound would void its payments again.
+It would not stop the cheat either: each revision starts a generation of pilots, which divides the bound by over three, so a few revisions excuse any table.
+
+**Test.** `test_low_reported_budget_waives_no_audit` is an expected failure with a revision, and passes without one.

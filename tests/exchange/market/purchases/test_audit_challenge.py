@@ -1,0 +1,108 @@
+"""The exchange judges an audit's secret round, and never by the answer to another request."""
+
+from unittest.mock import AsyncMock
+
+import numpy as np
+import pytest
+
+from lattice_exchange.exchange.cluster_version import LATEST_CLUSTER_VERSION, MigrationProgress
+from lattice_exchange.protocol.gateway.training_messages import (
+    OpenTraining,
+    TrainingOpened,
+    TrainingRound,
+    TrainingUpdate,
+)
+from lattice_exchange.valuation.pilots import challenge_planning, shortfall
+from lattice_exchange.valuation.pilots.coordinator import PilotState
+from tests.exchange.market.harness import run_with_market
+from tests.exchange.market.purchases.test_audit_verdicts import (
+    add_piloted_seller,
+    count_offered_pilots,
+)
+from tests.exchange.market.test_listings import list_failures
+
+
+@pytest.fixture(autouse=True)
+def allow_challenges_on_small_tables(monkeypatch):
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
+    monkeypatch.setattr(challenge_planning, "_MIN_PREDICTED_DESCENT", 0)
+
+
+async def add_challenged_seller(market):
+    market.nodes[0].cluster_version.progress = MigrationProgress(LATEST_CLUSTER_VERSION)
+    return await add_piloted_seller(market)
+
+
+async def answer_challenge(request):
+    """Remove the class-specific part of the first round's weights, as enough steps would."""
+    if request.round_index:
+        return None
+    weights = np.frombuffer(request.parameters, "<f4").reshape(-1, 2)
+    return TrainingUpdate(weights.mean(axis=1).repeat(2).tobytes())
+
+
+def list_audit_ids(seller):
+    return [key for key in seller.opened_sessions if key.startswith("outcome")]
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_seller_that_replays_its_solo_model_is_not_paid_and_sells_only_its_sketch(market):
+    seller, quote_fields = await add_challenged_seller(market)
+    solo_parameters = next(
+        x.parameters for x in seller.list_requests(TrainingRound) if not x.learning_rates
+    )
+    seller.overrides[TrainingRound] = AsyncMock(return_value=TrainingUpdate(solo_parameters))
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert payment.void_reason == "outcome_audit_failed"
+    assert await count_offered_pilots(market, seller) == 0
+    assert (await market.get_status(seller)).state == "listed"
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_passed_challenge_is_archived_before_the_next_round(market):
+    seller, quote_fields = await add_challenged_seller(market)
+    seller.overrides[TrainingRound] = answer_challenge
+    node, archived_rounds = market.nodes[0], []
+
+    async def record_archived_round():
+        for pilot_id in list_audit_ids(seller):
+            state = await node.store.get_object(f"pilot/state/{pilot_id}", PilotState)
+            archived_rounds.append((state.round_index, seller.computed_rounds[pilot_id, 1]))
+
+    node.archive.wait_for_writes = record_archived_round
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert (payment.status, archived_rounds[0]) == ("settled", (1, 0))
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_audit_restarts_if_its_seller_is_ahead_of_a_lost_challenge(market):
+    seller, quote_fields = await add_challenged_seller(market)
+
+    async def resume_first_session(request):
+        await seller.answer_honestly(request)
+        del seller.overrides[OpenTraining]
+        return TrainingOpened(0.1, 400, next_round_index=5)
+
+    async def answer_round(request):
+        if request.pilot_id == list_audit_ids(seller)[0]:
+            return TrainingUpdate(bytes(len(request.parameters)))
+        return await answer_challenge(request)
+
+    seller.overrides = {OpenTraining: resume_first_session, TrainingRound: answer_round}
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert (payment.status, len(list_audit_ids(seller))) == ("settled", 2)
+    assert await list_failures(market) == []
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_audit_has_no_challenge_before_the_upgrade_is_finalized(market):
+    market.nodes[0].cluster_version.progress = MigrationProgress(3)
+    seller, quote_fields = await add_piloted_seller(market)
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert (payment.status, len(list_audit_ids(seller))) == ("settled", 1)
