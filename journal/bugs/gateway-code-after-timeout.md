@@ -7,10 +7,8 @@
 
 **Cause.** Both codes counted as proof that no attempt had applied.
 
-**Fix.** After an attempt in doubt, they give `outcome_unknown` on the routes that move funds. A proxy that replaces the first success with a
-code and status of the exchange is still believed: exchanges of 0.4.0 give a refusal no proof of its origin.
+**Fix.** After an attempt in doubt, they give `outcome_unknown` on the routes that move funds. A replaced first success is [another bug](proxy-imitates-refusal.md).
 
-**Test.** `test_common_code_after_a_timeout_leaves_the_payment_in_doubt`. The open case is
-`test_proxy_with_a_code_and_status_of_the_exchange_cannot_refuse`.
+**Test.** `test_common_code_after_a_timeout_leaves_the_payment_in_doubt`.
 
 **Cost.** A transfer to an unknown party whose first response is lost ends in `outcome_unknown`.

@@ -13,11 +13,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from lattice_exchange import Client, LatticeError, OperatorClient
+from lattice_exchange import Client, LatticeError, OperatorClient, __version__
 from lattice_exchange.cli import buyer, operator
 from lattice_exchange.client import events
 from lattice_exchange.client.network import quote_stream
 from lattice_exchange.models.export import ExportedModel, encode_model
+from lattice_exchange.protocol.api import ATTEMPT_HEADER
 from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_quotes import QuoteRequest
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE
@@ -38,10 +39,13 @@ PAYMENT = Payment(
     created_at=0.0,
 )
 MODEL_FILE = encode_model(ExportedModel(("a", "b"), ((np.ones((99, 2)), np.ones(2)),)))
+REFUSAL = {"code": "insufficient_funds", "message": "text"}
 FAULTS = {
     "timeout code": (504, {"code": "GatewayTimeout", "message": "text"}),
     "refusal code": (403, {"code": "Forbidden", "message": "text"}),
     "code with another status": (502, {"code": "insufficient_funds", "message": "text"}),
+    "code and status of the exchange": (402, REFUSAL),
+    "refusal of another attempt": (402, REFUSAL | {"attempt_id": "other"}),
     "firewall page": (403, b"<html>Blocked</html>"),
     "no route": (404, b"404 page not found"),
     "size limit": (413, b""),
@@ -60,11 +64,13 @@ class ProxyHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if "Upgrade" in self.headers:
             return self.relay_handshake()
-        status, content = 200, {}
+        status, content = 200, self.server.health
         if self.path != "/ready":
             self.server.bodies.append(body)
             responses = self.server.responses
             status, content = responses.pop(0) if len(responses) > 1 else responses[0]
+        if callable(content):
+            content = content(self.headers[ATTEMPT_HEADER])
         content = content if isinstance(content, bytes) else msgspec.json.encode(content)
         self.send_response(status)
         self.send_header("Content-Length", str(len(content)))
@@ -100,6 +106,7 @@ def proxy(tmp_path):
     ):
         context = create_server_context(files, ssl.CERT_NONE)
         server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.health = {"node_id": "node", "version": __version__}
         server.bodies, url = [], f"https://127.0.0.1:{server.server_port}"
         server.connect_client = lambda client_type=Client, **options: clients.enter_context(
             client_type(url, api_key="key", ca_file=files.ca_file, **options)
@@ -138,13 +145,34 @@ def test_payment_is_repeated_with_its_key_after_the_answer_of_a_proxy(proxy, fau
 @pytest.mark.parametrize(("status", "code"), [(404, "not_found"), (400, "invalid_request")])
 def test_common_code_after_a_timeout_leaves_the_payment_in_doubt(proxy, status, code):
     """A gateway that has lost its route may use the same code as the exchange."""
+    proxy.health["version"] = "0.4.0"
     proxy.responses = [FAULTS["timeout code"], (status, {"code": code, "message": "text"})]
 
     with pytest.raises(LatticeError, match="outcome_unknown"):
         proxy.connect_client().settle_quote(SIGNED_QUOTE)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A refusal has no proof of origin")
+@pytest.mark.parametrize("is_header_forwarded", [True, False])
+def test_refusal_that_repeats_its_attempt_id_is_final(proxy, is_header_forwarded):
+    proxy.responses = [(402, lambda x: REFUSAL | {"attempt_id": x if is_header_forwarded else ""})]
+
+    with pytest.raises(LatticeError, match=r"^insufficient_funds"):
+        proxy.connect_client().settle_quote(SIGNED_QUOTE)
+
+    assert len(proxy.bodies) == 1
+
+
+def test_refusal_of_an_earlier_release_counts_only_if_it_repeats(proxy):
+    proxy.health["version"], client = "0.4.0", proxy.connect_client(retry_seconds=0)
+
+    proxy.responses = [(402, REFUSAL), (200, PAYMENT)]
+    assert client.settle_quote(SIGNED_QUOTE) == PAYMENT
+
+    proxy.responses = [(402, REFUSAL)]
+    with pytest.raises(LatticeError, match=r"^insufficient_funds"):
+        client.settle_quote(SIGNED_QUOTE)
+
+
 def test_proxy_with_a_code_and_status_of_the_exchange_cannot_refuse(proxy):
     proxy.responses = [(403, {"code": "forbidden", "message": "blocked by the firewall"})]
 
@@ -175,7 +203,7 @@ def test_download_replaces_its_file_only_with_an_intact_model(proxy, tmp_path, c
 
 
 @pytest.mark.parametrize(
-    "fault", [*(x for name, x in FAULTS.items() if name != "size limit"), (200, {"status": "down"})]
+    "fault", [*(x for x in FAULTS.values() if x[0] not in (402, 413)), (200, {"status": "down"})]
 )
 def test_follower_survives_the_answer_of_a_proxy(proxy, monkeypatch, fault):
     monkeypatch.setattr(events, "POLL_INTERVAL_SECONDS", 0)

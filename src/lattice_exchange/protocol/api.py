@@ -21,6 +21,8 @@ TIMEOUT_HEADER = "Lattice-Timeout-Seconds"
 QUEUE_DELAY_HEADER = "Lattice-Queue-Seconds"
 # In a response about a task: the API URL of its owner, where a request saves the forwarding.
 TASK_NODE_HEADER = "Lattice-Task-Node"
+# A random value for each attempt. An error repeats it, which a proxy's own response does not.
+ATTEMPT_HEADER = "Lattice-Attempt-Id"
 MAX_ROW_COUNT = 200_000
 MAX_INPUT_WIDTH = 8_192
 MAX_CLASS_COUNT = 512
@@ -56,12 +58,18 @@ class RequestBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ErrorResponse(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The body of every 4xx and 5xx response. The fields are those of `LatticeError`."""
+    """The body of every 4xx and 5xx response. The fields are those of `LatticeError`.
+
+    Attributes:
+        attempt_id: The `ATTEMPT_HEADER` of a request that changes something. It is empty if that
+            header did not arrive.
+    """
 
     code: ErrorCode
     message: str
     seller_id: str | None = None
     payment_id: str | None = None
+    attempt_id: str | None = None
 
 
 class Page(msgspec.Struct, Generic[ItemT], frozen=True):

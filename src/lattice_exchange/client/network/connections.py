@@ -3,9 +3,10 @@
 import asyncio
 import io
 import math
+import secrets
 import socket
 import ssl
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
@@ -23,13 +24,19 @@ from lattice_exchange.client.network.messages import (
     Response,
     decode_failure,
     find_body_failure,
+    predates_attempt_ids,
 )
 from lattice_exchange.client.network.quote_stream import (
     QuoteStream,
     UnansweredStreamError,
     WebSocket,
 )
-from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, TASK_NODE_HEADER, TIMEOUT_HEADER
+from lattice_exchange.protocol.api import (
+    ATTEMPT_HEADER,
+    MESSAGEPACK_MEDIA_TYPE,
+    TASK_NODE_HEADER,
+    TIMEOUT_HEADER,
+)
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.network.proxies import find_proxy_url
@@ -138,9 +145,16 @@ class ConnectionPool:
                     self._use_session(key, reuse_connection) as session,
                     nullcontext() if key.is_probe else session.request_slots,
                 ):
-                    return await self._fetch_response(
-                        session.http, api_url, request, timeout_seconds, restart_timeout
+                    fetch = partial(
+                        self._fetch_response,
+                        session.http,
+                        api_url,
+                        timeout_seconds=timeout_seconds,
+                        report_progress=restart_timeout,
                     )
+                    if request.route.may_apply_on_failure:
+                        return await _send_change(fetch, request)
+                    return await fetch(request)
         except aiohttp.ClientConnectorCertificateError as error:
             message = (
                 f"cannot verify {api_url}; ca_file must be the market's root certificate: "
@@ -256,10 +270,14 @@ class ConnectionPool:
         http: aiohttp.ClientSession,
         api_url: str,
         request: Request,
+        attempt_id: str | None = None,
+        *,
         timeout_seconds: float,
         report_progress: Callable[[], None],
     ) -> Response | Failure:
         headers = {"Authorization": self._authorization, TIMEOUT_HEADER: f"{timeout_seconds:.3f}"}
+        if attempt_id is not None:
+            headers[ATTEMPT_HEADER] = attempt_id
         body: bytes | io.BytesIO | None = request.content
         if request.content and request.route.is_upload:
             # aiohttp writes a stream in chunks, so that encrypting it does not block the loop.
@@ -282,6 +300,26 @@ class ConnectionPool:
         task_node_url = response.headers.get(TASK_NODE_HEADER, "")
         retry_after = response.headers.get("Retry-After", "")
         return _build_result(api_url, response.status, content, retry_after, task_node_url)
+
+
+async def _send_change(
+    fetch: Callable[..., Awaitable[Response | Failure]], request: Request
+) -> Response | Failure:
+    """Mark a refusal as foreign unless it repeats the attempt's ID.
+
+    A release before 0.5.0 repeats no ID. Its refusal counts if a second attempt gets it too.
+    """
+    attempt_id = secrets.token_hex(16)
+    result = await fetch(request, attempt_id)
+    if isinstance(result, Response) or result.is_foreign or result.attempt_id in (attempt_id, ""):
+        return result
+    if result.attempt_id is None and not result.is_ambiguous:
+        with suppress(aiohttp.ClientError, OSError):
+            if predates_attempt_ids(await fetch(PROBE_REQUEST)):
+                repeated = await fetch(request, attempt_id)
+                if isinstance(repeated, Response) or repeated.code == result.code:
+                    return repeated
+    return result if result.is_ambiguous else replace(result, is_foreign=True)
 
 
 async def _report_progress(_session: object, context: Any, _chunk: object) -> None:

@@ -18,7 +18,7 @@ from lattice_exchange.client.errors import (
 )
 from lattice_exchange.models.export import decode_model
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import ErrorResponse, RequestBody
+from lattice_exchange.protocol.api import ErrorResponse, Health, RequestBody
 from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
 from lattice_exchange.protocol.api_routes import ResponseT, Route
 from lattice_exchange.protocol.chunks import ChunkReader, derive_task_id
@@ -50,6 +50,7 @@ _INCONCLUSIVE_CODES = (
 _GATEWAY_CODES = (ErrorCode.NOT_FOUND, ErrorCode.INVALID_REQUEST)
 # Only an exchange of 0.3.0 or earlier refuses a payment with these.
 _RETIRED_REFUSALS = ((409, "already_purchased"), (409, "purchase_refunded"))
+_RELEASES_WITHOUT_ATTEMPT_IDS = ("0.1.", "0.2.", "0.3.", "0.4.")
 _PROXY_CODES_BY_STATUS = {413: ErrorCode.BODY_TOO_LARGE, 429: ErrorCode.RATE_LIMITED}
 # With these, as with a server error, a proxy may have forwarded the request.
 _PROXY_TIMEOUT_STATUSES = (408, 499)
@@ -113,6 +114,7 @@ class Failure:
         is_silent: No HTTP response arrived.
         is_proxy_refusal: A server other than the exchange refused the request, as with HTTP 404.
         is_foreign: The response does not have one of the exchange's codes with that code's status.
+        attempt_id: That of the `ErrorResponse`.
     """
 
     code: ErrorCode
@@ -126,6 +128,7 @@ class Failure:
     seller_id: str | None = None
     payment_id: str | None = None
     task_node_url: str = ""
+    attempt_id: str | None = None
 
     @property
     def is_seller_unconfirmed(self) -> bool:
@@ -225,7 +228,19 @@ def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) 
         retry_after_seconds=float(retry_after) if retry_after.isdecimal() else 0.0,
         seller_id=error.seller_id,
         payment_id=error.payment_id,
+        attempt_id=error.attempt_id,
     )
+
+
+def predates_attempt_ids(readiness: Response | Failure) -> bool:
+    """Return whether a probe's result names a release whose errors have no `attempt_id`."""
+    if isinstance(readiness, Failure):
+        return False
+    try:
+        version = msgspec.json.decode(readiness.content, type=Health).version
+    except msgspec.DecodeError:
+        return False
+    return version.startswith(_RELEASES_WITHOUT_ATTEMPT_IDS)
 
 
 def _is_exchange_error(status: int, code: ErrorCode | str) -> bool:

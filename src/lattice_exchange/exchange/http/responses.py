@@ -11,11 +11,12 @@ from litestar.exceptions import HTTPException
 from litestar.types import Send
 
 from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
-from lattice_exchange.protocol.api import ErrorResponse
+from lattice_exchange.protocol.api import ATTEMPT_HEADER, ErrorResponse
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, get_http_status
 
 # Litestar reports a client that hangs up during its request as a server error, with this text.
 _DISCONNECTED_DETAIL = "client disconnected prematurely"
+_MAX_ATTEMPT_ID_LENGTH = 64
 
 _logger = structlog.get_logger()
 
@@ -27,8 +28,11 @@ def build_error_response(
     error = _convert_exception(request, exception)
     if error.code is ErrorCode.UNAVAILABLE and _may_have_written(request):
         error = LatticeError(ErrorCode.OUTCOME_UNKNOWN, error.message)
+    attempt_id = None
+    if request.scope.get("method") != "GET":
+        attempt_id = request.headers.get(ATTEMPT_HEADER, "")[:_MAX_ATTEMPT_ID_LENGTH]
     return Response(
-        ErrorResponse(error.code, error.message, error.seller_id, error.payment_id),
+        ErrorResponse(error.code, error.message, error.seller_id, error.payment_id, attempt_id),
         status_code=get_http_status(error.code),
         headers=build_error_headers(error),
     )
