@@ -142,8 +142,37 @@ def test_negative_placeholder_is_no_patient(write_file, placeholder):
     assert read_table(arrays | {"patient": [0, -4711]}).patients.tolist() == [0, -4711]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is valid Windows-1252 too")
-@pytest.mark.parametrize(("patient_id", "encoding"), [("Иванов", "cp1251"), ("Dvořák", "cp1250")])
+@pytest.mark.parametrize(
+    "patient_id",
+    [
+        *("Muñoz-García", "SørenMüller", "Hélène_Lefèvre", "Conceição", "Jääskeläinen", "Þórður"),
+        *("Nicolò", "Größe", "ÅÖ-12", "Ø-7", "Nº 5", "5µm", "cm³", "Loïc", "MÜLLER", "Åström"),
+    ],
+)
+def test_western_id_of_windows_1252_is_accepted(write_file, patient_id):
+    path = write_file(TEXT.replace(PATIENT_IDS[0], patient_id).encode("cp1252"))
+
+    assert READERS["ids"](path)[0] == patient_id
+
+
+@pytest.mark.parametrize(
+    ("patient_id", "encoding"),
+    [
+        *((name, "cp1251") for name in ("Иванов", "Анна", "ПТ-001")),
+        *((name, "cp1250") for name in ("Dvořák", "Jiří", "Černý", "Łukasz", "Wałęsa", "Michał")),
+        ("Νίκος", "cp1253"),
+        ("Çağrı", "cp1254"),
+        ("כהן", "cp1255"),
+        ("张伟", "gbk"),
+        pytest.param(
+            "Kučera",
+            "cp1250",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="Kuèera is a possible French spelling"
+            ),
+        ),
+    ],
+)
 def test_id_in_another_code_page_is_not_garbled(write_file, patient_id, encoding):
     path = write_file(TEXT.replace(PATIENT_IDS[0], patient_id).encode(encoding))
 

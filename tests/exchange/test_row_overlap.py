@@ -101,11 +101,31 @@ def test_one_hot_rows_that_are_equal_by_chance_are_accepted(level_counts):
     assert require_distinct_rows(rows[:4_000], rows[4_000:]) is None
 
 
+@pytest.mark.parametrize("copy_count", [2, 3, 8])
+@pytest.mark.parametrize("width", [12, 16])
+def test_oversampling_of_a_few_binary_features_is_refused(width, copy_count):
+    rows = np.random.default_rng(1).permutation(np.tile(ROWS[:200, :width] > 0, (copy_count, 1)))
+
+    with pytest.raises(LatticeError, match="split before any oversampling"):
+        require_distinct_rows(*np.split(rows.astype(np.float32), [125 * copy_count]))
+
+
+@pytest.mark.parametrize(("train_copies", "validation_copies"), [(8, 1), (2, 2), (3, 3)])
+@pytest.mark.parametrize("width", [10, 13, 16])
+def test_rows_that_are_repeated_after_the_split_are_accepted(
+    width, train_copies, validation_copies
+):
+    rows = (ROWS[:, :width] > 0).astype(np.float32)
+    train = np.tile(rows[:2_500], (train_copies, 1))
+
+    assert require_distinct_rows(train, np.tile(rows[2_500:], (validation_copies, 1))) is None
+
+
 @pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="such rows repeat by chance too"
+    raises=pytest.fail.Exception, strict=True, reason="a population of 200 rows gives such a sample"
 )
-def test_oversampling_of_a_few_binary_features_is_refused():
-    rows = np.random.default_rng(1).permutation(np.tile(ROWS[:200, :16] > 0, (8, 1)))
+def test_random_oversampling_of_a_few_binary_features_is_refused():
+    rows = np.random.default_rng(1).choice(ROWS[:200, :16] > 0, 1_600)
 
     with pytest.raises(LatticeError, match="split before any oversampling"):
         require_distinct_rows(*np.split(rows.astype(np.float32), [1_000]))

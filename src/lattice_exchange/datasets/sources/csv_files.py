@@ -33,6 +33,7 @@ from lattice_exchange.datasets.sources.csv_layout import (
     is_prose,
     spans_rows,
 )
+from lattice_exchange.datasets.sources.western_text import has_western_spelling
 from lattice_exchange.datasets.table import ColumnNames, RawBlock, build_file_error
 
 _GZIP_SIGNATURE = b"\x1f\x8b"
@@ -156,6 +157,11 @@ class CsvText:
                 raise build_file_error(
                     f"the encoding of {subject} could be Windows-1252 or Mac OS Roman: save the "
                     "file as UTF-8"
+                )
+            if not is_validated and not has_western_spelling(value):
+                raise build_file_error(
+                    f"the encoding of {subject} could be Windows-1252 or another code page, such "
+                    "as Windows-1250 or Windows-1251: save the file as UTF-8"
                 )
 
 

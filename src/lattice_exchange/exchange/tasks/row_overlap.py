@@ -11,6 +11,7 @@ import xxhash
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
+from scipy.special import bdtrc
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -62,7 +63,13 @@ def require_distinct_rows(train: FloatArray, validation: FloatArray) -> None:
         and len(sample) >= _MIN_CONTINUOUS_VALUE_COUNT
         and (
             _has_continuous_features(sample)
-            or (not _has_few_variables(sample) and _are_rows_isolated(probes, train, validation))
+            or (
+                not _has_few_variables(sample)
+                and (
+                    _has_fixed_copy_count(exact_ids, train_count)
+                    or _are_rows_isolated(probes, train, validation)
+                )
+            )
         )
     ):
         is_repeated = np.isin(copy_ids[train_count:], copy_ids[:train_count])
@@ -111,6 +118,23 @@ def _is_overlap_significant(group_ids: IntArray, train_count: int) -> bool:
     tilts = np.geomspace(0.01, 20, 64)
     log_moments = np.log1p(np.outer(np.expm1(tilts), probabilities)) @ group_counts
     return bool(min(log_moments - tilts * shared_count) < math.log(_FALSE_REFUSAL_PROBABILITY))
+
+
+def _has_fixed_copy_count(row_ids: IntArray, train_count: int) -> bool:
+    """Return whether too many rows that span both sets occur equally often.
+
+    Under any distribution of independent rows, a row's count is about Poisson, so k is less likely
+    than k - 1 and k + 1 together. Counts with a common divisor in the two sets are left out: they
+    arise if each patient has several equal rows, and the split is by patient.
+    """
+    counts = np.bincount(row_ids)
+    train_counts = np.bincount(row_ids[:train_count], minlength=len(counts))
+    is_divided = np.gcd(train_counts, counts - train_counts) == 1
+    histogram = np.bincount(counts, minlength=counts.max() + 2)
+    observed = np.bincount(counts[is_divided], minlength=len(histogram))[2:-1]
+    adjacent = histogram[1:-2] + histogram[3:]
+    probabilities = bdtrc(observed - 1, observed + adjacent, 0.5)
+    return bool((probabilities < _FALSE_REFUSAL_PROBABILITY).any())
 
 
 def _are_rows_isolated(probes: FloatArray, train: FloatArray, validation: FloatArray) -> bool:
