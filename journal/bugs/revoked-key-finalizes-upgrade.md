@@ -14,6 +14,4 @@ and replicas, `revoke-key` committed late in 4 of 5 trials, and in none of 5 aft
 
 **Cost.** One more read, and one refresh of the directory, for each of these calls. Not timed. No format changes.
 
-**Open.** A buyer's request that has passed authentication still stores its task, quote or valuation job, or cancels a job, after
-the key's revocation. No funds move. Those documents can be in a buyer store, which has no row that a revocation rewrites.
-`test_task_or_valuation_is_stored_only_with_a_valid_key` is an expected failure.
+A buyer's tasks, quotes and jobs had [the same gap](revoked-key-stores-task.md).

@@ -161,7 +161,7 @@ def test_western_id_of_windows_1252_is_accepted(write_file, patient_id):
         *((name, "cp1251") for name in ("Иванов", "Анна", "ПТ-001")),
         *((name, "cp1250") for name in ("Dvořák", "Jiří", "Černý", "Łukasz", "Wałęsa", "Michał")),
         ("Νίκος", "cp1253"),
-        ("Çağrı", "cp1254"),
+        ("Çağr\u0131", "cp1254"),
         ("כהן", "cp1255"),
         ("张伟", "gbk"),
         pytest.param(

@@ -14,6 +14,7 @@ from lattice_exchange.exchange.http import (
     upgrade_routes,
 )
 from lattice_exchange.exchange.http.seller_routes import review_audit
+from lattice_exchange.exchange.quotes.valuation_jobs import _JOB_PREFIX
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_access import ApiKeyRequest
@@ -195,34 +196,77 @@ async def test_upgrade_and_key_ring_change_only_with_a_valid_key(market, revoked
     assert (held_node.signer.key_id == certificate.key_id) == (revoked_name == "other")
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a buyer's store cannot check the key at its commit"
-)
-@pytest.mark.parametrize("name", ["create_task", "submit_valuation"])
-@run_with_market(node_count=2)
-async def test_task_or_valuation_is_stored_only_with_a_valid_key(market, name):
+def build_task_request():
+    rows, labels = generate_records(440, dimension=DIMENSION)
+    return TaskRequest(
+        encode_dataset(rows[:40], labels[:40]), encode_dataset(rows[40:], labels[40:])
+    )
+
+
+async def call_during_revocation(market, hold, endpoint, data, revoked_name="clerk"):
+    """Return whether the first node refuses a call of the key `clerk` that `hold` has delayed."""
     held_node, node = market.nodes
     primary_key = await admit_buyer_again(market)
     api_key = await create_key(node, primary_key, "clerk", "quote")
-    rows, labels = generate_records(440, dimension=DIMENSION)
-    data = TaskRequest(
-        encode_dataset(rows[:40], labels[:40]), encode_dataset(rows[40:], labels[40:])
-    )
-    service, method_name = held_node.tasks, "create_task"
-    if name == "submit_valuation":
-        task = await held_node.tasks.create_task(BUYER_ID, data)
-        data = ValuationJobRequest("job", QuoteRequest(task.task_id, max_seller_count=1))
-        service, method_name = held_node.valuation_jobs, "submit_job"
-
-    with hold_first_call(service, method_name) as (arrived, released):
-        endpoint = getattr(buyer_routes, name)
+    await create_key(node, primary_key, "other", "quote")
+    with hold as (arrived, released):
         call = asyncio.create_task(call_route(held_node, api_key, endpoint, data=data))
-        await arrived.wait()
-        await call_route(node, primary_key, access_routes.revoke_api_key, name="clerk")
+        arrival = asyncio.create_task(arrived.wait())
+        await asyncio.wait([arrival, call], return_when=asyncio.FIRST_COMPLETED)
+        if call.done():
+            pytest.fail(f"the call was not held, and returned {call.result()}")
+        await call_route(node, primary_key, access_routes.revoke_api_key, name=revoked_name)
         released.set()
         with suppress_error(ErrorCode.UNAUTHENTICATED):
             await call
-            raise AssertionError(f"{name} succeeded after the revocation of its key")
+            return False
+    return True
+
+
+@pytest.mark.parametrize("revoked_name", ["clerk", "other"])
+@pytest.mark.parametrize("name", ["create_task", "submit_valuation"])
+@run_with_market(node_count=2)
+async def test_task_or_valuation_is_stored_only_with_a_valid_key(market, name, revoked_name):
+    held_node, data = market.nodes[0], build_task_request()
+    hold, prefix = hold_first_call(held_node.tasks, "create_task"), "task/"
+    if name == "submit_valuation":
+        task = await held_node.tasks.create_task(BUYER_ID, data)
+        data = ValuationJobRequest("job", QuoteRequest(task.task_id, max_seller_count=1))
+        hold, prefix = hold_first_call(held_node.valuation_jobs, "submit_job"), _JOB_PREFIX
+
+    endpoint = getattr(buyer_routes, name)
+    is_refused = await call_during_revocation(market, hold, endpoint, data, revoked_name)
+
+    assert is_refused == (revoked_name == "clerk")
+    assert bool(await held_node.store.scan_documents(prefix)) != is_refused
+
+
+@pytest.mark.parametrize("revoked_name", ["clerk", "other"])
+@run_with_market(node_count=2)
+async def test_quote_is_stored_only_with_a_valid_key(market, revoked_name):
+    owner = market.nodes[0]
+    await market.add_listed_seller()
+    task = await owner.tasks.create_task(BUYER_ID, build_task_request())
+    await owner.market_caches.get_cache().refresh_snapshot()
+    data = QuoteRequest(task.task_id, max_seller_count=1)
+
+    hold, endpoint = hold_first_call(owner.tasks, "load_task"), buyer_routes.create_quote
+    is_refused = await call_during_revocation(market, hold, endpoint, data, revoked_name)
+
+    assert is_refused == (revoked_name == "clerk")
+    assert bool((await owner.quotes.list_quotes(BUYER_ID, None, 1)).items) != is_refused
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a buyer's store cannot check the key at its commit"
+)
+@run_with_market(node_count=2)
+async def test_task_is_not_stored_if_its_node_pauses_after_the_last_check(market):
+    hold = hold_first_call(market.nodes[0].tasks._task_store, "commit_task")
+
+    assert await call_during_revocation(
+        market, hold, buyer_routes.create_task, build_task_request()
+    )
 
 
 @run_with_market()

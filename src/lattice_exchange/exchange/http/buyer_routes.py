@@ -13,6 +13,10 @@ from lattice_exchange.exchange.http.endpoints import (
     Upload,
     implement_route,
 )
+from lattice_exchange.exchange.parties.requesting_key import (
+    bind_requesting_key,
+    require_requesting_key,
+)
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import TASK_NODE_HEADER, Chunk, ChunkList, Page, StoredChunk
 from lattice_exchange.protocol.api_quotes import (
@@ -137,14 +141,18 @@ async def get_quote(call: ApiCall, quote_id: str) -> SignedDocument:
 async def rank_sellers(call: ApiCall, data: RankingRequest) -> Ranking:
     """Value each seller alone, in descending order of predicted gain."""
     async with _admit_valuation(call, data.task_id) as buyer_id:
-        return await call.services.valuations.rank_sellers(buyer_id, data)
+        ranking = await call.services.valuations.rank_sellers(buyer_id, data)
+        await require_requesting_key(call.services.directory)
+        return ranking
 
 
 @implement_route(api_routes.CREATE_PRICE_CURVE)
 async def create_price_curve(call: ApiCall, data: PriceCurveRequest) -> PriceCurve:
     """Return the best delivered score at each budget."""
     async with _admit_valuation(call, data.task_id) as buyer_id:
-        return await call.services.valuations.create_price_curve(buyer_id, data)
+        curve = await call.services.valuations.create_price_curve(buyer_id, data)
+        await require_requesting_key(call.services.directory)
+        return curve
 
 
 @implement_route(api_routes.SUBMIT_VALUATION)
@@ -156,7 +164,8 @@ async def submit_valuation(
     With `is_exact_mix`, a simulated quote's requirements select no subset of its `seller_ids`.
     """
     jobs = call.services.valuation_jobs
-    job = await jobs.submit_job(call.identity.party_id, data, is_exact_mix=is_exact_mix)
+    with bind_requesting_key(call.key_hash):
+        job = await jobs.submit_job(call.identity.party_id, data, is_exact_mix=is_exact_mix)
     return await _renew_job_quote(call, job)
 
 
@@ -170,7 +179,8 @@ async def get_valuation(call: ApiCall, job_id: str) -> ValuationJob:
 @implement_route(api_routes.CANCEL_VALUATION)
 async def cancel_valuation(call: ApiCall, job_id: str) -> ValuationJob:
     """Cancel one of the caller's jobs. A job that has finished keeps its result."""
-    job = await call.services.valuation_jobs.cancel_job(call.identity.party_id, job_id)
+    with bind_requesting_key(call.key_hash):
+        job = await call.services.valuation_jobs.cancel_job(call.identity.party_id, job_id)
     return await _renew_job_quote(call, job)
 
 
@@ -190,7 +200,10 @@ async def admit_buyer_request(
     max_pending_count = services.directory.get_quota(buyer_id).pending_valuation_count
     timeout_seconds = services.config.request_timeout_seconds
     try:
-        with services.workers.admit_request(buyer_id, max_pending_count, is_upload=is_upload):
+        with (
+            services.workers.admit_request(buyer_id, max_pending_count, is_upload=is_upload),
+            bind_requesting_key(call.key_hash),
+        ):
             async with asyncio.timeout(timeout_seconds):
                 yield buyer_id
     except TimeoutError:

@@ -61,10 +61,14 @@ class ApiCall:
         return self._identity
 
     @property
+    def key_hash(self) -> str | None:
+        """The hash of `api_key`."""
+        return self.api_key and hash_secret(self.api_key)
+
+    @property
     def caller(self) -> Caller:
         """Checks the key again when the call's change commits."""
-        key_hash = self.api_key and hash_secret(self.api_key)
-        return Caller(self.services.directory, self.identity, key_hash, self.approval_id)
+        return Caller(self.services.directory, self.identity, self.key_hash, self.approval_id)
 
     def derive_secret(self, prefix: str, request_id: str | None, request_hash: str | None) -> str:
         """Return a secret that is new for each call, and equal for all attempts of one."""

@@ -119,7 +119,7 @@ class _QuoteStream:
         with self._admission.admit_valuation(self._buyer_id, data.task_id):
             directory = self._services.directory
             identity = await authorize_key(self._api_key, directory, CREATE_QUOTE.access)
-            call = ApiCall(self._services, identity, headers)
+            call = ApiCall(self._services, identity, headers, self._api_key)
             signed: SignedDocument = await create_quote.handler(call, data)
             return signed
 

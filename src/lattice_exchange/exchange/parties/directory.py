@@ -284,7 +284,10 @@ class Directory:
 
         For a party's key, it also makes the settings and every seller's record current.
         """
-        key_hash = hash_secret(api_key)
+        return await self.authenticate_key_hash(hash_secret(api_key))
+
+    async def authenticate_key_hash(self, key_hash: str) -> Identity:
+        """Like `authenticate_key`, for the hash of a key that a request has presented."""
         if hmac.compare_digest(key_hash, self._operator_key_hash):
             with suppress(StoreError):  # The metrics need no store.
                 await self._ledger.require_usable_ledger()

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.requesting_key import require_requesting_key
 from lattice_exchange.exchange.quotes import quote_jobs, target_jobs
 from lattice_exchange.exchange.quotes.mix_preparation import prepare_mix
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
@@ -159,6 +160,7 @@ class QuoteService:
             quote = replace(quote, improvement=quote.compare_score(draft.purchased_score))
         signed = self.signer.sign_document(quote)
         with self.metrics.time_quote_stage("storage"):
+            await require_requesting_key(self.directory)
             await self.quote_store.save_quote(quote, signed)
         self.metrics.quotes.labels(quote.status).inc()
         return signed

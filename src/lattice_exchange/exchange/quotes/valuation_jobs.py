@@ -13,6 +13,10 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
 from lattice_exchange.exchange.failure_backoff import MAX_OUTAGE_SECONDS, FailureBackoff
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.parties.requesting_key import (
+    bind_requesting_key,
+    require_requesting_key,
+)
 from lattice_exchange.exchange.quotes.quote_service import (
     QuoteService,
     validate_estimate,
@@ -112,10 +116,13 @@ class ValuationJobService:
             ]
             async with self._submission_locks[buyer_id, request.is_simulated]:
                 await self._check_pending_counts(buyer_id, request)
+                await require_requesting_key(self._quotes.directory)
                 if await self._store.write_documents(
                     puts, expected_revisions={_JOB_PREFIX + name: None}
                 ):
-                    self._running_jobs.start_task(name, self._take_job, name, request.is_simulated)
+                    is_simulated = request.is_simulated
+                    with bind_requesting_key(None):  # An accepted job belongs to the buyer.
+                        self._running_jobs.start_task(name, self._take_job, name, is_simulated)
                     break
         if record.request != request:
             raise LatticeError(
@@ -134,6 +141,7 @@ class ValuationJobService:
         """End the job if it is pending, and return its final state."""
         name, job = f"{buyer_id}/{job_id}", await self.get_job(buyer_id, job_id)
         error = ErrorResponse(ErrorCode.CANCELLED, f"job {job_id} was cancelled")
+        await require_requesting_key(self._quotes.directory)
         job = await self._update_job(name, replace(job, status="cancelled", error=error))
         self._running_jobs.cancel_task(name)
         return job
@@ -145,9 +153,12 @@ class ValuationJobService:
             while job.status == "pending":
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
                 job = await self.get_job(buyer_id, job.job_id)
+                await require_requesting_key(self._quotes.directory)
         finally:
             if job.status == "pending":
-                self._cancellations.start_task(job.job_id, self.cancel_job, buyer_id, job.job_id)
+                job_id = job.job_id
+                with bind_requesting_key(None):
+                    self._cancellations.start_task(job_id, self.cancel_job, buyer_id, job_id)
         if job.quote is None:
             error = job.error or ErrorResponse(ErrorCode.INTERNAL_ERROR, "the job has no result")
             raise LatticeError(error.code, error.message)

@@ -12,6 +12,10 @@ import msgspec
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.parties.requesting_key import (
+    bind_requesting_key,
+    get_requesting_key_hash,
+)
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.placement.owners import HAS_TASK, TaskKey, TaskOwners
 from lattice_exchange.exchange.placement.peers import PeerMethod, Peers
@@ -41,6 +45,7 @@ class _Call(msgspec.Struct, Generic[RequestT], frozen=True):
 
     buyer_id: str
     request: RequestT
+    key_hash: str | None = None
     hop_count: int = 0
     is_for_replica: bool = False
 
@@ -115,13 +120,18 @@ class ValuationRouter:
         async def serve_call(call: _Call[RequestT]) -> _Reply[ResultT]:
             # Like authentication, this makes the settings and the sellers' records current.
             await self._quotes.directory.require_majority()
-            with self._admission.admit_valuation(*call.key, is_ranking=result_type is Ranking):
+            with (
+                self._admission.admit_valuation(*call.key, is_ranking=result_type is Ranking),
+                bind_requesting_key(call.key_hash),
+            ):
                 result = await route_call(call)
             queue_seconds = self._admission.estimate_queue_seconds(call.buyer_id)
             return _Reply(result, self._owners.get_cached_owner(call.key), queue_seconds)
 
         self._peers.register_method(method, serve_call)
-        return lambda buyer_id, request: route_call(_Call(buyer_id, request))
+        return lambda buyer_id, request: route_call(
+            _Call(buyer_id, request, get_requesting_key_hash())
+        )
 
     async def _forward_call(
         self, method: PeerMethod[_Call[RequestT], _Reply[ResultT]], call: _Call[RequestT]

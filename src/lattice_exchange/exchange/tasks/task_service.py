@@ -17,6 +17,11 @@ from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.requesting_key import (
+    bind_requesting_key,
+    get_requesting_key_hash,
+    require_requesting_key,
+)
 from lattice_exchange.exchange.placement.owners import TaskOwners
 from lattice_exchange.exchange.placement.peer_files import PeerFiles
 from lattice_exchange.exchange.placement.peers import PeerMethod
@@ -58,7 +63,9 @@ _CHUNK_REUSE_SECONDS = 86_400.0
 _DEFAULT_SPELLING = TaskSpelling()
 # A request is forwarded in one message, and its large features as chunks.
 _MAX_FORWARDED_REQUEST_BYTES = 2 * 2**20
-_CREATE_TASK = PeerMethod("create_task", tuple[str, bytes, TaskSpelling], Task, is_bulk=True)
+# The buyer's ID, the encoded request, its spelling, and the hash of the requesting key.
+_ForwardedTask = tuple[str, bytes, TaskSpelling, str | None]
+_CREATE_TASK = PeerMethod("create_task", _ForwardedTask, Task, is_bulk=True)
 
 
 @dataclass(frozen=True)
@@ -115,7 +122,7 @@ class TaskService:
         )
         self._preparations: KeyedTasks[CachedTask] = KeyedTasks("prepare_task")
         self._creations: KeyedTasks[Task] = KeyedTasks(
-            "create_task", [ErrorCode.NOT_FOUND, ErrorCode.RATE_LIMITED]
+            "create_task", [ErrorCode.NOT_FOUND, ErrorCode.RATE_LIMITED, ErrorCode.UNAUTHENTICATED]
         )
         owners.peers.register_method(_CREATE_TASK, self._create_forwarded_task)
 
@@ -129,12 +136,13 @@ class TaskService:
         validate_name_pattern(spelling.feature_name_pattern)
         self._check_feature_bytes(request)
         split = await asyncio.to_thread(SplitRequest.from_request, request)
-        creation = self._creations.start_task(
-            (buyer_id, split.request_hash), self._place_task, buyer_id, split, spelling
-        )
+        # A creation ends with its API key, so a request of another key must not join it.
+        key = buyer_id, split.request_hash, get_requesting_key_hash()
+        creation = self._creations.start_task(key, self._place_task, buyer_id, split, spelling)
         task = await asyncio.shield(creation)
         if task.get_spelling() == spelling:
             return task
+        await require_requesting_key(self._directory)
         return await self._task_store.update_spelling(buyer_id, task.task_id, spelling)
 
     async def find_task(self, buyer_id: str, task_id: str) -> Task | None:
@@ -196,16 +204,17 @@ class TaskService:
             upload = await self._loader.load_upload(buyer_id, split)
             await self.chunks.store_files(buyer_id, upload.chunk_files)
             with suppress_error(ErrorCode.UNAVAILABLE):
-                request = buyer_id, split.encoded_request, spelling
+                request = buyer_id, split.encoded_request, spelling, get_requesting_key_hash()
                 return await self._owners.peers.call_node(url, _CREATE_TASK, request)
         return await self._find_or_store_task(buyer_id, split, spelling)
 
-    async def _create_forwarded_task(self, forwarded: tuple[str, bytes, TaskSpelling]) -> Task:
-        buyer_id, encoded_request, spelling = forwarded
+    async def _create_forwarded_task(self, forwarded: _ForwardedTask) -> Task:
+        buyer_id, encoded_request, spelling, key_hash = forwarded
         await self._directory.require_majority()
         request = decode_task_request(encoded_request)
         split = await asyncio.to_thread(SplitRequest.from_request, request)
-        return await self._find_or_store_task(buyer_id, split, spelling)
+        with bind_requesting_key(key_hash):
+            return await self._find_or_store_task(buyer_id, split, spelling)
 
     async def _find_or_store_task(
         self, buyer_id: str, split: SplitRequest, spelling: TaskSpelling
@@ -227,6 +236,7 @@ class TaskService:
                     preparation.result()
                 task = await self._store_request(replace(task, **spelling._asdict()), split, upload)
                 file = await preparation
+        await require_requesting_key(self._directory)
         await self._quota.charge_quota(buyer_id, task_id)
         task = await self._task_store.commit_task(task, split.request.list_chunk_hashes())
         self._owners.claim_task((buyer_id, task_id))
