@@ -2,10 +2,12 @@
 
 import secrets
 import shutil
+from functools import partial
 
 import numpy as np
 import pandas as pd
 
+from lattice_exchange.protocol.errors import ErrorCode, suppress_error
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.cluster.options import DEFAULT_DEPOSIT_CENTS
 from lattice_exchange.simulation.cluster.state import write_state
@@ -23,12 +25,20 @@ def create_test_cluster(directory, *, seller_count, buyer_count=2, **options):
     return LocalCluster(market.root, directory / "state", ClusterOptions(**defaults | options))
 
 
-def admit_new_buyer(cluster):
-    """Admit and fund a buyer, which has no credit with any seller. Return its ID."""
+def admit_new_buyer(cluster, approver=None):
+    """Admit and fund a buyer, which has no credit with any seller. Return its ID.
+
+    In a market with an approval threshold, the client `approver` approves the deposit.
+    """
     buyer_id = f"buyer-{secrets.token_hex(4)}"
     with cluster.create_operator_client() as operator:
         api_key = operator.admit_party(buyer_id, "buyer").api_key
-        operator.record_deposit(buyer_id, DEFAULT_DEPOSIT_CENTS, idempotency_key=buyer_id)
+        deposit = partial(operator.record_deposit, buyer_id, DEFAULT_DEPOSIT_CENTS)
+        if approver is not None:
+            with suppress_error(ErrorCode.APPROVAL_REQUIRED):
+                deposit(idempotency_key=buyer_id)
+            approver.approve_request(next(approver.iterate_approvals()).approval_id)
+        deposit(idempotency_key=buyer_id)
     cluster.state.buyer_api_keys[buyer_id] = api_key
     write_state(cluster.state_directory, cluster.state)
     return buyer_id

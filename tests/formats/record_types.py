@@ -82,6 +82,7 @@ DOCUMENT_TYPES = {
     "ledger/head": ledger_types.LedgerHead,
     "ledger/history/*": list[tuple[int, str]],
     "ledger/idempotency/*": Outcome,
+    "ledger/deposit-window": ledger_types.WithdrawalWindow,
     "ledger/journal/*": ledger_types.JournalEntry,
     "ledger/listing/*": ledger_types.Listing,
     "ledger/payment/*": ledger_types.Payment,

@@ -77,6 +77,12 @@ def staff_keys(operator, scoped_keys):
     return keys
 
 
+@pytest.fixture
+def admit_buyer(cluster, staff):
+    """Admits a buyer, whose deposit Bob approves."""
+    return lambda: admit_new_buyer(cluster, staff[1])
+
+
 @pytest.fixture(scope="module")
 def staff(cluster, staff_keys):
     """Alice's client at one node, and Bob's at the other."""
@@ -195,8 +201,8 @@ def test_quote_stream_needs_the_scope_quote(cluster, scoped_keys, scope):
     assert code == ("not_found" if scope == "quote" else "forbidden")
 
 
-def test_limit_holds_for_concurrent_payments_through_both_nodes(cluster, operator):
-    buyer_id = admit_new_buyer(cluster)
+def test_limit_holds_for_concurrent_payments_through_both_nodes(cluster, operator, admit_buyer):
+    buyer_id = admit_buyer()
     with ExitStack() as stack:
 
         def connect_buyer(**options):
@@ -232,9 +238,9 @@ def test_limit_holds_for_concurrent_payments_through_both_nodes(cluster, operato
         assert spending == {"analyst": 0, "payer": spent_cents}
 
 
-def test_divided_withdrawal_waits_for_a_second_key(cluster, staff, operator):
+def test_divided_withdrawal_waits_for_a_second_key(cluster, staff, operator, admit_buyer):
     alice, bob = staff
-    first_id, second_id = admit_new_buyer(cluster), admit_new_buyer(cluster)
+    first_id, second_id = admit_buyer(), admit_buyer()
     balance_cents = alice.get_account(second_id).available_cents
     alice.record_withdrawal(first_id, THRESHOLD_CENTS, idempotency_key="wire-1")
 
@@ -261,9 +267,9 @@ def test_divided_withdrawal_waits_for_a_second_key(cluster, staff, operator):
     assert withdrawals == [("alice", "bob"), ("alice", None)]
 
 
-def test_replacing_a_funded_buyers_key_needs_one_approval_each_time(cluster, staff):
+def test_replacing_a_funded_buyers_key_needs_one_approval_each_time(cluster, staff, admit_buyer):
     alice, bob = staff
-    buyer_id = admit_new_buyer(cluster)
+    buyer_id = admit_buyer()
 
     assert bob.approve_request(get_approval_id(alice.admit_party, buyer_id, "buyer")).decided_by
 
@@ -289,9 +295,9 @@ def test_commands_add_an_approver_whose_secret_only_its_holder_has(cluster, staf
     assert "unauthenticated" in call_command(cluster, carol["api_key"], "api-keys", "list").stderr
 
 
-def test_followers_get_a_purchase_and_a_replaced_listing(cluster):
+def test_followers_get_a_purchase_and_a_replaced_listing(cluster, admit_buyer):
     with (
-        cluster.create_client(admit_new_buyer(cluster)) as buyer,
+        cluster.create_client(admit_buyer()) as buyer,
         cluster.create_seller_client("s0001") as seller,
     ):
         buyer_events, seller_events = (
@@ -322,8 +328,8 @@ def test_followers_get_a_purchase_and_a_replaced_listing(cluster):
     assert first_kinds == ["audit.passed", "listing.created"]
 
 
-def test_command_resumes_from_its_cursor_file(cluster, operator, tmp_path):
-    buyer_id = admit_new_buyer(cluster)
+def test_command_resumes_from_its_cursor_file(cluster, operator, tmp_path, admit_buyer):
+    buyer_id = admit_buyer()
     environment = build_buyer_environment(cluster, buyer_id)
     assert "listing.created" in run_guide("guides/events.md", "sh", tmp_path, environment)
     command = ["lattice", "events", "--follow", "--json", "--cursor-file", "cursor.txt"]
@@ -339,8 +345,8 @@ def test_command_resumes_from_its_cursor_file(cluster, operator, tmp_path):
             process.terminate()
 
 
-def test_command_keeps_the_latest_cursor_between_runs(cluster, operator, tmp_path):
-    buyer_id = admit_new_buyer(cluster)
+def test_command_keeps_the_latest_cursor_between_runs(cluster, operator, tmp_path, admit_buyer):
+    buyer_id = admit_buyer()
     arguments = ["events", "--cursor", "latest", "--cursor-file", tmp_path / "cursor.txt"]
     api_key = cluster.state.buyer_api_keys[buyer_id]
     assert call_command(cluster, api_key, *arguments).stdout == ""
@@ -350,8 +356,8 @@ def test_command_keeps_the_latest_cursor_between_runs(cluster, operator, tmp_pat
     assert "reference=between-runs" in call_command(cluster, api_key, *arguments).stdout
 
 
-def test_guide_creates_and_revokes_a_key(cluster, tmp_path):
-    environment = build_buyer_environment(cluster, admit_new_buyer(cluster))
+def test_guide_creates_and_revokes_a_key(cluster, tmp_path, admit_buyer):
+    environment = build_buyer_environment(cluster, admit_buyer())
 
     output = run_guide("guides/access.md", "sh", tmp_path, environment)
 

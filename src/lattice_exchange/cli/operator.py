@@ -204,7 +204,7 @@ def update_settings(
         bool | None, typer.Option("--pause-settlement/--resume-settlement")
     ] = None,
     approval_threshold_cents: Annotated[
-        int | None, typer.Option(help="Withdrawals in 24 hours that need no second key.")
+        int | None, typer.Option(help="Deposits or withdrawals in 24 hours by one key.")
     ] = None,
     as_json: JsonOption = False,
 ) -> None:

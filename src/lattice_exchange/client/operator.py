@@ -170,7 +170,10 @@ class OperatorClient(BaseClient):
         return self._transport.call_route(api_routes.GET_PAYMENT, payment_id=payment_id)
 
     def record_deposit(self, party_id: str, amount_cents: int, *, idempotency_key: str) -> Account:
-        """Credit money that entered the market. A repeat with the same key changes nothing."""
+        """Credit money that entered the market. A repeat with the same key changes nothing.
+
+        Above the approval threshold, it raises `approval_required` and awaits `approve_request`.
+        """
         request = TransferRequest(party_id, amount_cents, idempotency_key)
         return self._transport.call_route(api_routes.RECORD_DEPOSIT, request)
 

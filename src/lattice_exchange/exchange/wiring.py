@@ -475,7 +475,10 @@ class ExchangeNode:
             receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.verifier),
         )
         self.withdrawals = WithdrawalService(
-            directory=self.directory, ledger=self.ledger, confirmations=self.confirmations
+            directory=self.directory,
+            ledger=self.ledger,
+            confirmations=self.confirmations,
+            cluster_version=self.cluster_version,
         )
         self.suspensions = SuspensionService(
             ledger=self.ledger, directory=self.directory, payments=self.payments

@@ -9,7 +9,11 @@ from msgspec.structs import replace
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.authorization import Authorization
 from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
-from lattice_exchange.ledger.spending_rules import THRESHOLD_DETAIL, plan_unapproved_withdrawal
+from lattice_exchange.ledger.spending_rules import (
+    THRESHOLD_DETAIL,
+    WINDOW_KEYS,
+    plan_unapproved_transfer,
+)
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import EXTERNAL_ACCOUNT_ID, Account, EntryKind, Posting, Transfer
 from lattice_exchange.ledger.validation import (
@@ -45,7 +49,7 @@ class TransferFunds(msgspec.Struct, frozen=True):
     Attributes:
         key_name: The API key that requested it.
         approved_by: The second key, if one has approved it.
-        threshold_cents: The limit on recent withdrawals without `approved_by`, if one is set.
+        threshold_cents: The limit on recent transfers of `kind` without `approved_by`, if any.
         refusal: If set, it becomes the outcome of an unused `idempotency_key`, and no funds move.
     """
 
@@ -68,7 +72,7 @@ class TransferFunds(msgspec.Struct, frozen=True):
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         spelling_key = keys.build_transfer_spelling_key(self.idempotency_key)
         account_key = keys.ACCOUNT_PREFIX + self.account_id
-        return [self._build_outcome_key(), spelling_key, account_key, keys.WITHDRAWAL_WINDOW_KEY]
+        return [self._build_outcome_key(), spelling_key, account_key, WINDOW_KEYS[self.kind]]
 
     def apply_to_state(self, state: LedgerState) -> Transfer:
         outcome_key, request = self._build_outcome_key(), f"{self.kind} {self.amount_cents}"
@@ -80,8 +84,10 @@ class TransferFunds(msgspec.Struct, frozen=True):
         authors = {"key_name": self.key_name, "approved_by": self.approved_by}
         details, window = {name: value for name, value in authors.items() if value}, None
         if self.threshold_cents is not None and self.approved_by is None:
-            # Its refusal is not stored, because the approved withdrawal has the same key.
-            window = plan_unapproved_withdrawal(state, self.amount_cents, self.threshold_cents)
+            # Its refusal is not stored, because the approved transfer has the same key.
+            window = plan_unapproved_transfer(
+                state, self.kind, self.amount_cents, self.threshold_cents
+            )
             details[THRESHOLD_DETAIL] = str(self.threshold_cents)
         self._claim_key(state)
         try:
@@ -100,7 +106,7 @@ class TransferFunds(msgspec.Struct, frozen=True):
             Posting(EXTERNAL_ACCOUNT_ID, available_cents=-change_cents),
         ]
         if window is not None:
-            state.put_row(keys.WITHDRAWAL_WINDOW_KEY, window)
+            state.put_row(WINDOW_KEYS[self.kind], window)
         receipt = state.append_entry(self.kind, self.idempotency_key, postings, details)
         account = state.get_account(self.account_id)
         transfer = Transfer(self.kind, self.amount_cents, account, receipt)

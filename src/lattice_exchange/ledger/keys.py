@@ -8,6 +8,7 @@ from urllib.parse import quote
 from lattice_exchange.store.base import TRANSACTION_PREFIX
 
 HEAD_KEY = f"{TRANSACTION_PREFIX}head"
+DEPOSIT_WINDOW_KEY = f"{TRANSACTION_PREFIX}deposit-window"
 WITHDRAWAL_WINDOW_KEY = f"{TRANSACTION_PREFIX}withdrawal-window"
 ACCOUNT_PREFIX = f"{TRANSACTION_PREFIX}account/"
 PAYMENT_PREFIX = f"{TRANSACTION_PREFIX}payment/"

@@ -70,7 +70,10 @@ class Ledger(LedgerReader):
         *,
         idempotency_key: str,
         key_name: str | None = None,
+        approved_by: str | None = None,
+        threshold_cents: int | None = None,
         authorization: Authorization | None = None,
+        refusal: LatticeError | None = None,
     ) -> Transfer:
         """Add funds from outside the market, once for each `idempotency_key`."""
         command = TransferFunds(
@@ -79,7 +82,10 @@ class Ledger(LedgerReader):
             amount_cents,
             idempotency_key,
             key_name=key_name,
+            approved_by=approved_by,
+            threshold_cents=threshold_cents,
             authorization=authorization,
+            refusal=refusal,
         )
         return await self._committer.submit_command(command)
 

@@ -1,4 +1,4 @@
-"""The monthly limits of buyers' API keys, and the limit on withdrawals by one operator key."""
+"""The monthly limits of buyers' API keys, and the limit on transfers by one operator key."""
 
 import time
 from collections import Counter
@@ -8,12 +8,16 @@ from msgspec.structs import replace
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import LedgerState
-from lattice_exchange.ledger.types import BuyerActivity, Payment, WithdrawalWindow
+from lattice_exchange.ledger.types import BuyerActivity, EntryKind, Payment, WithdrawalWindow
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.formatting import format_cents
 
-# In the `details` of a withdrawal that counts against the threshold.
+# In the `details` of a deposit or a withdrawal that counts against the threshold.
 THRESHOLD_DETAIL = "approval_threshold_cents"
+WINDOW_KEYS = {
+    EntryKind.DEPOSIT: keys.DEPOSIT_WINDOW_KEY,
+    EntryKind.WITHDRAWAL: keys.WITHDRAWAL_WINDOW_KEY,
+}
 _WINDOW_HOURS = 24
 
 
@@ -63,26 +67,26 @@ def record_spending(state: LedgerState, previous: Payment | None, payment: Payme
     state.put_row(keys.ACTIVITY_PREFIX + payment.buyer_id, activity)
 
 
-def add_withdrawal(window: WithdrawalWindow, now: float, amount_cents: int) -> WithdrawalWindow:
-    """Return `window` with a withdrawal. It keeps whole hours, which cover 24 to 25 hours."""
+def add_transfer(window: WithdrawalWindow, now: float, amount_cents: int) -> WithdrawalWindow:
+    """Return `window` with a transfer. It keeps whole hours, which cover 24 to 25 hours."""
     hour = int(now // 3_600)
     recent = {x: cents for x, cents in window.cents_by_hour.items() if x >= hour - _WINDOW_HOURS}
     return WithdrawalWindow(recent | {hour: recent.get(hour, 0) + amount_cents})
 
 
-def plan_unapproved_withdrawal(
-    state: LedgerState, amount_cents: int, threshold_cents: int
+def plan_unapproved_transfer(
+    state: LedgerState, kind: EntryKind, amount_cents: int, threshold_cents: int
 ) -> WithdrawalWindow:
-    """Return the window after a withdrawal, or raise `approval_required`.
+    """Return the window of `kind` after a transfer, or raise `approval_required`.
 
-    All parties and keys share the window, so dividing a withdrawal among them gains nothing.
+    All parties and keys share the window, so dividing a transfer among them gains nothing.
     """
-    stored = state.get_row(keys.WITHDRAWAL_WINDOW_KEY, WithdrawalWindow) or WithdrawalWindow()
-    window = add_withdrawal(stored, state.now, amount_cents)
+    stored = state.get_row(WINDOW_KEYS[kind], WithdrawalWindow) or WithdrawalWindow()
+    window = add_transfer(stored, state.now, amount_cents)
     if (total_cents := sum(window.cents_by_hour.values())) > threshold_cents:
         raise LatticeError(
             ErrorCode.APPROVAL_REQUIRED,
-            f"withdrawals without an approval would total {format_cents(total_cents)} in "
+            f"{kind}s without an approval would total {format_cents(total_cents)} in "
             f"{_WINDOW_HOURS} hours, above the threshold of {format_cents(threshold_cents)}",
         )
     return window

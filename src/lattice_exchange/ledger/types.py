@@ -133,7 +133,7 @@ class BuyerActivity(msgspec.Struct, frozen=True):
 
 
 class WithdrawalWindow(msgspec.Struct, frozen=True):
-    """The recent withdrawals that had no second approval, by hours since the Unix epoch."""
+    """The recent withdrawals or deposits without an approval, by hours since the Unix epoch."""
 
     cents_by_hour: dict[int, int] = {}
 

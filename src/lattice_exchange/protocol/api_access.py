@@ -20,7 +20,10 @@ SCOPES_BY_ROLE: dict[Role, tuple[KeyScope, ...]] = {
 }
 _MAX_EXPIRY_TIME = 2**32
 
-ApprovalAction = Literal["record_withdrawal", "update_settings", "create_api_key", "admit_party"]
+TransferAction = Literal["record_deposit", "record_withdrawal"]
+ApprovalAction = Literal[
+    "record_deposit", "record_withdrawal", "update_settings", "create_api_key", "admit_party"
+]
 
 
 class ApiKeyRequest(RequestBody, frozen=True, omit_defaults=True):

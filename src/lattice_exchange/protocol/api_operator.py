@@ -107,7 +107,8 @@ class MarketSettings(msgspec.Struct, frozen=True):
     """The operator's tariff, default quota and switches.
 
     Attributes:
-        approval_threshold_cents: The total of withdrawals in 24 hours that needs no second key.
+        approval_threshold_cents: The total of deposits, and that of withdrawals, in 24 hours that
+            needs no second key.
             While it is null, nothing needs one.
     """
 

@@ -1,15 +1,19 @@
 """An approval ends in a true state, and applies only to the state that was approved."""
 
 import asyncio
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.http import access_routes, operator_routes
 from lattice_exchange.exchange.parties.approvals import APPROVAL_LIFETIME_SECONDS
 from lattice_exchange.exchange.parties.directory import LOG_PREFIX, LogEntry, hash_request
+from lattice_exchange.ledger.keys import DEPOSIT_WINDOW_KEY
 from lattice_exchange.ledger.types import build_buyer_account_id
+from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SettingsUpdate, TransferRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from tests.exchange.market.access_harness import (
@@ -216,7 +220,44 @@ async def test_approved_admission_ends_with_a_rejection_or_a_later_admission(mar
     assert staff.get_approval(approval_id).status == ("rejected" if is_rejected else "failed")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a deposit needs no second key")
+@pytest.mark.parametrize("status", ["completed", "rejected"])
+@run_with_market()
+async def test_divided_deposit_awaits_a_second_key(market, status):
+    staff, endpoint = await Staff(market).set_threshold(), operator_routes.record_deposit
+    first, second = (TransferRequest(BUYER_ID, THRESHOLD_CENTS, key) for key in ("first", "second"))
+    await staff.call_route("alice", endpoint, data=first)
+    # Withdrawals have their own total.
+    withdrawal = replace(first, idempotency_key="withdrawal")
+    await staff.call_route("alice", operator_routes.record_withdrawal, data=withdrawal)
+    approval_id = await staff.create_request("alice", endpoint, second)
+
+    with hold_ledger_command(staff.node) as (arrived, released):
+        call = asyncio.create_task(staff.approve_request(approval_id))
+        await arrived.wait()
+        if status == "rejected":
+            await staff.call_route("primary", access_routes.reject_request, approval_id=approval_id)
+        released.set()
+        await asyncio.gather(call, return_exceptions=True)
+    with suppress(LatticeError):
+        await staff.call_route("alice", endpoint, data=second)
+
+    # The sweep may log a rejection as a failure.
+    assert (staff.get_approval(approval_id).status == "completed") == (status == "completed")
+    assert await staff.get_debit_cents() == (-THRESHOLD_CENTS if status == "completed" else 0)
+    assert (await verify_store(staff.node.store)).problems == []
+
+
+@run_with_market()
+async def test_deposit_needs_no_approval_before_the_upgrade_is_finalized(market):
+    staff = await Staff(market).set_threshold()
+
+    with patch.object(ClusterVersion, "value", 3):
+        await staff.call_route("alice", operator_routes.record_deposit, data=TRANSFER)
+
+    assert await staff.get_debit_cents() == -AMOUNT_CENTS
+    assert await staff.node.store.get_document(DEPOSIT_WINDOW_KEY) is None
+
+
 @run_with_market()
 async def test_one_key_cannot_fund_a_buyer_above_the_threshold(market):
     staff = await Staff(market).set_threshold()

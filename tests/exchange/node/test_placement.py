@@ -4,12 +4,17 @@ import asyncio
 import inspect
 import itertools
 from collections import Counter
+from contextvars import Context
 from functools import wraps
 
 import pytest
 
 from lattice_exchange.exchange.background import get_loop_time
 from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
+from lattice_exchange.exchange.parties.requesting_key import (
+    bind_requesting_key,
+    get_requesting_key_hash,
+)
 from lattice_exchange.exchange.placement.peers import FAILOVER_SECONDS
 from lattice_exchange.exchange.placement.preparations import (
     RESERVATION_SECONDS,
@@ -82,6 +87,26 @@ async def test_every_node_forwards_to_the_owner_and_asks_the_directory_once(clus
     assert await request_at_each_node(cluster) == {"node-0"}
     assert cluster.counts["create_quote"] == NODE_COUNT - 1
     assert not cluster.counts.keys() & {"assign_owner", "restoration", "copy"}
+
+
+@run_in_cluster
+async def test_forwarded_quote_keeps_its_requesting_key(cluster):
+    owner, key_hashes = cluster.nodes["node-0"], []
+    load_task = owner.load_task
+
+    def record_key_hash(*key):
+        key_hashes.append(get_requesting_key_hash())
+        return load_task(*key)
+
+    async def call_in_new_context(url, *arguments):
+        return await asyncio.create_task(call_node(url, *arguments), context=Context())
+
+    owner.load_task, peers = record_key_hash, cluster.nodes["node-1"].peers
+    call_node, peers.call_node = peers.call_node, call_in_new_context
+    with bind_requesting_key("hash"):
+        assert await request_quote(cluster.nodes["node-1"]) == "node-0"
+
+    assert key_hashes == ["hash"]
 
 
 @run_in_cluster

@@ -11,14 +11,18 @@ from lattice_exchange.exchange.http.endpoints import (
     RequestId,
     implement_route,
 )
-from lattice_exchange.exchange.http.operator_routes import record_withdrawal, update_settings
+from lattice_exchange.exchange.http.operator_routes import (
+    record_deposit,
+    record_withdrawal,
+    update_settings,
+)
 from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.exchange.parties import key_commands
 from lattice_exchange.exchange.parties.approvals import (
     Decision,
     build_ended_error,
     build_failure,
-    is_approved_withdrawal,
+    is_approved_transfer,
     is_final_refusal,
 )
 from lattice_exchange.exchange.parties.directory import hash_request
@@ -102,7 +106,7 @@ async def approve_request(call: ApiCall, approval_id: str) -> Approval:
         except LatticeError as refusal:
             if not is_final_refusal(refusal):
                 raise
-            if is_approved_withdrawal(approval):
+            if is_approved_transfer(approval):
                 await call.services.withdrawals.reconcile_approvals(approval_id)
             else:
                 await directory.end_approval(build_failure(approval, refusal))
@@ -125,8 +129,8 @@ async def reject_request(call: ApiCall, approval_id: str) -> Approval:
     except LatticeError as refusal:
         if refusal.code is not ErrorCode.VERSION_CONFLICT:
             raise
-    if is_approved_withdrawal(approval := approvals.require_approval(approval_id)):
-        await call.services.withdrawals.reject_withdrawal(call.caller, approval)
+    if is_approved_transfer(approval := approvals.require_approval(approval_id)):
+        await call.services.withdrawals.reject_transfer(call.caller, approval)
         if (approval := approvals.require_approval(approval_id)).status != "completed":
             return approval
     if (approval.status, approval.decided_by) != ("rejected", call.identity.key_name):
@@ -142,7 +146,7 @@ async def _run_request(call: ApiCall, approval: Approval) -> None:
     requester = directory.keys.require_active_identity(call.identity, approval.requested_by)
     # Concurrent repeats must not turn the completed request into a new one.
     options: dict[str, object] = (
-        {} if endpoint is record_withdrawal else {"request_id": approval_id}
+        {} if request_type is TransferRequest else {"request_id": approval_id}
     )
     if endpoint is update_settings:
         options["directory_version"] = directory.approvals.get_request_version(approval_id)
@@ -176,6 +180,7 @@ async def _add_spending(call: ApiCall, keys: list[ApiKey]) -> list[ApiKey]:
 
 
 _ENDPOINTS_BY_ACTION: dict[ApprovalAction, tuple[Endpoint, type[RequestBody]]] = {
+    "record_deposit": (record_deposit, TransferRequest),
     "record_withdrawal": (record_withdrawal, TransferRequest),
     "update_settings": (update_settings, SettingsUpdate),
     "create_api_key": (create_api_key, ApiKeyRequest),

@@ -169,18 +169,13 @@ async def list_party_statement(
 
 @implement_route(api_routes.RECORD_DEPOSIT)
 async def record_deposit(call: ApiCall, data: TransferRequest) -> Account:
-    """Credit a party once for each idempotency key, and return the balances after the credit."""
+    """Credit a party once for each idempotency key, and return the balances after the credit.
+
+    Above `approval_threshold_cents`, it is stored for a second key and gets `approval_required`.
+    """
     await call.services.directory.refresh_state()
     party = call.services.directory.require_party(data.party_id)
-    transfer = await call.caller.commit_command(
-        lambda authorization: call.services.ledger.record_deposit(
-            build_account_id(party),
-            data.amount_cents,
-            idempotency_key=data.idempotency_key,
-            key_name=call.identity.key_name,
-            authorization=authorization,
-        )
-    )
+    transfer = await call.services.withdrawals.record_transfer(call.caller, "record_deposit", data)
     return await _confirm_transfer(call, party, transfer)
 
 
@@ -195,7 +190,9 @@ async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
     await call.services.confirmations.require_archiver(
         build_account_id(party), data.idempotency_key
     )
-    transfer = await call.services.withdrawals.record_withdrawal(call.caller, data)
+    transfer = await call.services.withdrawals.record_transfer(
+        call.caller, "record_withdrawal", data
+    )
     return await _confirm_transfer(call, party, transfer)
 
 
@@ -222,7 +219,7 @@ async def update_settings(
         key_name=call.identity.key_name,
         precondition=call.caller.require_access,
     )
-    # This also makes the ledger refuse a withdrawal that was checked against another threshold.
+    # This also makes the ledger refuse a transfer that was checked against another threshold.
     if data.settlement_paused is not None or data.approval_threshold_cents is not None:
         await call.services.suspensions.apply_settlement_pause()
     if data.settlement_paused is not None:

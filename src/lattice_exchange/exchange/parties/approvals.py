@@ -2,14 +2,14 @@
 
 import secrets
 from collections.abc import Callable
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.parties.named_keys import KeyIndex
 from lattice_exchange.protocol.api import PRIMARY_KEY_NAME, Identity, RequestBody
-from lattice_exchange.protocol.api_access import Approval, ApprovalAction
+from lattice_exchange.protocol.api_access import Approval, ApprovalAction, TransferAction
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.store.base import StoreError
@@ -17,6 +17,7 @@ from lattice_exchange.store.base import StoreError
 OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
 APPROVAL_LIFETIME_SECONDS = 86_400
 MAX_PENDING_COUNT = 1_000
+_TRANSFER_ACTIONS = get_args(TransferAction)
 _TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 
 Decision = Literal["approved", "rejected"]
@@ -56,10 +57,10 @@ class ApprovalIndex:
         stored = self._approvals.get(approval_id)
         return stored is not None and _is_open(stored) and expected_status in (None, stored.status)
 
-    def list_open_withdrawals(self) -> list[Approval]:
-        """Return the withdrawals whose end the log lacks, expired ones included."""
+    def list_open_transfers(self) -> list[Approval]:
+        """Return the transfers whose end the log lacks, expired ones included."""
         approvals = filter(_is_open, self._approvals.values())
-        return [approval for approval in approvals if approval.action == "record_withdrawal"]
+        return [approval for approval in approvals if approval.action in _TRANSFER_ACTIONS]
 
     def has_completed_duplicate(self, approval: Approval) -> bool:
         """Return whether another approval of the same request and key is completed."""
@@ -95,11 +96,11 @@ class ApprovalIndex:
     def require_approval(self, approval_id: str) -> Approval:
         """Return the approval with its current status, or raise `not_found`.
 
-        Only the ledger can tell that an approved withdrawal has expired without an effect.
+        Only the ledger can tell that an approved transfer has expired without an effect.
         """
         if (approval := self._approvals.get(approval_id)) is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"no request has {approval_id=}")
-        if not _is_open(approval) or self.is_usable(approval) or is_approved_withdrawal(approval):
+        if not _is_open(approval) or self.is_usable(approval) or is_approved_transfer(approval):
             return approval
         return replace(approval, status="expired")
 
@@ -139,9 +140,9 @@ class ApprovalIndex:
             raise LatticeError(ErrorCode.INVALID_REQUEST, message)
 
     def build_decision(self, approval_id: str, decision: Decision, caller: Identity) -> Approval:
-        """Return the approval after `decision`, or refuse. The ledger ends approved withdrawals."""
+        """Return the approval after `decision`, or refuse. The ledger ends approved transfers."""
         approval = self.require_approval(approval_id)
-        can_end = decision == "rejected" and not is_approved_withdrawal(approval)
+        can_end = decision == "rejected" and not is_approved_transfer(approval)
         if approval.status != "pending" and not (approval.status == "approved" and can_end):
             raise build_ended_error(approval)
         self._keys.require_active_identity(caller, caller.key_name)
@@ -192,9 +193,9 @@ def is_final_refusal(error: LatticeError) -> bool:
     return not isinstance(error, StoreError) and error.code not in _TRANSIENT_CODES
 
 
-def is_approved_withdrawal(approval: Approval) -> bool:
+def is_approved_transfer(approval: Approval) -> bool:
     """Return whether the ledger may have carried out `approval` without the log's knowledge."""
-    return approval.status == "approved" and approval.action == "record_withdrawal"
+    return approval.status == "approved" and approval.action in _TRANSFER_ACTIONS
 
 
 def _is_open(approval: Approval) -> bool:

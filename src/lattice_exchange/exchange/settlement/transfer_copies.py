@@ -75,10 +75,15 @@ async def _apply_transfer(ledger: Ledger, entry: JournalEntry) -> str | None:
     """Return the cause of a refusal."""
     account_id, amount_cents = entry.postings[0].account_id, entry.amount_cents
     key, key_name = entry.reference, entry.details.get("key_name")
+    approved_by = entry.details.get("approved_by")
     try:
         if entry.kind is EntryKind.DEPOSIT:
             await ledger.record_deposit(
-                account_id, amount_cents, idempotency_key=key, key_name=key_name
+                account_id,
+                amount_cents,
+                idempotency_key=key,
+                key_name=key_name,
+                approved_by=approved_by,
             )
             return None
         # The ledger would store its refusal under the key, and so refuse a later import too.
@@ -92,7 +97,7 @@ async def _apply_transfer(ledger: Ledger, entry: JournalEntry) -> str | None:
             idempotency_key=key,
             allow_suspended=True,
             key_name=key_name,
-            approved_by=entry.details.get("approved_by"),
+            approved_by=approved_by,
         )
     except StoreError:
         raise

@@ -1,15 +1,17 @@
-"""Withdrawals, and the end of their approvals.
+"""Withdrawals and deposits, and the end of their approvals.
 
-The ledger stores one outcome for a withdrawal's idempotency key, and that outcome decides how its
-approval ends. An approved withdrawal is therefore stopped by storing a refusal for its key.
+The ledger stores one outcome for a transfer's idempotency key, and that outcome decides how its
+approval ends. An approved transfer is therefore stopped by storing a refusal for its key.
 """
 
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.parties.accounts import build_account_id
 from lattice_exchange.exchange.parties.approvals import build_failure, is_final_refusal
 from lattice_exchange.exchange.parties.callers import Caller
@@ -19,25 +21,29 @@ from lattice_exchange.exchange.settlement.confirmations import Confirmations, re
 from lattice_exchange.ledger.authorization import Authorization
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Transfer
-from lattice_exchange.protocol.api_access import Approval
+from lattice_exchange.protocol.api_access import Approval, ApprovalAction, TransferAction
 from lattice_exchange.protocol.api_operator import TransferRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors, suppress_error
+
+# Release 0.4.0 can decode neither the approval of a deposit nor the window of deposits.
+_DEPOSIT_APPROVAL_VERSION = 4
 
 
 @dataclass(kw_only=True)
 class WithdrawalService:
-    """A request is `completed` only once a restore would keep its withdrawal."""
+    """A request is `completed` only once a restore would keep its transfer."""
 
     directory: Directory
     ledger: Ledger
     confirmations: Confirmations
+    cluster_version: ClusterVersion
 
-    async def record_withdrawal(self, caller: Caller, request: TransferRequest) -> Transfer:
-        """Debit a party, or store a request for a second key and raise `approval_required`."""
+    async def record_transfer(
+        self, caller: Caller, action: TransferAction, request: TransferRequest
+    ) -> Transfer:
+        """Move the funds, or store a request for a second key and raise `approval_required`."""
         directory, key_name = self.directory, caller.identity.key_name
-        plan_approval = partial(
-            directory.approvals.plan_approval, "record_withdrawal", request, key_name
-        )
+        plan_approval = partial(directory.approvals.plan_approval, action, request, key_name)
         approval = plan_approval()
 
         async def submit(authorization: Authorization) -> Transfer:
@@ -45,16 +51,10 @@ class WithdrawalService:
             if (approval := plan_approval()).status == "approved":
                 expires_at = min(authorization.expires_at, approval.expires_at)
                 authorization = replace(authorization, expires_at=expires_at)
-            party = directory.require_party(request.party_id)
-            return await self.ledger.record_withdrawal(
-                build_account_id(party),
-                request.amount_cents,
-                idempotency_key=request.idempotency_key,
-                # A revocation is permanent, so the block on withdrawals would strand the balance.
-                allow_suspended=party.status == "revoked",
+            return await self._bind_transfer(action, request)(
                 key_name=key_name,
                 approved_by=approval.decided_by,
-                threshold_cents=directory.settings.approval_threshold_cents,
+                threshold_cents=await self._read_threshold(action),
                 authorization=authorization,
             )
 
@@ -77,16 +77,16 @@ class WithdrawalService:
             await directory.end_approval(await self._describe_outcome(approval, transfer))
         return transfer
 
-    async def reject_withdrawal(self, caller: Caller, approval: Approval) -> None:
-        """End an approved withdrawal as rejected, unless the ledger has decided it."""
+    async def reject_transfer(self, caller: Caller, approval: Approval) -> None:
+        """End an approved transfer as rejected, unless the ledger has decided it."""
         rejected = replace(approval, status="rejected", decided_by=caller.identity.key_name)
         await caller.commit_command(partial(self._end_approval, rejected))
 
     async def reconcile_approvals(self, approval_id: str | None = None) -> None:
-        """End the withdrawals that the ledger has decided or that have expired, or only one."""
+        """End the transfers that the ledger has decided or that have expired, or only one."""
         directory = self.directory
         await directory.refresh_state()
-        approvals = directory.approvals.list_open_withdrawals()
+        approvals = directory.approvals.list_open_transfers()
         approvals = [x for x in approvals if approval_id in (None, x.approval_id)]
         requests = map(decode_request, approvals)
         has_outcomes = await self.ledger.check_transfer_outcomes(
@@ -103,18 +103,14 @@ class WithdrawalService:
     async def _end_approval(
         self, ended: Approval, authorization: Authorization | None = None
     ) -> None:
-        """Log `ended` once its withdrawal is impossible, or else what the ledger has decided."""
+        """Log `ended` once its transfer is impossible, or else what the ledger has decided."""
         request = decode_request(ended)
         approval = self.directory.approvals.require_approval(ended.approval_id)
         message = ended.failure_reason or f"the request {ended.approval_id} is {ended.status}"
         refusal = LatticeError(ErrorCode.INVALID_REQUEST, message)
         try:
-            transfer = await self.ledger.record_withdrawal(
-                self._get_account_id(request),
-                request.amount_cents,
-                idempotency_key=request.idempotency_key,
-                authorization=authorization,
-                refusal=refusal,
+            transfer = await self._bind_transfer(ended.action, request)(
+                authorization=authorization, refusal=refusal
             )
         except LatticeError as error:
             if not is_final_refusal(error):
@@ -138,10 +134,34 @@ class WithdrawalService:
         message = f"another request has already withdrawn with idempotency_key={entry.reference!r}"
         return build_failure(approval, LatticeError(ErrorCode.IDEMPOTENCY_CONFLICT, message))
 
+    async def _read_threshold(self, action: TransferAction) -> int | None:
+        threshold_cents = self.directory.settings.approval_threshold_cents
+        if threshold_cents is None or action == "record_withdrawal":
+            return threshold_cents
+        if self.cluster_version.value < _DEPOSIT_APPROVAL_VERSION:
+            await self.cluster_version.refresh_progress()
+        # Version 0 is a store that states none, which must not lift the control.
+        is_upgrading = 0 < self.cluster_version.value < _DEPOSIT_APPROVAL_VERSION
+        return None if is_upgrading else threshold_cents
+
+    def _bind_transfer(
+        self, action: ApprovalAction, request: TransferRequest
+    ) -> Callable[..., Awaitable[Transfer]]:
+        """Return the ledger's method for `action`, with the arguments that `request` gives."""
+        party = self.directory.require_party(request.party_id)
+        # A revocation is permanent, so the block on withdrawals would strand the balance.
+        withdraw = partial(self.ledger.record_withdrawal, allow_suspended=party.status == "revoked")
+        return partial(
+            self.ledger.record_deposit if action == "record_deposit" else withdraw,
+            build_account_id(party),
+            request.amount_cents,
+            idempotency_key=request.idempotency_key,
+        )
+
     def _get_account_id(self, request: TransferRequest) -> str:
         return build_account_id(self.directory.require_party(request.party_id))
 
 
 def decode_request(approval: Approval) -> TransferRequest:
-    """Return the body of a withdrawal's request."""
+    """Return the body of a transfer's request."""
     return msgspec.convert(approval.request, TransferRequest)

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import MutableMapping
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -63,8 +64,15 @@ _CHUNK_REUSE_SECONDS = 86_400.0
 _DEFAULT_SPELLING = TaskSpelling()
 # A request is forwarded in one message, and its large features as chunks.
 _MAX_FORWARDED_REQUEST_BYTES = 2 * 2**20
-# The buyer's ID, the encoded request, its spelling, and the hash of the requesting key.
-_ForwardedTask = tuple[str, bytes, TaskSpelling, str | None]
+
+
+class _ForwardedTask(NamedTuple):
+    buyer_id: str
+    encoded_request: bytes
+    spelling: TaskSpelling
+    key_hash: str | None
+
+
 _CREATE_TASK = PeerMethod("create_task", _ForwardedTask, Task, is_bulk=True)
 
 
@@ -204,7 +212,8 @@ class TaskService:
             upload = await self._loader.load_upload(buyer_id, split)
             await self.chunks.store_files(buyer_id, upload.chunk_files)
             with suppress_error(ErrorCode.UNAVAILABLE):
-                request = buyer_id, split.encoded_request, spelling, get_requesting_key_hash()
+                key_hash = get_requesting_key_hash()
+                request = _ForwardedTask(buyer_id, split.encoded_request, spelling, key_hash)
                 return await self._owners.peers.call_node(url, _CREATE_TASK, request)
         return await self._find_or_store_task(buyer_id, split, spelling)
 
