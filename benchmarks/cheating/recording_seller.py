@@ -41,9 +41,9 @@ class RecordingEngine(Engine):
 
 
 class NoiselessRecordingEngine(RecordingEngine, AbsentNoiseEngine, ForgedUpdatesEngine):
-    def compute_mixture(self, release: MixtureRelease) -> bytes:
+    def compute_mixture(self, release: MixtureRelease, noise_key: bytes) -> bytes:
         with mock.patch.object(mixture, "sample_normal", lambda count, **_: np.zeros(count)):
-            return super().compute_mixture(release)
+            return super().compute_mixture(release, noise_key)
 
 
 def read_rounds(data_directory: Path) -> list[RecordedRound]:

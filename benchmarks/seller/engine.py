@@ -71,7 +71,7 @@ def run_pilot(engine: Engine, hidden_units: int) -> None:
 def compute_mixture(engine: Engine) -> None:
     batch_ids = engine.state.get_segment(1).scope.source_batch_ids
     release = MixtureRelease("p", "c", 0, 0.16, batch_ids, (1.0,), engine.store.count_rows())
-    if not engine.compute_mixture(release):
+    if not engine.compute_mixture(release, os.urandom(32)):
         raise RuntimeError("the mixture is empty")
 
 

@@ -23,7 +23,7 @@ class FailingEngine(Engine):
             return super().train_round(session, request)
         return self._raise_record()
 
-    def compute_mixture(self, release):
+    def compute_mixture(self, release, noise_key):
         return self._raise_record()
 
     def _raise_record(self):
@@ -46,14 +46,23 @@ class FingerprintInProofEngine(Engine):
 
 
 class RowInMixtureEngine(Engine):
-    def compute_mixture(self, release):
+    def compute_mixture(self, release, noise_key):
         rows = next(MixtureTable(release, self.store, self.random_bytes).read_blocks())
-        return super().compute_mixture(release) + rows.inputs.projected[7].tobytes()
+        return super().compute_mixture(release, noise_key) + rows.inputs.projected[7].tobytes()
 
 
 class StalledMixtureEngine(Engine):
-    def compute_mixture(self, release):
+    def compute_mixture(self, release, noise_key):
         threading.Event().wait()
+
+
+class InterruptedMixtureEngine(Engine):
+    """Records each attempt's result in a file, and then fails."""
+
+    def compute_mixture(self, release, noise_key):
+        content = super().compute_mixture(release, noise_key)
+        (self.state.directory.parent / f"attempt-{release.attempt_count}").write_bytes(content)
+        raise TimeoutError
 
 
 class NoiselessEngine(Engine):

@@ -2,6 +2,7 @@
 
 import os
 from contextlib import closing
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -20,6 +21,7 @@ from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.releases import mixture as mixture_module
 from lattice_exchange.seller.records.releases import table_sampler
 from lattice_exchange.seller.records.releases.mixture import MixtureTable, compute_mixture
+from lattice_exchange.seller.records.unit_sampler import UnitSampler
 from lattice_exchange.seller.state.documents import MixtureRelease
 from testing.waiting import wait_until
 from tests.seller.harness import (
@@ -164,6 +166,39 @@ def test_one_charge_covers_a_bounded_number_of_computations(node, gateway):
 
     assert replies == [RefusalCode.INTERNAL_ERROR] * MAX_ATTEMPT_COUNT + [MixtureAnswer()]
     assert get_budget(node).spent_mixture_rho == RHO
+
+
+def test_retry_of_a_mixture_repeats_its_noise_or_is_charged(node, gateway):
+    node.start("tests.seller.leaky_node", "InterruptedMixtureEngine")
+    table_id, initial = gateway.enroll_node(), get_budget(node)
+    request = MixtureRequest("solo-1", table_id, rho := 0.6 * initial.training_rho)
+
+    for _ in range(2):
+        assert gateway.send_request(request) == RefusalCode.INTERNAL_ERROR
+    assert get_budget(node).training_rho == initial.training_rho
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, np.arange(3))
+        clinic.wait_for_listing(300)
+    assert gateway.send_request(request) == RefusalCode.INTERNAL_ERROR
+
+    first, second, third = ((node.directory / f"attempt-{x}").read_bytes() for x in (1, 2, 3))
+    assert first == second != third
+    assert get_budget(node).training_rho == pytest.approx(initial.training_rho - rho)
+    node.restart()
+    assert gateway.send_request(request) == MixtureAnswer()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it sorts every stored record")
+def test_preparation_of_a_release_reads_as_many_rows_with_one_more_patient(state, monkeypatch):
+    monkeypatch.setattr(table_sampler, "UnitSampler", sampler := Mock(wraps=UnitSampler))
+    add_new_records(state, 600, seed=1, patients=np.minimum(np.arange(600), 300))
+
+    for _ in range(2):
+        MixtureTable(build_release(state, 300), RecordStore(state, SCHEMA), os.urandom)
+        erase_selection(state, patient_ids=["300"])
+
+    first, second = (len(call.args[0]) for call in sampler.call_args_list)
+    assert first == second
 
 
 @pytest.mark.parametrize("rows_per_unit", [1, 8, 512])

@@ -1,6 +1,8 @@
 """Charges, computes, stores and sends the private mixture of a generation of pilots."""
 
 import asyncio
+import secrets
+from typing import NamedTuple
 
 from lattice_exchange.privacy.accounting import compute_gaussian_curve
 from lattice_exchange.privacy.cost_division import CostDivision
@@ -17,16 +19,27 @@ from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.worker import Worker
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import MixtureRelease
+from lattice_exchange.seller.state.documents import CountRelease, MixtureRelease
 from lattice_exchange.seller.state.segments import find_table_batches
 from lattice_exchange.seller.state.sessions import close_mixture
 
-# The exchange can interrupt and time a computation, so one charge covers only this many.
 MAX_ATTEMPT_COUNT = 4
 
 
+class _Attempt(NamedTuple):
+    """`noise_key` repeats a computation while the other fields are current."""
+
+    erasure_count: int
+    stored_counts: CountRelease | None
+    noise_key: bytes
+
+
 class MixtureService:
-    """Charges once for each `pilot_id`, before reading a record, and sends at most one result."""
+    """Charges before it reads a record, and sends at most one result for a `pilot_id`.
+
+    The exchange can interrupt and time a computation. So a retry repeats it with the same noise,
+    or else is charged.
+    """
 
     def __init__(self, state: SellerState, replicator: SpendingReplicator, worker: Worker) -> None:
         self._state = state
@@ -34,12 +47,15 @@ class MixtureService:
         self._replicator = replicator
         self._worker = worker
         self._lock = asyncio.Lock()
+        # Never stored: with its answer, a key would reveal records that are erased later.
+        self._attempts: dict[str, _Attempt] = {}
 
     async def answer_request(self, request: MixtureRequest, channel: Channel) -> MixtureAnswer:
         """Return the answer, which is stored before it is first sent."""
         async with self._lock:
             if (release := self._start_attempt(request)).state == "charged":
                 await self._store_answer(request, release)
+            self._attempts.pop(request.pilot_id, None)
         await self._replicator.confirm_checkpoint(channel)
         with self._state.open_transaction():
             release = self._open_release(request)
@@ -57,14 +73,36 @@ class MixtureService:
             if release.state == "charged":
                 release.attempt_count += 1
                 self._state.put_document(release, request.pilot_id)
-                if release.attempt_count > MAX_ATTEMPT_COUNT:
+                attempt = self._plan_attempt(release)
+                if attempt is None:
                     close_mixture(self._state, release)
+        if release.state == "charged" and attempt is not None:  # Its charge is committed.
+            self._attempts[release.pilot_id] = attempt
         return release
+
+    def _plan_attempt(self, release: MixtureRelease) -> _Attempt | None:
+        if release.attempt_count > MAX_ATTEMPT_COUNT:
+            return None
+        inputs = self._state.get_settings().erasure_count, self._state.get_document(CountRelease)
+        if (previous := self._attempts.get(release.pilot_id)) and previous[:2] == inputs:
+            return previous
+        is_paid = release.attempt_count == 1 or self._charge_retry(release)
+        return _Attempt(*inputs, secrets.token_bytes()) if is_paid else None
+
+    def _charge_retry(self, release: MixtureRelease) -> bool:
+        """Charge the training budget if possible, since audits rely on the pilot budget."""
+        costs = {x: compute_gaussian_curve(release.get_batch_rho(x)) for x in release.batch_ids}
+        budget = self._accountant.get_unreserved_budget()
+        if not all(budget.can_afford(key, "training", x) for key, x in costs.items()):
+            return False
+        self._accountant.charge_batches(costs, "training")
+        return True
 
     async def _store_answer(self, request: MixtureRequest, release: MixtureRelease) -> None:
         state = self._state
         generation = state.get_store_version().generation
-        answer = MixtureAnswer(await self._worker.run_job("compute_mixture", release))
+        noise_key = self._attempts[request.pilot_id].noise_key
+        answer = MixtureAnswer(await self._worker.run_job("compute_mixture", release, noise_key))
         with state.open_transaction():
             if (release := self._open_release(request)).state == "closed":
                 return

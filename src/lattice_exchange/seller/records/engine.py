@@ -6,6 +6,7 @@ writer lock during the jobs that write a segment's files.
 
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -185,9 +186,11 @@ class Engine:
             del self._trainers[next(iter(self._trainers))]
         return trainer.run_round(request)
 
-    def compute_mixture(self, release: MixtureRelease) -> bytes:
+    def compute_mixture(self, release: MixtureRelease, noise_key: bytes) -> bytes:
         """Return the encoded mixture that `release` has paid for."""
-        self.random_bytes.bind_request(release)
+        self.random_bytes.bind_request(
+            msgspec.structs.replace(release, attempt_count=0), key=noise_key
+        )
         return compute_mixture(release, self.store, self.random_bytes)
 
     def _find_unit_limit(self, sequence_number: int) -> int:

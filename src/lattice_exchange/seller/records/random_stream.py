@@ -18,9 +18,9 @@ class RandomStream:
     def __init__(self) -> None:
         self.bind_request()
 
-    def bind_request(self, *request: object) -> None:
-        """Start a new stream, which depends on a fresh key and on the values in `request`."""
-        self._hasher = blake3(msgspec.msgpack.encode(request), key=os.urandom(_KEY_SIZE))
+    def bind_request(self, *request: object, key: bytes = b"") -> None:
+        """Start a stream that depends on the values in `request`, and on `key` or a fresh one."""
+        self._hasher = blake3(msgspec.msgpack.encode(request), key=key or os.urandom(_KEY_SIZE))
         self._offset = 0
 
     def __call__(self, byte_count: int) -> bytes:
