@@ -114,7 +114,7 @@ async def test_partly_restored_store_authenticates_and_admits_nobody(stores, tmp
 
 async def test_partly_restored_buyer_store_serves_nothing(stores, tmp_path, monkeypatch):
     (store, lost_store, new_store), path = stores, tmp_path / "backup"
-    directory = Directory(store, "", ["east"])
+    directory = Directory(store, "", {"east": lost_store})
     await directory.admit_party(AdmissionRequest("b", "buyer"))
     await lost_store.put_document("task/b/t", b"rows")
     await write_backup(store, path, {"east": lost_store})

@@ -136,7 +136,8 @@ class ModelledMarket:
 async def test_recovery_has_every_write_of_its_sources(open_store, tmp_path, monkeypatch, seed):
     await (market := ModelledMarket(tmp_path, open_store, monkeypatch, seed)).replace_stores()
     await runner.migrate_stores(market.stores[""])
-    await Directory(market.stores[""], "", ["east"]).admit_party(AdmissionRequest("b", "buyer"))
+    directory = Directory(market.stores[""], "", {"east": market.stores["east"]})
+    await directory.admit_party(AdmissionRequest("b", "buyer"))
     await record_deposits(market.stores[""], "initial")
     for name in ("archive", "nightly"):
         await market.update_copy(name)

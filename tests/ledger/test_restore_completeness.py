@@ -123,7 +123,7 @@ async def test_forced_recovery_changes_no_store_that_it_cannot_match(
 async def test_restore_takes_each_store_from_its_newest_copy(open_store, tmp_path, archived_copy):
     store, east = await open_store("old"), await open_store("old-east")
     stores, objects = {"": store, "east": east}, open_objects(tmp_path / "archive")
-    await Directory(store, "", ["east"]).admit_party(AdmissionRequest("b", "buyer"))
+    await Directory(store, "", {"east": east}).admit_party(AdmissionRequest("b", "buyer"))
     if archived_copy == "absent":
         del stores["east"]
     await archiver.write_backup(stores, objects)
@@ -153,7 +153,7 @@ async def test_archive_without_a_buyers_documents_is_reported(
     open_store, tmp_path, has_buyer_store, problem
 ):
     store, east = await open_store("old"), await open_store("old-east")
-    await Directory(store, "", ["east"]).admit_party(AdmissionRequest("b", "buyer"))
+    await Directory(store, "", {"east": east}).admit_party(AdmissionRequest("b", "buyer"))
     await record_purchase(store)
     await write_backup(
         store, path := tmp_path / "archive", {"east": east} if has_buyer_store else {}
@@ -359,7 +359,7 @@ async def test_buyer_store_restore_uses_the_backup_and_the_archive(open_store, t
 
 async def test_buyer_that_is_admitted_after_its_import_keeps_its_sold_quote(open_store):
     store, east = await open_store("new"), await open_store("new-east")
-    directory = Directory(store, "", ["east"])
+    directory = Directory(store, "", {"east": east})
     buyer_stores, quote_key = (
         BuyerStores(store, {"east": east}, directory),
         build_quote_key("b2", "q"),
@@ -373,9 +373,6 @@ async def test_buyer_that_is_admitted_after_its_import_keeps_its_sold_quote(open
     assert await buyer_stores.get_store("b") is east
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="an import looks only in the ledger's store"
-)
 async def test_import_finds_the_surviving_store_of_a_buyer_whose_admission_is_lost(open_store):
     """`force-recovery` of the ledger's store leaves the buyer stores as they were."""
     store, east = await open_store("new"), await open_store("new-east")

@@ -144,7 +144,7 @@ class ExchangeNode:
         self.archive = archive_monitor.ArchiveMonitor(
             store, buyer_stores, archive_wait_seconds, self.metrics.registry, config.archive
         )
-        self.directory = Directory(store, config.operator_key_hash, sorted(buyer_stores))
+        self.directory = Directory(store, config.operator_key_hash, buyer_stores)
         self.revocation_copy = RevocationCopy(config.data_directory, self.directory)
         get_buyer_store = BuyerStores(store, buyer_stores, self.directory).get_store
         self.evidence = EvidenceStore(store)

@@ -3,6 +3,7 @@
 import asyncio
 import sqlite3
 from contextlib import closing
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -53,7 +54,7 @@ def test_added_store_gets_only_new_buyers_and_a_node_without_it_refuses_them(tmp
     async def admit_buyers():
         store = await SqliteStore.open(tmp_path / "store")
         for names in ([], ["one"], ["one", "two"]):
-            directory = Directory(store, "", names)
+            directory = Directory(store, "", dict.fromkeys(names, store))
             for index in range(len(names) + 1):
                 await directory.admit_party(AdmissionRequest(f"b{index}", "buyer"))
 
@@ -65,10 +66,29 @@ def test_added_store_gets_only_new_buyers_and_a_node_without_it_refuses_them(tmp
     asyncio.run(admit_buyers())
 
 
+@pytest.mark.parametrize("key", ["task/late/t", "quote/late/q"])
+@pytest.mark.parametrize("name", ["", "one", "two"])
+def test_readmitted_buyer_gets_its_surviving_store_beside_a_silent_one(tmp_path, name, key):
+    async def admit_buyer():
+        stores = {x: await SqliteStore.open(tmp_path / f"{x}.db") for x in ("", "one", "two")}
+        await stores[name].put_document(key, b"")
+        await stores["one"].put_document("task/later/t", b"")
+        silent_store = Mock(scan_documents=lambda *_, **__: asyncio.Event().wait())
+        buyer_stores = {"a": silent_store, "one": stores["one"], "two": stores["two"]}
+        directory = Directory(stores[""], "", buyer_stores)
+
+        await directory.admit_party(AdmissionRequest("late", "buyer"))
+
+        await asyncio.gather(*(store.close() for store in stores.values()))
+        return directory.get_store_name("late")
+
+    assert asyncio.run(admit_buyer()) == (name or None)
+
+
 def test_backup_and_restore_cover_every_buyer_store_or_fail(tmp_path):
     async def fill_stores():
         main, one, two = [await SqliteStore.open(tmp_path / x) for x in ("main", "one", "two")]
-        await Directory(main, "", ["one"]).admit_party(AdmissionRequest("b0", "buyer"))
+        await Directory(main, "", {"one": one}).admit_party(AdmissionRequest("b0", "buyer"))
         await one.put_many([Put("task/b0/t", b"", expires_at=4e9)])
         await two.put_many([Put("quote/b1/q", b"")])
         await asyncio.gather(main.close(), one.close(), two.close())

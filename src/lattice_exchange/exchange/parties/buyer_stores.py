@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.surviving_stores import find_surviving_store
 from lattice_exchange.ledger.recovery.restore_marker import require_complete_restore
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import Store, StoreError
@@ -29,7 +30,10 @@ class BuyerStores:
         """Return the buyer's store, or raise `unavailable` if this node does not have it."""
         if self.directory.get_party(buyer_id) is None:
             await self.directory.refresh_state()
-        if (name := self.directory.get_store_name(buyer_id)) is None:
+        name = self.directory.get_store_name(buyer_id)
+        if self.directory.get_party(buyer_id) is None:  # A recovery has lost its admission.
+            name = await find_surviving_store(buyer_id, {"": self.main_store, **self.stores})
+        if not name:
             return self.main_store
         if name not in self.stores:
             message = f"this node's buyer_stores lacks {name!r}, which {buyer_id=} is assigned to"

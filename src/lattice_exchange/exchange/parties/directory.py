@@ -8,7 +8,7 @@ copy is current, which is how a revocation takes effect at once on every node.
 import hmac
 import secrets
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 
 import msgspec
@@ -29,6 +29,10 @@ from lattice_exchange.exchange.parties.party_access import (
     AccessIndex,
     PartyAccess,
     SellerCredential,
+)
+from lattice_exchange.exchange.parties.surviving_stores import (
+    find_responsive_surviving_store,
+    find_surviving_store,
 )
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Identity, Page, RequestBody, Role
@@ -170,10 +174,10 @@ class Directory:
     """
 
     def __init__(
-        self, store: Store, operator_key_hash: str, store_names: Sequence[str] = ()
+        self, store: Store, operator_key_hash: str, buyer_stores: Mapping[str, Store] | None = None
     ) -> None:
-        """New buyers are spread over `store_names`."""
-        self._store_names = store_names
+        """New buyers are spread over `buyer_stores`."""
+        self._buyer_stores = dict(sorted((buyer_stores or {}).items()))
         self._store = store
         # Each read of the log first checks the head, so a partly restored store serves nothing.
         self._ledger = LedgerReader(store)
@@ -321,7 +325,7 @@ class Directory:
             raise LatticeError(ErrorCode.INVALID_REQUEST, "keep_seller_key needs the role 'seller'")
         api_key = create_secret("lxk")
         join_token = create_secret("lxj") if request.role == "seller" else None
-        has_quotes = await self._has_imported_quotes(request)
+        surviving_name = await self._find_surviving_store(request)
 
         def build_entry() -> LogEntry:
             now = self._store.read_time()
@@ -343,7 +347,7 @@ class Directory:
                 join_token_hash=join_token and hash_secret(join_token),
                 join_token_expires_at=expires_at,
                 seller_key_hash=_REVOKED_KEY_HASH if is_key_revoked else key_hash,
-                store_name=self._choose_store_name(party, has_quotes),
+                store_name=self._choose_store_name(party, surviving_name),
             )
             action = build_action(now, "admit_party", party.party_id, key_name, role=party.role)
             entry = LogEntry(action, record)
@@ -621,19 +625,22 @@ class Directory:
         await self.refresh_state()
         return revision is not None
 
-    async def _has_imported_quotes(self, request: AdmissionRequest) -> bool:
-        """An import writes to the ledger's store for a buyer whose admission a restore has lost."""
-        if request.role != "buyer" or request.party_id in self._records or not self._store_names:
-            return False
-        return bool(await self._store.scan_documents(f"quote/{request.party_id}/", limit=1))
+    async def _find_surviving_store(self, request: AdmissionRequest) -> str | None:
+        """Return the store with the documents of a lost admission. The ledger's name is empty."""
+        if request.role != "buyer" or request.party_id in self._records or not self._buyer_stores:
+            return None
+        if (name := await find_surviving_store(request.party_id, {"": self._store})) is not None:
+            return name
+        return await find_responsive_surviving_store(request.party_id, self._buyer_stores)
 
-    def _choose_store_name(self, party: Party, has_quotes: bool) -> str | None:
-        """Give a new buyer the store with the fewest buyers, unless it `has_quotes` in this one."""
-        is_new_buyer = party.role == "buyer" and party.party_id not in self._records
-        if has_quotes or not (is_new_buyer and self._store_names):
+    def _choose_store_name(self, party: Party, surviving_name: str | None) -> str | None:
+        """Give a new buyer the store `surviving_name`, or else the one with the fewest buyers."""
+        if party.role != "buyer" or party.party_id in self._records or not self._buyer_stores:
             return self.get_store_name(party.party_id)
+        if surviving_name is not None:
+            return surviving_name or None
         buyer_counts = Counter(record.store_name for record in self._records.values())
-        return min(self._store_names, key=buyer_counts.__getitem__)
+        return min(self._buyer_stores, key=buyer_counts.__getitem__)
 
     def _affects_key(self, entry: LogEntry, key_hash: str) -> bool:
         """Return whether `entry` changes the settings, a seller, or the key or its buyer."""
