@@ -13,3 +13,8 @@ The free alternative, the delivered model, subgroups, simulations and outcome au
 
 **Cost.** In one timing on a busy machine, 168 named quotes with 1,500 validation rows took 1.3 to 1.4 times the CPU time for three ranking metrics, and 0.8 times for sensitivity.
 A prepared task's baseline probabilities take twice the memory. A constant MLP's AUROC is still rounding noise.
+
+**A failed attempt at the constant MLP.** With a penalty of 1,000 on three tables of 300 rows, our baselines were 50 to 51 for scikit-learn's 66 to 68. Float64
+logits gave 50 to 52, so ties are not the cause. The weights are about 1e-6 in both, and the ranks come from Adam's last steps. scikit-learn starts a new optimizer
+for the last quarter, and our training does not. With that restart we got 57 to 60, while scikit-learn's own seeds range from 53 to 73. That would change every MLP
+baseline and still miss, so I left it.

@@ -15,6 +15,7 @@ intervals held, for 4 or 12 features, both models, and sellers with and without 
 
 **Cost.** Such an interval is up to ±19 points. Other tasks and all prices are unchanged: a delivered model cannot learn those features from a seller.
 
-**Still open.** A later tester found a harmful seller quoted 2.9 points for a true -2.0. In its 40 quotes, the correction changed no price. A smaller
-share is worse on them: at 70%, 50%, 35% and 0, the MAE is 4.6, 5.2, 6.0 and 8.5 points, and 8, 10, 15 and 22 signs are wrong. So the share stays, and the
-interval covers the estimate without it. `test_random_labels_are_quoted_a_loss_despite_constant_reference_features` is an expected failure.
+**A second fix.** A later tester found a harmful seller quoted 2.9 points for a true -2.0. In its 40 quotes, the correction changed no price. A smaller
+share is worse on them: at 70%, 50%, 35% and 0, the MAE is 4.6, 5.2, 6.0 and 8.5 points, and 8, 10, 15 and 22 signs are wrong. But the sketch does show
+whether the labels are right in the other features, and wrong labels are wrong for all. So the correction is multiplied by the labels' purity, and the interval's
+term stays. `test_random_labels_are_quoted_a_loss_despite_constant_reference_features` shows it. I did not repeat those 40 quotes.

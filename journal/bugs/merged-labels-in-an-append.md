@@ -29,5 +29,5 @@ With five kinds of merged or shifted labels, in appends of half and twice the ta
 
 **Cost.** Such a profile builds its teachers up to three times. Of 680 honest appends, some from another site, scale or offset, none measured over 1% confused rows.
 The remaining misses are logistic quotes on Fashion-MNIST, where two thirds of the table have one or two labels: -33 for a true -47, and not sold.
-That is an expected failure, `test_logistic_quote_predicts_the_loss_from_an_append_with_a_single_label`.
+[A later fix](relabelled-rows-count-as-erased.md) widens those intervals.
 Later fixes cover [noisier features](noisy-append-taken-for-wrong-labels.md) and [an append that also adds a class](merged-labels-beside-a-new-class.md).

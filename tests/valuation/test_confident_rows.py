@@ -73,7 +73,7 @@ def test_baseline_score_matches_scikit_learn(metric, l2_penalty):
     assert task.baseline_score == pytest.approx(expected_score, abs=0.5)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its float32 logits are all equal")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it ranks the residue of Adam")
 def test_auroc_of_a_nearly_constant_mlp_matches_scikit_learn():
     draw_records = GaussianClasses(class_count=4).draw_records
     train, validation = draw_records(300, 2), draw_records(1_000, 30)

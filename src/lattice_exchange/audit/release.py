@@ -51,7 +51,7 @@ def _expand_sketch(
     class_ids = np.array(header.class_ids)
     counts = np.zeros(class_count)
     counts[class_ids] = header.tested_counts
-    sample_counts = counts + header.count_margin
+    tested_counts, sample_counts = counts.copy(), counts + header.count_margin
     counts[class_ids] -= np.minimum(header.tested_counts, erased_counts)
     sums = np.zeros((class_count, header.dimension))
     sums[class_ids] = sketch.get_sums()
@@ -69,4 +69,5 @@ def _expand_sketch(
         credited_row_count=header.credited_row_count,
         sample_counts=sample_counts * (counts > 0),
         erased_share=1 - float(counts.sum()) / sum(header.tested_counts),
+        erased_counts=(tested_counts - counts) * counts.any(),
     )

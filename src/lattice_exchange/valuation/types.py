@@ -35,6 +35,7 @@ class ReleasedSketch:
         credited_row_count: The audited size, discounted by the declared duplicate allowance.
         sample_counts: The noisy number of rows in each class's sums, untested ones included.
         erased_share: The weight, in the moments, of rows that were erased after the release.
+        erased_counts: Those rows, for all classes or for each.
     """
 
     counts: FloatArray
@@ -45,6 +46,7 @@ class ReleasedSketch:
     credited_row_count: int
     sample_counts: FloatArray
     erased_share: float = 0.0
+    erased_counts: FloatArray | float = 0.0
 
 
 @dataclass(frozen=True)

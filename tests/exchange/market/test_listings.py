@@ -87,6 +87,7 @@ async def test_erased_counts_lower_the_weight_of_their_class(market):
     released, expected_count = build_released_sketch(sketch, 2), header.tested_counts[1] - 9
     assert released.counts.tolist() == [0, expected_count]
     assert released.credited_row_count == expected_count
+    assert released.erased_counts.tolist() == [header.tested_counts[0], 9]
     await market.wait_for_reason(seller, None)
     seller.segments = [await asyncio.to_thread(enrolled.erase_rows, [], header.class_sizes)]
     with pytest.raises(RefusedError, match="invalid_request"):

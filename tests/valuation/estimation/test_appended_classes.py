@@ -187,7 +187,6 @@ def test_quote_predicts_the_loss_from_an_append_that_merges_labels_and_adds_a_cl
     assert measure_interval_miss(quote.gain_interval, true_gain) < 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the predicted loss is too small")
 def test_logistic_quote_predicts_the_loss_from_an_append_with_a_single_label():
     draw_rows = GaussianClasses(CLASS_COUNT, separation=1.0).draw_records
     reference, first, appended = map(draw_rows, (360, 8_000, 16_000), (SEED + 6, 20, 21))

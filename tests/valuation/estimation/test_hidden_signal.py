@@ -202,7 +202,6 @@ def test_harmful_seller_is_not_quoted_the_whole_nonlinear_gain_of_its_sketch():
     assert 0 < harmful < neutral / 2
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no release has those features")
 def test_random_labels_are_quoted_a_loss_despite_constant_reference_features():
     reference, records = map(draw_gaussian_records, (1_000, 8_000), (SEED + 1, SEED + 10))
     reference.features[:, :20] = 0

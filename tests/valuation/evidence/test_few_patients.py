@@ -31,7 +31,6 @@ def predict_gain(task, reference, records, unit_indices, sketch_rho=None):
     return market.add_evidence(s=(sketch, pilots)).quote_task(task).predicted_gain
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the pilots miss two classes")
 def test_prediction_includes_classes_whose_records_belong_to_few_patients():
     draw_records = GaussianClasses(class_count=6).draw_records
     task = TaskData(*draw_records(100, 2), *draw_records(3_000, 3), ModelSpec("mlp", 32, 5.0))

@@ -74,6 +74,7 @@ def build_score_inputs(measurements: Measurements) -> ScoreInputs:
             sellers=measurements.sellers._replace(appended_error_share=0.0),
         )
     ignored_signal = measurements.sellers.loss_share * measurements.task.ignored_signal
+    ignored_signal *= measurements.purity  # Wrong labels are wrong for every feature.
     score = measurements.scores.scores["surrogate"]
     exposure, spread = _compute_error_scales(measurements, score)
     gaps = _compute_gaps(measurements, score)

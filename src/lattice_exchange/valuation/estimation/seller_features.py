@@ -52,14 +52,14 @@ class SellerFeatures(NamedTuple):
         values: Shape (seller_count, feature_count).
         sample_keys: Pseudorandom, and independent of the other sellers.
         row_ratios: See `compute_row_ratios`.
-        has_stored_profile: See `SellerIndex`. It is unproven, so only intervals may depend on it.
+        has_unproven_rows: See `SellerIndex`. Only intervals may depend on it.
     """
 
     seller_ids: Sequence[str]
     values: FloatArray
     sample_keys: IntArray
     row_ratios: FloatArray
-    has_stored_profile: BoolArray
+    has_unproven_rows: BoolArray
 
     @classmethod
     def select_sellers(cls, parts: Sequence[Self], seller_ids: Sequence[str]) -> Self:
@@ -72,7 +72,7 @@ class SellerFeatures(NamedTuple):
             np.concatenate([part.values for part in parts])[indices],
             np.concatenate([part.sample_keys for part in parts])[indices],
             np.concatenate([part.row_ratios for part in parts])[indices],
-            np.concatenate([part.has_stored_profile for part in parts])[indices],
+            np.concatenate([part.has_unproven_rows for part in parts])[indices],
         )
 
 
@@ -129,7 +129,7 @@ class FeatureBuilder:
         keys = [xxh32_intdigest(seller_id.encode(), seed) for seller_id in block.seller_ids]
         row_ratios = compute_row_ratios(task, index.class_row_counts)
         return SellerFeatures(
-            block.seller_ids, values, np.array(keys), row_ratios, index.has_stored_profile
+            block.seller_ids, values, np.array(keys), row_ratios, index.has_unproven_rows
         )
 
     @cached_property

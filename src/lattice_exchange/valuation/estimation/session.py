@@ -22,6 +22,7 @@ from lattice_exchange.valuation.estimation.estimator import (
 )
 from lattice_exchange.valuation.estimation.fusion.task_fusion import TaskFusion
 from lattice_exchange.valuation.estimation.measurements import get_distance
+from lattice_exchange.valuation.estimation.relabelled_rows import include_relabelled_rows
 from lattice_exchange.valuation.estimation.unsketched_classes import include_unsketched_classes
 from lattice_exchange.valuation.market.mix import BUYER_SHARES, Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -81,8 +82,8 @@ class TaskSession:
         that of the final estimate if `is_exact`, and otherwise that of a screening of those tables.
         """
         mix = self._weight_sellers(profiles)
-        estimate, stored = self._get_screening_estimate(mix), self.include_stored_rows(mix)
-        if stored is mix:
+        estimate = include_relabelled_rows(self.task, mix, self._get_screening_estimate(mix))
+        if (stored := self.include_stored_rows(mix)) is mix:
             return estimate
         if is_exact:
             whole = self._get_final_estimate(mix)
@@ -153,9 +154,9 @@ class TaskSession:
 
         def compute_estimate() -> Estimate:
             prediction = self._compute_prediction(stored, FINAL_STAGES[self.task.model.kind])
-            return include_unsketched_classes(
-                self.fusion, mix, self._build_estimate(stored, prediction)
-            )
+            estimate = self._build_estimate(stored, prediction)
+            estimate = include_unsketched_classes(self.fusion, mix, estimate)
+            return include_relabelled_rows(self.task, mix, estimate)
 
         return self.cache.get_or_compute(("final_estimate", mix.key, stored.key), compute_estimate)
 

@@ -10,7 +10,7 @@ from lattice_exchange.datasets.transform import MAX_ROW_NORM
 from lattice_exchange.models.full_width import FullWidthModel
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import compute_logits
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.appended_errors import estimate_appended_error_share
 from lattice_exchange.valuation.market.label_confusion import build_confused_teachers
@@ -28,7 +28,11 @@ from lattice_exchange.valuation.market.trained_classes import (
     compute_mlp_untrained_share,
     find_trained_classes,
 )
-from lattice_exchange.valuation.pilots.consistency import MAX_SHARE_ERROR, compute_share_error
+from lattice_exchange.valuation.pilots.consistency import (
+    MAX_SHARE_ERROR,
+    compute_share_error,
+    find_learned_classes,
+)
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import (
     PilotModel,
@@ -79,7 +83,7 @@ class SellerProfile:
             they are not discounted by the duplicate allowance.
         sketch_noise: The deviation of the privacy noise in a covariance entry of a typical row's
             class.
-        erased_share: See `ReleasedSketch`.
+        erased_share: See `ReleasedSketch`, also for `erased_counts`.
         saturated_share: The share of the rows in segments that may have a far larger scale.
         variance_bound: See `compute_variance_bound`.
         linear_untrained_share: See `compute_linear_untrained_share`.
@@ -110,6 +114,7 @@ class SellerProfile:
     class_row_counts: FloatArray
     sketch_noise: float
     erased_share: float
+    erased_counts: FloatArray | float
     saturated_share: float
     variance_bound: float
     linear_untrained_share: float
@@ -133,6 +138,12 @@ class SellerProfile:
     def embedding(self) -> Embedding:
         """That of the denoised moments."""
         return self.quantized_embedding.restore_embedding()
+
+    @property
+    def has_unproven_rows(self) -> bool:
+        """Whether training may read rows or labels that its screening interval leaves out."""
+        is_confused = any(teacher.confusion is not None for teacher in self.teachers.values())
+        return self.stored_profile is not None or self.erased_share > 0 or is_confused
 
     def get_stored_profile(self) -> "SellerProfile":
         """Return the profile of the whole table, for a prediction that decides no price or rank."""
@@ -193,6 +204,9 @@ def build_seller_profile(
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
     seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), moments.means)
     class_masks = find_trained_classes(seller_pilots, sketch, pilot_sketches or {})
+    share_errors = _compute_share_errors(seller_pilots, moments, prior, pilot_sketches)
+    if sketch.erased_share <= MAX_ERASED_SHARE:
+        class_masks |= _exclude_unlearned_classes(seller_pilots, moments, share_errors, class_masks)
     untrained_share = compute_linear_untrained_share(seller_pilots, sketch, pilot_sketches or {})
     teachers = build_teachers(moments, weights, seller_pilots, class_masks, untrained_share)
     teachers |= build_confused_teachers(context, prior, seller_pilots, sketch, pilot_sketches or {})
@@ -224,6 +238,7 @@ def build_seller_profile(
         class_row_counts=class_row_counts,
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         erased_share=sketch.erased_share,
+        erased_counts=sketch.erased_counts,
         saturated_share=_compute_saturated_share(context, [x for _, x in segments] or [sketch]),
         variance_bound=compute_variance_bound(noisy),
         linear_untrained_share=untrained_share,
@@ -245,7 +260,7 @@ def build_seller_profile(
         error_rates=error_rates and error_rates.add_random_labels(error_share, moments.shares),
         appended_error_share=error_share,
         operator_gain=measure_operator_gain(context, linear_models, moments.counts),
-        pilot_share_errors=_compute_share_errors(seller_pilots, moments, prior, pilot_sketches),
+        pilot_share_errors=share_errors,
         pilots=seller_pilots,
         sketch_model=sketch_model,
     )
@@ -279,6 +294,25 @@ def _compute_share_errors(
         trained = moments if sketch is None else denoise_moments(decode_sketch(sketch), prior)
         errors[kind] = compute_share_error(trained, pilot.architecture, pilot.parameters)
     return errors
+
+
+def _exclude_unlearned_classes(
+    pilots: SellerPilots,
+    moments: ClassMoments,
+    share_errors: Mapping[ModelKind, float],
+    class_masks: Mapping[ModelKind, BoolArray],
+) -> dict[ModelKind, BoolArray]:
+    """Return the valid classes of each pilot that contradicts the class shares of `moments`.
+
+    A pilot weighs patients, so it barely learns a class whose records belong to few of them.
+    """
+    masks = {
+        kind: find_learned_classes(moments, pilot.architecture, pilot.parameters)
+        & class_masks.get(kind, True)
+        for kind, pilot in pilots.get_models().items()
+        if share_errors[kind] > MAX_SHARE_ERROR
+    }
+    return {kind: mask for kind, mask in masks.items() if (mask != (moments.counts > 0)).any()}
 
 
 def _remove_constant_pilots(pilots: SellerPilots, class_means: FloatArray) -> SellerPilots:

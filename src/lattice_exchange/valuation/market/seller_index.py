@@ -25,7 +25,7 @@ class SellerIndex(NamedTuple):
         operator_gains: Shape (seller_count,). See `SellerProfile.get_sold_operator_gain`.
         sketch_error_rates: Shape (seller_count,). See `SellerProfile`.
         points: Those of `shorten_embedding`.
-        has_stored_profile: Shape (seller_count,). See `SellerProfile.stored_profile`.
+        has_unproven_rows: Shape (seller_count,). See `SellerProfile`.
     """
 
     weight_codes: NDArray[np.signedinteger]
@@ -35,7 +35,7 @@ class SellerIndex(NamedTuple):
     operator_gains: FloatArray
     sketch_error_rates: FloatArray
     points: FloatArray
-    has_stored_profile: BoolArray
+    has_unproven_rows: BoolArray
 
     @classmethod
     def from_profile(cls, profile: SellerProfile) -> Self:
@@ -58,7 +58,7 @@ class SellerIndex(NamedTuple):
             operator_gains=np.array([profile.get_sold_operator_gain()]),
             sketch_error_rates=np.array([profile.sketch_error_rate]),
             points=shorten_embedding(profile.embedding).points[None],
-            has_stored_profile=np.array([profile.stored_profile is not None]),
+            has_unproven_rows=np.array([profile.has_unproven_rows]),
         )
 
     def estimate_distances(self, other: Embedding, class_shares: FloatArray) -> FloatArray:

@@ -60,8 +60,6 @@ def get_solo_gain(session: TaskSession, profile: SellerProfile) -> SoloGain:
 
 def get_ranked_gain(session: TaskSession, profile: SellerProfile) -> SoloGain:
     """Return `get_solo_gain`, with an interval that also holds for the seller's whole table."""
-    if profile.stored_profile is None:
-        return get_solo_gain(session, profile)
     estimate = session.estimate_ranking_entry([profile], is_exact=False)
     return SoloGain(get_solo_gain(session, profile).gain, *estimate.gain_interval)
 
@@ -117,10 +115,10 @@ class Screening:
         return [seller_ids[order[x]] for x in select_class_holders(ratios[order], shortlist_ratios)]
 
     def select_stored_sellers(self) -> list[str]:
-        """Return the screened sellers with stored counts, and a bounded sample of the others."""
+        """Return the screened sellers with unproven rows, and a bounded sample of the others."""
         features = self.features
         order = np.argsort(features.sample_keys, kind="stable")
-        seller_ids = [features.seller_ids[x] for x in order[features.has_stored_profile[order]]]
+        seller_ids = [features.seller_ids[x] for x in order[features.has_unproven_rows[order]]]
         unscreened_ids = [key for key in seller_ids if key not in self.gains]
         screened_ids = [key for key in seller_ids if key in self.gains]
         return screened_ids + unscreened_ids[:_STORED_SAMPLE_COUNT]
@@ -133,7 +131,7 @@ class Screening:
         """Return a row of `SoloGain` for each seller: that of `gains`, or else the regression's.
 
         Each end of such an interval moves outwards by its largest leave-one-out error. That of a
-        seller with stored counts also spans its entry in `ranked_gains`. Without an entry, each
+        seller with unproven rows also spans its entry in `ranked_gains`. Without an entry, each
         end moves outwards by the largest such move of an unscreened seller.
         """
         values, errors = self._fit_gains()
@@ -152,7 +150,7 @@ class Screening:
         values[indices, 1] += lower_shifts
         values[indices, 2] += upper_shifts
         is_sampled = np.array([seller_id not in self.gains for seller_id in self.ranked_gains])
-        is_unsampled = self.features.has_stored_profile.copy()
+        is_unsampled = self.features.has_unproven_rows.copy()
         is_unsampled[indices] = False
         values[is_unsampled, 1] += lower_shifts[is_sampled].min(initial=0)
         values[is_unsampled, 2] += upper_shifts[is_sampled].max(initial=0)

@@ -78,6 +78,7 @@ def add_sketches(sketches: Sequence[ReleasedSketch]) -> ReleasedSketch:
         erased_share=float(
             counts.sum(axis=1) @ [item.erased_share for item in sketches] / max(counts.sum(), 1)
         ),
+        erased_counts=sum((item.erased_counts for item in sketches), 0.0),
     )
 
 
