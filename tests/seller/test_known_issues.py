@@ -7,7 +7,6 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.state.accountant import Accountant
 from tests.seller.harness import (
     FEATURES,
-    add_new_records,
     add_selection,
     correct_by_sheet,
     erase_selection,
@@ -29,21 +28,6 @@ def test_erased_images_under_new_ids_are_refused(state, features):
 
     with pytest.raises(LatticeError):
         add_selection(state, np.arange(100), features=features, record_id=np.arange(100) + 5_000)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it is below the noisy threshold")
-def test_audited_size_is_a_lower_bound_after_a_small_erasure(node, gateway):
-    node.start(initial_data_file=None)
-    gateway.wait_for_heartbeat(lambda heartbeat: True)
-    with node.open_clinic() as clinic:
-        add_new_records(clinic.state, 20_000, seed=1)
-        clinic.request_commit()
-        gateway.enroll_node()
-
-        erase_selection(clinic.state, record_ids=list(map(str, range(600))))
-        clinic.wait_for_listing(300)
-
-    assert gateway.list_credited_counts()[0] <= 20_000 - 600
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a count has read it as a unit")

@@ -227,7 +227,7 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     """A listed seller as a buyer sees it.
 
     Attributes:
-        row_count: The audited size, rounded to two significant digits.
+        row_count: The audited size, rounded down to two significant digits.
         unavailable_reason: Why a quote for the caller would omit this seller now, or null.
         schema_version: Only tasks of this schema can buy from the seller.
     """

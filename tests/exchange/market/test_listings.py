@@ -1,6 +1,7 @@
 """Appends, erasures, withdrawals and reissues, with the evidence and audits that they affect."""
 
 import asyncio
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -9,6 +10,8 @@ from lattice_exchange.audit.encoding import encode_message
 from lattice_exchange.audit.erasure_proof.statement import decode_update
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.http import common_routes
+from lattice_exchange.exchange.market.evidence import CommitmentEntry
 from lattice_exchange.protocol.api_operator import AuditReview
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway import seller_messages as messages
@@ -73,6 +76,27 @@ async def test_evidence_outlives_every_change_except_the_withdrawal_of_its_segme
     assert await wait_for_pilot_ids(market, seller) == first_pilot_ids
     assert (await evidence.get_sketch(seller.commitment_id)).segments == first_sketch.segments
     assert seller.opened_sessions.keys() == set(pilot_ids)
+
+
+@run_with_market()
+async def test_audited_size_is_a_lower_bound_after_a_small_erasure(market):
+    seller = await market.add_listed_seller()
+    (enrolled,), erased_count = seller.segments, 120
+    row_count = (await market.get_status(seller)).row_count
+    seller.segments = [await asyncio.to_thread(enrolled.erase_rows, list(range(erased_count)))]
+
+    commitment_id = await publish_erasure(seller)
+
+    assert (await market.get_status(seller)).row_count <= row_count - erased_count
+    assert market.nodes[0].evidence.get_row_count(commitment_id) == row_count
+
+
+def test_catalogue_rounds_the_audited_size_down():
+    services = Mock(**{"evidence.get_solo_pilot_ids.return_value": ()})
+    services.market_caches.get_commitment_cache.return_value.snapshot = None
+    services.evidence.find_commitment.return_value = CommitmentEntry("c", (), 19_644)
+
+    assert common_routes._describe_listing(services, Mock(), None).row_count == 19_000
 
 
 @run_with_market()

@@ -10,8 +10,11 @@ import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.parameters import compute_count_variance
+from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.table import draw_count_noise
 from lattice_exchange.audit.types import NoiseSampler
 
@@ -74,6 +77,20 @@ class ErasureCounter:
     @property
     def _count_deviation(self) -> float:
         return math.sqrt(compute_count_variance(self.header.rho))
+
+
+def bound_remaining_rows(version: SegmentVersion) -> int:
+    """Return the credited rows of `version`, less those that its updates may not have counted.
+
+    The count margin of each class covers its threshold's noise.
+    """
+    if not version.mask_commitments:
+        return version.credited_row_count
+    counts = [
+        count + _compute_threshold(version.header, index)
+        for index, count in enumerate(version.erased_counts)
+    ]
+    return replace(version, erased_counts=tuple(counts)).credited_row_count
 
 
 def _compute_threshold(header: ManifestHeader, class_index: int) -> int:

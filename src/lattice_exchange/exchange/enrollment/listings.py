@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from lattice_exchange.audit.erasure_proof.counts import bound_remaining_rows
 from lattice_exchange.audit.erasure_proof.statement import decode_update
 from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.segment import SegmentVersion
@@ -160,10 +161,12 @@ class ListingService:
         erased_counts = tuple(
             (item.segment_id, item.erased_counts) for item in credited if any(item.erased_counts)
         )
+        min_row_count = sum(map(bound_remaining_rows, credited))
         return CommitmentEntry(
             commitment_id=secrets.token_hex(32),  # A restored store must not repeat a lost ID.
             segments=segments,
             row_count=row_count,
+            min_row_count=min_row_count if min_row_count < row_count else msgspec.UNSET,
             copied_segment_ids=copied_ids,
             erased_counts=erased_counts,
             segment_classes=tuple(

@@ -1,5 +1,6 @@
 """Handlers of several roles: probes, keys, the schema, the catalogue, accounts and events."""
 
+from decimal import ROUND_DOWN, Context
 from typing import Annotated
 
 from litestar.params import Parameter
@@ -124,11 +125,13 @@ def _describe_listing(
     profile = snapshot.profiles.get(listing.seller_id) if snapshot else None
     party = services.directory.get_party(listing.seller_id)
     class_indices = profile.class_indices if profile else ()
+    commitment = services.evidence.find_commitment(listing.commitment_id)
+    row_count = commitment.audited_row_count if commitment else 0
     return CatalogueEntry(
         seller_id=listing.seller_id,
         display_name=party.display_name if party else listing.seller_id,
         commitment_id=listing.commitment_id,
-        row_count=int(float(f"{services.evidence.get_row_count(listing.commitment_id):.2g}")),
+        row_count=int(Context(prec=2, rounding=ROUND_DOWN).create_decimal(row_count)),
         class_names=[
             services.schemas.get_schema(cache.schema_version).class_names[index]
             for index in class_indices

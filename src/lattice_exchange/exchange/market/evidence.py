@@ -125,6 +125,7 @@ class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
         stored_counts: The seller's own, if its records have patients. No price may read them.
         revision: The seller's latest, if it has published one.
         ended_segment_ids: The first segment of each piloted table that the seller listed earlier.
+        min_row_count: The sum of `bound_remaining_rows`, if that is below `row_count`.
     """
 
     commitment_id: str
@@ -137,6 +138,12 @@ class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
     stored_counts: StoredCounts | None = None
     revision: TrainingRevision | msgspec.UnsetType = msgspec.UNSET
     ended_segment_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    min_row_count: int | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def audited_row_count(self) -> int:
+        """The lower bound on the listed records that is shown. Prices read `row_count`."""
+        return self.row_count if self.min_row_count is msgspec.UNSET else self.min_row_count
 
     @property
     def segment_ids(self) -> list[str]:
