@@ -10,8 +10,7 @@
 A score that is halfway between two tenths is rounded down. A linear model's realized score is measured on its delivered layers, as an MLP's already was.
 
 Comparing a target with the unrounded score was rejected. At the quote, a buyer could bisect an unsold model's exact score. At delivery alone, it would refund about half of the purchases of a curve's points.
-So a model can still be up to 0.05 points under its target, which the expected failure `test_unrounded_score_of_a_sold_model_reaches_its_target` shows. Rounding every stated score down would close
-that gap without either drawback. It was not tried: stated scores would then differ from scikit-learn's by up to a tenth.
+That left a model up to 0.05 points under its target, which a [later fix](target-compared-with-rounded-score.md) closed.
 
 **Test.** `test_stated_scores_are_those_of_their_models_rounded_once`.
 

@@ -11,6 +11,7 @@ from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.models.export import ExportedModel
 from lattice_exchange.models.full_width import FullWidthModel
 from lattice_exchange.models.network import Architecture
+from lattice_exchange.protocol.api_quotes import add_gain
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
@@ -462,8 +463,11 @@ def test_the_delivered_model_reaches_the_deliverable_gain(market, task):
     gain = 100 * np.mean(predictions == VALIDATION[1]) - task.baseline_score
     assert gain == pytest.approx(realized_gain, abs=0.01)
     # An MLP is distilled only at delivery, so its deliverable gain is an estimate.
-    tolerance = 1.0 if task.model.kind == "mlp" else 0.05
-    assert gain == pytest.approx(valuation.deliverable_gain, abs=tolerance)
+    if task.model.kind == "mlp":
+        assert gain == pytest.approx(valuation.deliverable_gain, abs=1.0)
+    else:
+        stated_score = add_gain(valuation.baseline_score, valuation.deliverable_gain)
+        assert -0.001 < task.baseline_score + gain - stated_score < 0.1
 
 
 @pytest.mark.parametrize("model", [LOGISTIC, MLP], ids=["logistic", "mlp"])

@@ -339,7 +339,8 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         current_score: The buyer's model now, on the validation rows: that of the task's
             `current_scores` if `has_current_scores`, and otherwise `baseline_score`.
         free_score: That of `free_alternative`.
-        delivered_score: That of the model that the buyer would receive. Null without `lines`.
+        delivered_score: That of the model that the buyer would receive, rounded down to a tenth.
+            Null without `lines`.
         delivered_score_interval: The 90% interval of that model's score on new rows.
         improvement: `none` if `delivered_score` is at most `current_score` or the score of a model
             that was bought for this task, and `uncertain` if the lower end of its interval is.

@@ -7,7 +7,7 @@ from functools import cached_property, partial
 import numpy as np
 
 from lattice_exchange.protocol.api import MAX_AMOUNT_CENTS
-from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE, NoSaleReason, PricePoint
+from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE, NoSaleReason, PricePoint, add_gain
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.pricing.candidate_mixes import (
     CandidateMix,
@@ -17,6 +17,7 @@ from lattice_exchange.valuation.pricing.candidate_mixes import (
 from lattice_exchange.valuation.pricing.candidates import MAX_ENUMERATED_SELLER_COUNT
 from lattice_exchange.valuation.pricing.min_prices import apply_min_prices
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
+from lattice_exchange.valuation.pricing.prices import round_baseline_score
 from lattice_exchange.valuation.pricing.requirements import (
     NO_REQUIREMENTS,
     ReleasedFigures,
@@ -124,7 +125,10 @@ class TargetSearch:
     def _free_figures(self) -> ReleasedFigures:
         task, free = self._valuator.session.task, self._builder.free_alternative
         logits = self._builder.free_fusion.logits if free.is_ensemble else task.free_model.logits
-        return compute_released_figures(task, self._valuator.breakdown, free.gain, logits)
+        figures = compute_released_figures(task, self._valuator.breakdown, free.gain, logits)
+        return figures._replace(
+            score=add_gain(round_baseline_score(task.baseline_score), free.gain)
+        )
 
     def _list_mixes(self, request: ValuationRequest) -> list[CandidateMix]:
         max_seller_count = request.max_seller_count or MAX_MIX_SIZE

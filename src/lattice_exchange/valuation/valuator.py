@@ -19,8 +19,8 @@ from lattice_exchange.valuation.pricing.candidates import iterate_candidates
 from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_intervals
 from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import (
-    rebase_gain,
     round_baseline_score,
+    round_deliverable_gain,
     round_figure,
 )
 from lattice_exchange.valuation.pricing.reserve import find_validation_defect
@@ -166,7 +166,7 @@ class Valuator:
             selection_bias=selection_bias,
             offered_gain=round_figure(estimate.predicted_gain),
             offered_interval=self._compute_interval(estimate, selection_bias),
-            deliverable_gain=round_figure(rebase_gain(task.baseline_score, offer.deliverable.gain)),
+            deliverable_gain=round_deliverable_gain(task.baseline_score, offer.deliverable.gain),
             priced_gain=offer.priced_gain,
             price_cents=offer.price_cents,
             list_price_cents=sum(line.list_cents for line in offer.lines),

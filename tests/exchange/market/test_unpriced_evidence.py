@@ -44,7 +44,7 @@ async def test_pilots_that_contradict_their_sketch_are_not_delivered(market, mon
     monkeypatch.setattr(profile_module, "compute_share_error", lambda *_: 0.5)
     (seller,), buyer = await add_sellers(market, 1), market.buyer
     await run_pilots(market, seller, BOTH_PURPOSES)
-    task = await buyer.create_task()
+    task = await buyer.create_task(validation_row_count=1_000)  # No score needs rounding.
     quote = await buyer.request_quote(task, FIRST_ID)
 
     delivery, _ = await buyer.purchase_quote(quote)

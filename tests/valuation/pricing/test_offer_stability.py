@@ -136,12 +136,11 @@ def test_stated_scores_are_those_of_their_models_rounded_once(market, valuator):
         gains = 0, quote.free_alternative.gain, quote.deliverable_gain
         expected_scores = task.baseline_score, free_score, task.scorer.score_logits(fused.logits)
         scores = [add_gain(quote.baseline_score, gain) for gain in gains]
+        scores[-1] += 0.05  # The delivered score is rounded down.
         assert scores == pytest.approx(expected_scores, abs=0.0505)
         assert min(quote.overfitting_deduction, quote.cap_deduction) >= 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a target sees the rounded score")
-@pytest.mark.parametrize("valuator", ["auroc"], indirect=True)
 def test_unrounded_score_of_a_sold_model_reaches_its_target(market, valuator):
     task, fusion = valuator.session.task, valuator.session.fusion
     search = TargetSearch(valuator, market.snapshot, ValuationRequest(SELLER_IDS), Tariff(), {}, {})

@@ -21,6 +21,7 @@ from lattice_exchange.valuation.pricing.prices import (
     compute_line_amounts,
     compute_shapley_values,
     rebase_gain,
+    round_deliverable_gain,
     round_figure,
 )
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
@@ -240,9 +241,16 @@ class OfferBuilder:
         )
 
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
-        """Return the gain beyond the free alternative that new rows will show."""
+        """Return the gain beyond the free alternative that new rows will show.
+
+        It is at most the difference of the two scores that a quote states.
+        """
         fusion, free = self.fuse_sellers(profiles), self.free_fusion
-        return fusion.gain - max(free.gain + fusion.optimism - free.optimism, self.unpriced_gain)
+        stated_gain = round_deliverable_gain(self.session.task.baseline_score, fusion.gain)
+        return min(
+            fusion.gain - max(free.gain + fusion.optimism - free.optimism, self.unpriced_gain),
+            stated_gain - self.free_alternative.gain,
+        )
 
     def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
         """Return whether all of `named` beat each one alone, and clearly beat `eligible`."""

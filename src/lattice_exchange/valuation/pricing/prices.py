@@ -115,6 +115,14 @@ def rebase_gain(baseline_score: float, gain: float) -> float:
     return score - round_figure(baseline_score)
 
 
+def round_deliverable_gain(baseline_score: float, gain: float) -> float:
+    """Return the measured `gain` as one over the rounded `baseline_score`, rounded down.
+
+    `add_gain` of it never exceeds the model's own score, so a target can be compared with that sum.
+    """
+    return round_figure(rebase_gain(baseline_score, gain) + 2 * _TIE_OFFSET_POINTS - 0.05)
+
+
 def round_figures(values: FloatArray) -> FloatArray:
     """Apply `round_figure` to thousands of `values`, once for each distinct result."""
     tenths, indices = np.unique(np.rint(10 * values), return_inverse=True)

@@ -7,11 +7,7 @@ from typing import NamedTuple, Self
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, add_gain
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.breakdown import Breakdown
-from lattice_exchange.valuation.pricing.prices import (
-    rebase_gain,
-    round_baseline_score,
-    round_figure,
-)
+from lattice_exchange.valuation.pricing.prices import round_baseline_score, round_deliverable_gain
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # In points. It covers the floating-point error of a minimum such as `100 * 0.673`, also in float32.
@@ -38,7 +34,7 @@ def compute_released_figures(
         {index: figure.gain for index, figure in figures.items() if figure.gain is not None}
         for figures in breakdown.describe_gains(breakdown.measure_gains(logits, distillation_loss))
     )
-    gain = round_figure(rebase_gain(task.baseline_score, gain))
+    gain = round_deliverable_gain(task.baseline_score, gain)
     score = add_gain(round_baseline_score(task.baseline_score), gain)
     return ReleasedFigures(score, class_gains, group_gains)
 

@@ -29,7 +29,7 @@ MLP = ModelSpec("mlp", hidden_units=16)
 @run_with_market(outcome_audit_share=0.0)
 async def test_quote_from_before_the_pilots_delivers_none_of_them(market):
     (seller,), buyer = await add_sellers(market, 1), market.buyer
-    task = await buyer.create_task()
+    task = await buyer.create_task(validation_row_count=1_000)  # No score needs rounding.
     quote = await buyer.request_quote(task, FIRST_ID)
     await run_pilots(market, seller)
 
