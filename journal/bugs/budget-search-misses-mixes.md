@@ -6,7 +6,7 @@
 
 **Cause.** A search prices only a few proposals of its beam. It also maximizes mostly the predicted gain of pooled training, whereas a curve maximizes the delivered score.
 
-**Fix.** Only the first cause is fixed: under a binding budget, every mix of up to six sellers is priced. The console's two cases have no script, and were not repeated.
+**Fix.** This fixed only the first cause, and a [later fix](budget-search-trails-price-curve.md) the second: under a binding budget, every mix of up to six sellers is priced. The console's two cases have no script, and were not repeated.
 
 **Test.** `test_binding_budget_selects_the_best_affordable_mix_of_six_sellers`.
 

@@ -372,7 +372,7 @@ def test_a_model_of_the_reference_set_cannot_raise_the_operators_gain_without_bo
 
 
 def test_a_budget_of_the_best_mixs_price_buys_that_mix(market, task):
-    best = value_sellers(market, task, *market.profiles, max_seller_count=3)
+    best = value_sellers(market, task, *market.profiles, max_seller_count=3, budget_cents=10**9)
 
     limited = value_sellers(
         market, task, *market.profiles, max_seller_count=3, budget_cents=best.price_cents

@@ -4,17 +4,14 @@ from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
 
-import numpy as np
-
 from lattice_exchange.protocol.api import MAX_AMOUNT_CENTS
 from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE, NoSaleReason, PricePoint, add_gain
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.pricing.candidate_mixes import (
     CandidateMix,
     CandidateMixes,
-    shortlist_sellers,
+    estimate_mix_bias,
 )
-from lattice_exchange.valuation.pricing.candidates import MAX_ENUMERATED_SELLER_COUNT
 from lattice_exchange.valuation.pricing.min_prices import apply_min_prices
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
 from lattice_exchange.valuation.pricing.prices import round_baseline_score
@@ -24,7 +21,7 @@ from lattice_exchange.valuation.pricing.requirements import (
     Requirements,
     compute_released_figures,
 )
-from lattice_exchange.valuation.pricing.search import SearchResult, estimate_selection_bias
+from lattice_exchange.valuation.pricing.search import SearchResult
 from lattice_exchange.valuation.tasks.subsets import split_by_kind
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationLine, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
@@ -106,20 +103,7 @@ class TargetSearch:
 
     @cached_property
     def _candidates(self) -> CandidateMixes:
-        valuator, builder, request = self._valuator, self._builder, self._request
-        eligible_ids = {*request.seller_ids} - {
-            *builder.find_ineligible_sellers(request.seller_ids)
-        }
-        if request.is_exact_mix or len(eligible_ids) <= MAX_ENUMERATED_SELLER_COUNT:
-            return CandidateMixes(
-                builder, valuator.breakdown, frozenset(eligible_ids), is_exact=request.is_exact_mix
-            )
-        # The score of a search without requirements must be reachable as a target.
-        unlimited = replace(request, budget_cents=MAX_AMOUNT_CENTS)
-        lines = valuator.value_request(builder.market, unlimited, builder.tariff).lines
-        initial_ids = frozenset(line.seller_id for line in lines)
-        seller_ids = initial_ids | shortlist_sellers(builder, eligible_ids)
-        return CandidateMixes(builder, valuator.breakdown, seller_ids, initial_ids)
+        return self._valuator.build_candidate_mixes(self._builder, self._request)
 
     @cached_property
     def _free_figures(self) -> ReleasedFigures:
@@ -151,7 +135,7 @@ class TargetSearch:
 
         def get_sort_key(mix: CandidateMix) -> tuple[int, float, int, int]:
             first_key = 0 if requirements.target_score is None else mix.price_cents
-            return first_key, -mix.figures.score, mix.price_cents, len(mix.lines)
+            return first_key, *mix.get_sort_key()
 
         lines: tuple[ValuationLine, ...] = ()
         if best := min(mixes, key=get_sort_key, default=None):
@@ -163,14 +147,8 @@ class TargetSearch:
         reasons = dict.fromkeys(selection.declined_ids, "below_min_price")
         result = SearchResult({}, 0, 0.0, reasons)
         if mix := selection.mix:
-            # The compared mixes follow from `mix` alone, so no requirement changes its intervals.
-            cheaper = (
-                x for x in self._list_mixes(self._request) if x.price_cents <= mix.price_cents
-            )
-            row_values = np.array([mix.row_values, *(x.row_values for x in cheaper)])
-            bias = estimate_selection_bias(
-                row_values, self._builder.session.task.scorer.row_weights
-            )
+            row_weights = self._builder.session.task.scorer.row_weights
+            bias = estimate_mix_bias(mix, self._list_mixes(self._request), row_weights)
             result = SearchResult(mix.shares, mix.price_cents, bias, reasons)
         return self._valuator.describe_search(self._builder, self._request, result)
 

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import cached_property
 
-from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller
+from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE, NoSaleReason, OmittedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.explanations import COPY_REASONS
 from lattice_exchange.valuation.estimation.breakdown import Breakdown, build_breakdown
@@ -15,7 +15,16 @@ from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.candidates import iterate_candidates
+from lattice_exchange.valuation.pricing.candidate_mixes import (
+    CandidateMix,
+    CandidateMixes,
+    estimate_mix_bias,
+    shortlist_sellers,
+)
+from lattice_exchange.valuation.pricing.candidates import (
+    MAX_ENUMERATED_SELLER_COUNT,
+    iterate_candidates,
+)
 from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_intervals
 from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import (
@@ -109,9 +118,54 @@ class Valuator:
         return _add_omissions(valuation, request, reasons, default_reason="no_gain")
 
     def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
-        reasons = builder.find_ineligible_sellers(request.seller_ids)
-        result = self._search_pages(builder, sorted({*request.seller_ids} - {*reasons}), request)
+        result = self._search_pages(builder, request)
+        if request.budget_cents is not None:
+            result = self._maximize_delivered_score(builder, request, request.budget_cents, result)
         return self.describe_search(builder, request, result)
+
+    def _maximize_delivered_score(
+        self,
+        builder: OfferBuilder,
+        request: ValuationRequest,
+        budget_cents: int,
+        result: SearchResult,
+    ) -> SearchResult:
+        """Select the best affordable one of the price curve's mixes and the mix of `result`.
+
+        The search of `result` reaches cheap sellers of a large market that the curve omits.
+        """
+        candidates = self.build_candidate_mixes(builder, request)
+        mixes = candidates.list_mixes(request.seller_ids, request.max_seller_count or MAX_MIX_SIZE)
+        searched = candidates.price_mix(frozenset(result.shares))
+        offered = [*mixes, searched] if searched else mixes
+        if affordable := [mix for mix in offered if mix.price_cents <= budget_cents]:
+            best = min(affordable, key=CandidateMix.get_sort_key)
+            bias = estimate_mix_bias(best, mixes, self.session.task.scorer.row_weights)
+            reasons = {
+                key: reason
+                for key, reason in result.reasons.items()
+                if result.shares or reason != "over_budget"
+            }
+            return SearchResult(best.shares, best.price_cents, bias, reasons)
+        prices = filter(None, [result.cheapest_price_cents, *(mix.price_cents for mix in mixes)])
+        excess_reasons = {key: "over_budget" for mix in mixes for key in mix.shares}
+        return SearchResult({}, 0, 0.0, result.reasons | excess_reasons, min(prices, default=None))
+
+    def build_candidate_mixes(
+        self, builder: OfferBuilder, request: ValuationRequest
+    ) -> CandidateMixes:
+        """Price the mixes of the price curve of `request`. Its budget does not change them."""
+        eligible_ids = _find_eligible_ids(builder, request)
+        if request.is_exact_mix or len(eligible_ids) <= MAX_ENUMERATED_SELLER_COUNT:
+            return CandidateMixes(
+                builder, self.breakdown, frozenset(eligible_ids), is_exact=request.is_exact_mix
+            )
+        # The score of a search without requirements must be reachable as a target.
+        list_builder = OfferBuilder(self.session, builder.market, builder.tariff)
+        unlimited = self._search_pages(list_builder, replace(request, budget_cents=None))
+        initial_ids = frozenset(unlimited.shares)
+        seller_ids = initial_ids | shortlist_sellers(builder, eligible_ids)
+        return CandidateMixes(builder, self.breakdown, seller_ids, initial_ids)
 
     def describe_search(
         self, builder: OfferBuilder, request: ValuationRequest, result: SearchResult
@@ -130,12 +184,10 @@ class Valuator:
             valuation, request, reasons | result.reasons, default_reason="not_selected"
         )
 
-    def _search_pages(
-        self, builder: OfferBuilder, seller_ids: Sequence[str], request: ValuationRequest
-    ) -> SearchResult:
+    def _search_pages(self, builder: OfferBuilder, request: ValuationRequest) -> SearchResult:
         """Search one page of candidates at a time, until a mix is affordable or none gains."""
         reasons: dict[str, str] = {}
-        prices = []
+        prices, seller_ids = [], sorted(_find_eligible_ids(builder, request))
         for candidates in iterate_candidates(builder, seller_ids, request.max_seller_count):
             result = search_mixes(builder, candidates, request)
             reasons |= result.reasons
@@ -264,6 +316,10 @@ def _add_omissions(
     return replace(
         valuation, omitted=omitted, omitted_counts=dict(counts), no_sale_reason=no_sale_reason
     )
+
+
+def _find_eligible_ids(builder: OfferBuilder, request: ValuationRequest) -> set[str]:
+    return {*request.seller_ids} - {*builder.find_ineligible_sellers(request.seller_ids)}
 
 
 def _require_listed(market: Market, seller_ids: Sequence[str]) -> None:

@@ -109,21 +109,17 @@ def test_exact_mix_keeps_its_offer_although_a_subset_meets_the_target(market, va
 
 
 def test_binding_budget_selects_the_best_affordable_mix_of_six_sellers(market, valuator):
-    seller_ids, session = SELLER_IDS[:6], valuator.session
+    seller_ids = SELLER_IDS[:6]
     mixes = (mix for size in range(6) for mix in combinations(seller_ids, size + 1))
     quotes = list(filter(get_amounts, (request_quote(market, valuator, mix) for mix in mixes)))
-    max_cents = request_quote(market, valuator, seller_ids, max_seller_count=6).price_cents
 
-    def compute_objective(quote):
-        profiles = [market.snapshot.profiles[key] for key in get_amounts(quote)]
-        fused = session.fusion.fuse_sellers(profiles)
-        gain = 0.75 * session.get_mix_gain(profiles) + 0.25 * (fused.gain - fused.optimism)
-        return gain - 0.05 * len(profiles)
+    def get_sort_key(quote):
+        return -quote.deliverable_gain, quote.price_cents
 
-    for budget_cents in {x.price_cents for x in quotes if x.price_cents < max_cents}:
+    for budget_cents in {quote.price_cents for quote in quotes}:
         quote = request_quote(market, valuator, seller_ids, budget_cents=budget_cents)
-        objectives = (compute_objective(x) for x in quotes if x.price_cents <= budget_cents)
-        assert compute_objective(quote) == pytest.approx(max(objectives))
+        affordable = (x for x in quotes if x.price_cents <= budget_cents)
+        assert get_sort_key(quote) == min(map(get_sort_key, affordable))
 
 
 def test_stated_scores_are_those_of_their_models_rounded_once(market, valuator):
@@ -151,10 +147,9 @@ def test_unrounded_score_of_a_sold_model_reaches_its_target(market, valuator):
         assert task.scorer.score_logits(fused.logits) >= point.delivered_score - 1e-3
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a search maximizes the pooled gain")
-@pytest.mark.parametrize("valuator", ["sensitivity"], indirect=True)
-def test_budget_search_delivers_the_score_of_the_price_curve(market, valuator):
-    request = ValuationRequest(SELLER_IDS[:6])
+@pytest.mark.parametrize("seller_count", [6, 7])
+def test_budget_search_delivers_the_score_of_the_price_curve(market, valuator, seller_count):
+    request = ValuationRequest(SELLER_IDS[:seller_count])
     search = TargetSearch(valuator, market.snapshot, request, Tariff(), {}, {})
 
     for point in search.list_price_points():

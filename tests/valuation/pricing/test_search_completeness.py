@@ -102,12 +102,12 @@ def test_budget_search_is_as_good_as_an_affordable_named_mix():
     named = [request_quote(seller_ids) for seller_ids in itertools.combinations(sellers, 3)]
 
     losses = [
-        quote.offered_gain - request_quote(budget_cents=quote.price_cents).offered_gain
+        quote.deliverable_gain - request_quote(budget_cents=quote.price_cents).deliverable_gain
         for quote in named
         if quote.lines
     ]
 
-    assert max(losses) < 1.0
+    assert max(losses) <= 0
 
 
 @pytest.mark.parametrize("metric", ["auroc", "accuracy"])

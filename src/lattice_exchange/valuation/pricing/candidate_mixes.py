@@ -1,4 +1,4 @@
-"""The priced mixes from which a price curve, and a quote with requirements, select.
+"""The priced mixes from which a price curve, and a quote with requirements or a budget, select.
 
 They depend on no target, minimum gain or budget, and each is the offer of a quote that names its
 sellers. Varying a requirement therefore reveals only the figures of such quotes.
@@ -24,6 +24,7 @@ from lattice_exchange.valuation.pricing.requirements import (
     ReleasedFigures,
     compute_released_figures,
 )
+from lattice_exchange.valuation.pricing.search import estimate_selection_bias
 from lattice_exchange.valuation.types import ValuationLine
 
 _LEADER_COUNT, _WEAKER_COUNT, _CREDITED_COUNT = 12, 12, 8
@@ -47,6 +48,21 @@ class CandidateMix:
     price_cents: int
     figures: ReleasedFigures
     row_values: FloatArray
+
+    def get_sort_key(self) -> tuple[float, int, int]:
+        """Order by the highest score, then the lowest price, then the fewest lines."""
+        return -self.figures.score, self.price_cents, len(self.lines)
+
+
+def estimate_mix_bias(
+    mix: CandidateMix, mixes: Iterable[CandidateMix], row_weights: FloatArray
+) -> float:
+    """Return the selection bias of `mix` among those `mixes` that cost no more.
+
+    The compared mixes follow from `mix` alone, so no requirement or budget changes its intervals.
+    """
+    cheaper = (x.row_values for x in mixes if x.price_cents <= mix.price_cents)
+    return estimate_selection_bias(np.array([mix.row_values, *cheaper]), row_weights)
 
 
 def shortlist_sellers(builder: OfferBuilder, eligible_ids: set[str]) -> set[str]:
@@ -105,7 +121,7 @@ class CandidateMixes:
         mixes = list(self._mixes.values())
         if not self._is_enumerated and allowed_ids != self.seller_ids:
             # Every large mix may contain a seller that is not allowed.
-            mixes += map(self._price_mix, self._search_beam(allowed_ids, 1))
+            mixes += map(self.price_mix, self._search_beam(allowed_ids, 1))
         return [
             mix
             for mix in mixes
@@ -159,7 +175,7 @@ class CandidateMixes:
     def _add_mixes(self, seller_sets: Iterable[SellerSet]) -> None:
         for seller_ids in seller_sets:
             if seller_ids and seller_ids not in self._mixes:
-                self._mixes[seller_ids] = self._price_mix(seller_ids)
+                self._mixes[seller_ids] = self.price_mix(seller_ids)
 
     def _get_profiles(self, seller_ids: SellerSet) -> list[SellerProfile]:
         return [self._builder.market.profiles[seller_id] for seller_id in sorted(seller_ids)]
@@ -171,7 +187,8 @@ class CandidateMixes:
             self._proxy_gains[seller_ids] = fusion.score_terms(terms)
         return self._proxy_gains[seller_ids]
 
-    def _price_mix(self, seller_ids: SellerSet) -> CandidateMix | None:
+    def price_mix(self, seller_ids: SellerSet) -> CandidateMix | None:
+        """Return the offer of a quote that names `seller_ids`, if it has lines."""
         builder, profiles = self._builder, self._get_profiles(seller_ids)
         mix = builder.session.cache.get_or_compute(
             ("candidate_mix", build_cache_key(profiles), astuple(builder.tariff)),

@@ -11,7 +11,7 @@ from lattice_exchange.valuation.estimation.seller_features import FUSED_SCORE
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
 from lattice_exchange.valuation.pricing.screening import MAX_EXHAUSTIVE_COUNT, screen_market
 
-# Every mix of this many sellers is priced for a curve, a requirement or a binding budget.
+# Every mix of this many sellers is priced for a curve, a requirement or a budget.
 MAX_ENUMERATED_SELLER_COUNT = 6
 PAGE_SIZE = 96
 # After the first page. A search that can afford none prices each candidate from its profile.

@@ -8,7 +8,6 @@ import functools
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import astuple, dataclass, replace
-from itertools import combinations
 
 import numpy as np
 
@@ -19,7 +18,7 @@ from lattice_exchange.valuation.estimation.class_holders import (
     select_class_holders,
 )
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.candidates import MAX_ENUMERATED_SELLER_COUNT, Candidates
+from lattice_exchange.valuation.pricing.candidates import Candidates
 from lattice_exchange.valuation.pricing.credit import compute_price
 from lattice_exchange.valuation.pricing.offers import OfferBuilder, build_cache_key
 from lattice_exchange.valuation.types import ValuationRequest
@@ -139,10 +138,6 @@ def _search_within_budget(
     )
     if credited:
         selection.add_mix(credited[:max_seller_count])
-    if has_budget and len(seller_ids) <= MAX_ENUMERATED_SELLER_COUNT:
-        for size in range(min(len(seller_ids), max_seller_count)):
-            for seller_set in combinations(sorted(seller_ids), size + 1):
-                selection.add_mix([profiles[seller_id] for seller_id in seller_set])
     if not selection.finalists:
         # An empty quote states its cause and the cheapest price, so it prices more sellers.
         for profile in ranked + rank_sellers([] if has_budget else candidates.runner_up_ids):
