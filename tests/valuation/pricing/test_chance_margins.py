@@ -1,8 +1,10 @@
 """A margin that a useless seller shows on the validation rows by chance is not sold."""
 
+import numpy as np
 import pytest
 
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.types import TaskData
 from testing.cheating.fabrication import Records
 from testing.in_process_market import GaussianClasses, InProcessMarket
@@ -19,3 +21,21 @@ def test_seller_with_random_labels_is_not_sold_for_a_chance_margin():
     task = TaskData(*draw_records(60, 304), *draw_records(500, 404), ModelSpec())
 
     assert market.quote_task(task, ["random"]).price_cents == 0
+
+
+def test_chance_margins_are_not_sold_although_the_estimate_predicts_a_gain(monkeypatch):
+    draw_records = GaussianClasses(class_count=2, width=32).draw_records
+    features, labels = draw_records(4_000, 100)
+    market = InProcessMarket(draw_records(600, 1)).add_sellers(
+        random=Records(features, np.random.default_rng(0).permutation(labels))
+    )
+    monkeypatch.setattr(TaskSession, "get_mix_gain", lambda *_: 5.0)
+    tasks = (
+        TaskData(*draw_records(300, 300 + seed), *draw_records(500, 500 + seed), ModelSpec())
+        for seed in range(100)
+    )
+
+    sold_count = sum(market.quote_task(task).price_cents > 0 for task in tasks)
+
+    # Over eight draws of the privacy noise, 0 to 2 were sold, and 8 to 19 on their margin alone.
+    assert sold_count <= 6

@@ -162,6 +162,18 @@ def has_mostly_unsketched_gain(
     return reduction > max(sketched.loss_reduction, _MIN_LOSS_REDUCTION)
 
 
+def measure_own_loss_reduction(
+    free: FreeFit, free_logits: FloatArray, fit: SellerFit, labels: IntArray
+) -> float:
+    """Return the nats by which `fit` beats the same stack without the seller's models.
+
+    That stack only rescales `free_logits`, which lowers the loss whatever the seller's records are.
+    """
+    sources = _build_seller_sources(free, free_logits, [], fit.class_counts)
+    rescaled = fit_stack(free_logits + free.log_priors, sources, labels)
+    return fit.stack.loss_reduction - rescaled.loss_reduction
+
+
 def fit_mix(
     free: FreeFit, free_logits: FloatArray, terms: Sequence[FloatArray], labels: IntArray
 ) -> Stack:

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import astuple, dataclass, replace
 from functools import partial
+from itertools import accumulate
 
 import numpy as np
 
@@ -37,6 +38,9 @@ CAP_SHARE = 0.45
 _MAX_REPAIRABLE_LOSS = 5.0
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
+# In nats. Fitting a useless seller's models lowers the validation loss by about the first. A sale
+# needs the second beyond that, summed over its sellers (journal/bugs/chance-margins-are-sold.md).
+_CHANCE_LOSS_REDUCTION, _MIN_EXCESS_LOSS_REDUCTION = 2.0, 2.0
 
 
 @dataclass(frozen=True)
@@ -238,7 +242,14 @@ class OfferBuilder:
                 round_figure(self.session.get_mix_gain(profiles)) >= _MIN_PRICED_GAIN
                 or any(map(self.session.fusion.has_mostly_unsketched_gain, profiles))
             )
+            and self._has_significant_evidence(profiles)
         )
+
+    def _has_significant_evidence(self, profiles: Sequence[SellerProfile]) -> bool:
+        """Test the likelihood ratio of the sellers' models, which is less noisy than a margin."""
+        reductions = map(self.session.fusion.get_own_loss_reduction, profiles)
+        totals = accumulate(max(x - _CHANCE_LOSS_REDUCTION, 0) for x in reductions)
+        return any(total > _MIN_EXCESS_LOSS_REDUCTION for total in totals)
 
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
         """Return the gain beyond the free alternative that new rows will show.

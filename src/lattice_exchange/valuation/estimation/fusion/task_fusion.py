@@ -191,6 +191,18 @@ class TaskFusion:
             ),
         )
 
+    def get_own_loss_reduction(self, profile: SellerProfile) -> float:
+        """See `fusion.measure_own_loss_reduction`."""
+        return self._get_or_compute(
+            ("own_loss_reduction", profile.evidence_id),
+            lambda: fusion.measure_own_loss_reduction(
+                self.ensemble.fit,
+                self.ensemble.logits,
+                self.get_source_fit(ModelSource.from_profile(profile)),
+                self.task.scorer.labels,
+            ),
+        )
+
     def get_source_fit(self, source: ModelSource) -> fusion.SellerFit:
         """Return the stack of the models that `adapt_models` returns."""
         return self._get_source_terms(source)[0]
