@@ -232,8 +232,9 @@ class Valuator:
         """Add the fields of a quote that a ranking does not have."""
         fusion, breakdown = offer.deliverable, self.breakdown
         intervals = predict_delivered_intervals(self.session, fusion, selection_bias)
-        gains = breakdown.measure_gains(fusion.logits, fusion.distillation_loss)
-        class_gains, group_gains = breakdown.describe_gains(gains)
+        class_gains, group_gains = breakdown.describe_quoted_gains(
+            fusion.logits, fusion.distillation_loss
+        )
         margin = valuation.deliverable_gain - valuation.free_alternative.gain
         return replace(
             valuation,

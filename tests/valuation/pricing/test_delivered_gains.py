@@ -113,7 +113,8 @@ def test_quoted_figures_are_those_of_the_delivered_model(market, model, metric):
     assert [x.current_score for x in figures] == pytest.approx(expected_scores, abs=0.51)
     # An MLP is distilled only at delivery.
     tolerance = 3 if model == MLP else 0.51
-    assert [x.gain for x in figures] == pytest.approx(measure_gains(*VALIDATION), abs=tolerance)
+    midpoints = [x.gain + 0.5 for x in figures]  # A quoted gain is rounded down.
+    assert midpoints == pytest.approx(measure_gains(*VALIDATION), abs=tolerance)
     (lower, upper), test_gains = np.transpose([x.interval for x in figures]), measure_gains(*TEST)
     assert np.count_nonzero((lower <= test_gains) & (test_gains <= upper)) >= 6
     assert np.median(upper - lower) < 25
@@ -176,7 +177,7 @@ def test_rare_class_that_only_pooled_training_improves_is_not_quoted_that_gain(m
 
     figure = quote.delivered_class_gains[RARE_CLASS]
     recalls = measure_recalls(predict_probabilities(layers, VALIDATION.features), VALIDATION.labels)
-    assert figure.current_score + figure.gain == pytest.approx(recalls[RARE_CLASS], abs=1)
+    assert figure.current_score + figure.gain + 0.5 == pytest.approx(recalls[RARE_CLASS], abs=1)
     assert quote.class_gains[RARE_CLASS] > figure.interval[1] + 10
 
 

@@ -109,6 +109,25 @@ def test_minimum_gain_selects_the_best_named_quote_within_the_budget(market, val
     assert reasons == {None, "over_budget", "min_gain_unreachable"}
 
 
+@pytest.mark.parametrize("kind", ["class", "group"])
+def test_unrounded_gains_of_a_sold_model_reach_its_minimum_gain(market, valuator, kind):
+    breakdown, profiles = valuator.breakdown, market.snapshot.profiles
+    is_selected = [subset.is_group == (kind == "group") for subset in breakdown.scorer.subsets]
+
+    for named in enumerate_quotes(market, valuator):
+        seller_ids = tuple(line.seller_id for line in named.lines)
+        search = create_search(market, valuator, seller_ids, is_exact_mix=True)
+        fused = valuator.session.fusion.fuse_sellers(profiles[key] for key in seller_ids)
+        lowest_gain = breakdown.measure_gains(fused.logits)[is_selected].min()
+
+        stated, excessive = (
+            search.value_requirements(Requirements(**{f"min_{kind}_gain": gain}))
+            for gain in (get_lowest_gain(named, kind), lowest_gain + 0.01)
+        )
+
+        assert (stated.lines, excessive.lines) == (named.lines, ())
+
+
 def test_unreachable_target_states_the_best_score(market, valuator):
     best_score = max(map(get_score, enumerate_quotes(market, valuator)))
 

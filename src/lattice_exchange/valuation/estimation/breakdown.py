@@ -31,6 +31,8 @@ _ERROR_CORRELATION = 0.3
 _RANK_VARIANCE_RATIO = 0.3
 # The same for a partial AUROC, which the lowest fifth of the positive rows decides.
 _TAIL_VARIANCE_RATIO = 2.0
+# An unchanged score must not be rounded down to a loss.
+_FLOAT32_TOLERANCE_POINTS = 2e-4
 
 DeliveredGains = tuple[dict[int, DeliveredGain], dict[int, DeliveredGain]]
 """By class index, and by subgroup index."""
@@ -93,8 +95,12 @@ class Breakdown:
         return np.asarray(np.maximum(scores - expected_loss, 0) - self.current_scores)
 
     def compute_intervals(self, gains: FloatArray) -> tuple[FloatArray, FloatArray]:
-        """Return the ends of the 90% intervals on new rows (Newcombe, 1998, for paired rows)."""
-        gains, current = np.rint(gains), self.current_scores
+        """Return the ends of the 90% intervals on new rows, from the rounded `gains`."""
+        return self._compute_interval_ends(np.rint(gains))
+
+    def _compute_interval_ends(self, gains: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Apply the method for paired rows of Newcombe (1998)."""
+        current = self.current_scores
         (current_down, current_up), (down, up) = (
             self._compute_margins(np.clip(scores, 0, 100)) for scores in (current, current + gains)
         )
@@ -113,9 +119,22 @@ class Breakdown:
 
     def describe_gains(self, gains: FloatArray) -> DeliveredGains:
         """Return the released form of `measure_gains`, with the subsets that are withheld."""
-        columns = map(
-            _list_whole_points, (self.current_scores, gains, *self.compute_intervals(gains))
-        )
+        return self._describe_columns(gains, *self.compute_intervals(gains))
+
+    def describe_quoted_gains(
+        self, logits: FloatArray, expected_loss: float = 0.0
+    ) -> DeliveredGains:
+        """Like `describe_gains`, but state no gain above that of `logits`, as minimums require.
+
+        `expected_loss` is only an estimate, so it lowers a gain by its nearest whole points.
+        """
+        gains = np.floor(self.measure_gains(logits) + _FLOAT32_TOLERANCE_POINTS)
+        if expected_loss:
+            gains = np.minimum(gains, np.rint(self.measure_gains(logits, expected_loss)))
+        return self._describe_columns(gains, *self._compute_interval_ends(gains + 0.5))
+
+    def _describe_columns(self, *gains_and_ends: FloatArray) -> DeliveredGains:
+        columns = map(_list_whole_points, (self.current_scores, *gains_and_ends))
         items = [
             (subset, DeliveredGain(len(subset.rows), current, gain, (lower, upper)))
             for subset, current, gain, lower, upper in zip(

@@ -32,7 +32,7 @@ def compute_released_figures(
     """Return what a quote states for a model with `gain` and the validation `logits`."""
     class_gains, group_gains = (
         {index: figure.gain for index, figure in figures.items() if figure.gain is not None}
-        for figures in breakdown.describe_gains(breakdown.measure_gains(logits, distillation_loss))
+        for figures in breakdown.describe_quoted_gains(logits, distillation_loss)
     )
     gain = round_deliverable_gain(task.baseline_score, gain)
     score = add_gain(round_baseline_score(task.baseline_score), gain)
