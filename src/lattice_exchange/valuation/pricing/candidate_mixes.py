@@ -30,7 +30,7 @@ from lattice_exchange.valuation.types import ValuationLine
 _LEADER_COUNT, _WEAKER_COUNT, _CREDITED_COUNT = 12, 12, 8
 _BEAM_WIDTH = 3
 _EXTENSION_ROUND_COUNT, _EXTENSION_COUNT = 3, 3
-_NEIGHBOR_ROUND_COUNT, _NEIGHBOR_COUNT = 3, 24
+_NEIGHBOR_ROUND_COUNT, _NEIGHBOR_COUNT = 8, 24
 
 SellerSet = frozenset[str]
 
@@ -80,7 +80,7 @@ def shortlist_sellers(builder: OfferBuilder, eligible_ids: set[str]) -> set[str]
 
 
 class CandidateMixes:
-    """Every mix of a few `seller_ids`, or about a hundred mixes of more.
+    """Every mix of a few `seller_ids`, or up to about 300 mixes of more.
 
     journal/targets.md measures each source of mixes against the enumeration.
     """
