@@ -33,6 +33,7 @@ _MAX_FULL_RATE_HIDDEN_UNITS, _MIN_RATE_FACTOR = 128, 0.25
 _MAX_REAL_ROW_COUNT = 16_384
 _BLOCK_ROW_COUNT, _MAX_BLOCK_COUNT = 4_096, 24
 _MAX_SYNTHETIC_VALUE_COUNT = 2**26
+_LOSS_ROW_COUNT = 8_192
 # A synthetic row is a multiple of one real row, plus one of the difference of two others.
 _ROW_FACTOR, _DIFFERENCE_FACTOR = np.float32(0.8), np.float32(0.45)
 # The rows of each batch that are drawn from `scored_features` alone, by `oversamples_scored_rows`.
@@ -131,6 +132,20 @@ class Distiller:
         weights = weights * self._scales[:, None]
         return (weights, biases - self._center @ weights), output_layer
 
+    def estimate_accuracy_loss(self, hidden_units: int) -> float:
+        """Return the points that the latest student with `hidden_units` loses against the teacher.
+
+        The labels follow the teacher's probabilities. The rows are synthetic, because a student
+        agrees more closely on the real ones. Under `is_balanced`, it is balanced accuracy.
+        """
+        inputs, targets = self._inputs[-_LOSS_ROW_COUNT:], self._targets[:, -_LOSS_ROW_COUNT:]
+        architecture = Architecture(inputs.shape[1], hidden_units, len(targets))
+        layers = split_layers(self._students[hidden_units], architecture)
+        predictions, labels = apply_layers(layers, inputs).argmax(axis=0), targets.argmax(axis=0)
+        losses = targets.max(axis=0) - targets[predictions, np.arange(len(inputs))]
+        weights = _compute_balancing_weights(labels, len(targets)) if self._is_balanced else None
+        return 100 * float(np.average(losses, weights=weights))
+
 
 def _evaluate_teacher(layers: Sequence[Layer], rows: FloatArray) -> FloatArray:
     starts = range(0, len(rows), _BLOCK_ROW_COUNT)
@@ -141,9 +156,13 @@ def _draw_balanced_indices(
     scores: FloatArray, shape: tuple[int, ...], rng: np.random.Generator
 ) -> IntArray:
     """Draw columns of `scores`, about equally many for each class that has their largest score."""
-    labels = scores.argmax(axis=0)
-    weights = 1 / (np.bincount(labels)[labels] + _CLASS_COUNT_SMOOTHING * len(labels) / len(scores))
-    return rng.choice(len(labels), shape, p=weights / weights.sum())
+    weights = _compute_balancing_weights(scores.argmax(axis=0), len(scores))
+    return rng.choice(len(weights), shape, p=weights / weights.sum())
+
+
+def _compute_balancing_weights(labels: IntArray, class_count: int) -> FloatArray:
+    counts = np.bincount(labels)[labels] + _CLASS_COUNT_SMOOTHING * len(labels) / class_count
+    return np.asarray(1 / counts)
 
 
 def _add_synthetic_rows(

@@ -136,8 +136,6 @@ def test_student_reaches_the_deliverable_gain_with_very_rare_classes(bimodal_mar
     assert build_delivered_model(*arguments, fused).gain >= fused.gain - 0.1
 
 
-# The student's loss may differ between processors.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the allowance is too noisy")
 def test_distillation_allowance_covers_the_loss_with_very_rare_classes(bimodal_market):
     test = draw_bimodal_rows(30_000, 3)
     for seed in (11, 12, 13, 50):

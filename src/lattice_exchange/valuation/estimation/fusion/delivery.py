@@ -1,5 +1,6 @@
 """The model that a buyer receives for a fusion."""
 
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -8,7 +9,7 @@ import numpy as np
 from lattice_exchange.models.distillation import Distiller
 from lattice_exchange.models.network import Layer, apply_layers
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.specs import MAX_HIDDEN_UNITS
+from lattice_exchange.protocol.specs import MAX_HIDDEN_UNITS, RANKING_METRICS
 from lattice_exchange.valuation.estimation.fusion.free_ensemble import compute_gain
 from lattice_exchange.valuation.estimation.fusion.fused_layers import (
     build_fused_layers,
@@ -23,6 +24,9 @@ _MAX_SHORTFALL = 0.05
 # Small steps, because the sellers are not paid for any gain beyond the quoted one.
 _WIDTH_FACTORS = (1, 1.25, 1.5, 2, 4, 8)
 _MIN_AMPLE_UNITS_PER_CLASS = 8
+# A student's loss on new rows is up to this multiple of `Distiller.estimate_accuracy_loss`. Even
+# then it may miss the quoted gain by at most these points (journal/bugs/student-hides-its-loss.md).
+_MAX_LOSS_FACTOR, _MAX_NEW_ROW_SHORTFALL = 1.5, 1.5
 
 
 class DeliveredModel(NamedTuple):
@@ -45,8 +49,8 @@ def build_delivered_model(
     """Return a model that contains no seller's pilot. The result is deterministic.
 
     A fused MLP has each pilot's hidden layer, so the buyer gets a student. It has the task's width,
-    unless only a wider one has the quoted gains. A fused linear model is one sum, with weights
-    that the buyer does not know.
+    unless only a wider one has the quoted gains, on the validation rows and by an estimate on new
+    rows. A fused linear model is one sum, with weights that the buyer does not know.
 
     Args:
         data: The rows from which `task_fusion.task` was prepared.
@@ -60,7 +64,8 @@ def build_delivered_model(
     if data.model.kind != "mlp" or not fusion.sources:
         logits = apply_layers(layers, validation)
         return DeliveredModel(compute_gain(task_fusion.task, logits), layers)
-    min_gain = (fusion.gain if quoted_gain is None else quoted_gain) - _MAX_SHORTFALL
+    quoted_gain = fusion.gain if quoted_gain is None else quoted_gain
+    min_gain, max_loss = quoted_gain - _MAX_SHORTFALL, _limit_loss(task_fusion, fusion, quoted_gain)
     distiller = Distiller(
         layers,
         validation,
@@ -75,10 +80,23 @@ def build_delivered_model(
         logits = apply_layers(student, validation).astype(np.float32)
         model = DeliveredModel(compute_gain(task_fusion.task, logits), student)
         is_acceptable = meets_requirements(model.gain, logits)
-        if is_acceptable and model.gain >= min_gain and keeps_gains(logits):
+        has_gains = is_acceptable and model.gain >= min_gain and keeps_gains(logits)
+        if has_gains and distiller.estimate_accuracy_loss(hidden_units) <= max_loss:
             return model
-        models.append((is_acceptable, model))
-    return max(models, key=lambda item: (item[0], item[1].gain))[1]
+        models.append((is_acceptable, has_gains, model))
+    return max(models, key=lambda item: (*item[:2], item[2].gain))[2]
+
+
+def _limit_loss(task_fusion: TaskFusion, fusion: Fusion, quoted_gain: float) -> float:
+    """Return the `estimate_accuracy_loss` up to which a student beats the free model on new rows.
+
+    A student trains on the validation rows, so its score there hides a part of its loss.
+    """
+    if task_fusion.task.scorer.metric in RANKING_METRICS:
+        return math.inf
+    free_gain = max(task_fusion.task.free_gain, task_fusion.ensemble.gain)
+    min_gain = min(max(quoted_gain - _MAX_NEW_ROW_SHORTFALL, free_gain), quoted_gain)
+    return (fusion.gain + fusion.distillation_loss - min_gain) / _MAX_LOSS_FACTOR
 
 
 def sort_validation_rows(data: TaskData) -> FloatArray:
