@@ -24,4 +24,7 @@ But cheats earn more. On 72 tasks of the `scarce` markets of `calibration.price_
 its real records rose from 0.1 to 1.8 points, for a limit of 0.5. I did not try it only for sellers that lack a class, because a
 cheat can omit one.
 
+**Second attempt.** Let the cap be at least the margin that the audited sketch alone delivers. A seller of 6 of 12 classes then earned 4.2 points instead of 1.8, of a margin of 4.6,
+and the cheats of `calibration.price_cap` earned no more on 16 tasks. But a seller of those classes that pads its table eightfold with jittered copies earned 1.3 times its honest twin, instead of 0.8 to 0.9 times. It was not kept.
+
 **Test.** The expected failure `test_seller_without_some_classes_is_paid_for_most_of_the_delivered_gain`.

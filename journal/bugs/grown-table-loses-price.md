@@ -11,4 +11,7 @@ Six segments have six terms of noise and six count margins, and a record is sket
 **Fix.** Open. Pilot budget shares of 0.3 and 0.85 gave 24,000 and 27,000, within the noise. The test's segments are smaller than
 the exchange accepts. At four times their size, two markets kept 104% and 107% of the fresh price.
 
+Pricing cannot repair it either. Over three further draws, the grown table's margins were worth 72,000 cents, and the fresh one's 69,000, but they earned 18,000 and 41,000.
+The noisier sketch lowers the screening estimate by 1.1 points, which refuses or caps the sale. Pricing the margin without that estimate would also pay for unproven pilots.
+
 **Test.** `test_grown_listing_with_a_small_margin_keeps_the_price_of_a_fresh_one`, an expected failure.

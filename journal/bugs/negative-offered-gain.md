@@ -25,8 +25,11 @@ weight of the buyer's rows left 2 of 4 estimates negative.
 
 The stated gain is that of pooled training, and is not false: the delivered model gives the seller a fitted weight instead.
 
+It can also be the final estimate's error. For a buyer of 10,000 rows, it was -0.4 (-2.8 to 2.2) where scikit-learn gained 2.4, and the model added the priced 0.3 points on new rows.
+Of 706 simulated sales of honest sellers, 6 had a negative `offered_gain`, all of a seller with 1,000 rows. Each added 0.2 to 1.7 points on test rows, and at least what was priced. So refusing them would still harm the buyer.
+
 **Test.** `test_ranking_states_the_offer_of_each_sellers_quote` and `test_mlp_ranking_offers_the_gain_of_the_quote`.
-`test_seller_with_a_negative_offered_gain_is_not_sold` is an expected failure.
+`test_large_buyer_is_not_sold_a_negative_offered_gain` is an expected failure.
 
 **Cost.** With the refusal, a seller of an MLP ranking rose from 5 to 17 ms of CPU time, and of a logistic one from 3.6 to
 4.4 ms. That was not measured again without it.
