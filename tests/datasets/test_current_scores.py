@@ -197,3 +197,27 @@ def test_booleans_under_the_label_false_are_ambiguous():
 def test_column_named_false_is_not_read_as_the_positive_label(values, class_names, options):
     with pytest.raises(LatticeError, match="the column 'False' is named by none of the labels"):
         decode_scores(pd.Series(values, name=False), class_names, **options)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("non-malignant", "p_not_malignant", "nonmalignant", "isNotMalignant", "p_False"),
+        *("proba_0", "p0", "class_0", "negative", "bening", 0, -1, "p_-1"),
+    ],
+)
+def test_column_with_a_negative_name_is_not_read_as_the_positive_label(name):
+    with pytest.raises(LatticeError, match="name the column by its label"):
+        decode_scores({name: 1 - RISKS}, **GROUPS, **SENSITIVITY)
+
+
+def test_second_column_is_not_read_as_a_positive_label_that_sorts_first():
+    with pytest.raises(LatticeError, match="name the column by its label"):
+        decode_scores({"proba_1": RISKS}, **GROUPS, **SENSITIVITY | {"positive_label": "benign"})
+
+
+@pytest.mark.parametrize(
+    "name", ["risk", "p_malignant", "malignancy", "proba_1", "fold_0", "model-1", "notebook_score"]
+)
+def test_column_with_a_neutral_name_has_the_positive_label(name):
+    assert_scores_match({name: RISKS}, BINARY, **GROUPS, **SENSITIVITY)

@@ -15,6 +15,7 @@ from lattice_exchange.datasets.feature_order import find_column_names
 from lattice_exchange.datasets.labels import encode_labels, normalize_label
 from lattice_exchange.datasets.score_files import NamedColumns, read_score_file
 from lattice_exchange.datasets.score_labels import ScoreLabels, normalize_labels
+from lattice_exchange.datasets.score_names import may_name_other_label
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.api_quotes import CurrentScores, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
@@ -216,7 +217,12 @@ class CurrentScoreEncoder:
             other_keys = self._find_named_keys(column_name)
             if len(labels.keys_by_index) == 2 and (is_indicator or self._positive_label is None):
                 other_keys.add(labels.groups.get(labels.keys_by_index.get("1", key), key))
-            key = "" if other_keys - {key} else key
+            is_default_name = may_be_default and column_name == "0"
+            if other_keys - {key} or (
+                not is_default_name
+                and may_name_other_label(column_name, key, labels.sort_labels(labels.names))
+            ):
+                key = ""
         if key not in keys:  # A class is only part of its group.
             raise _build_error(
                 f"one column of scores may belong to either of {labels.names}: name the "

@@ -47,7 +47,7 @@ class ScoreLabels:
                 self.groups |= dict.fromkeys(map(normalize_label, members), normalize_label(name))
         self.class_keys = set(map(normalize_label, class_names))
         self._group_keys = set(map(normalize_label, request.label_groups or ()))
-        self.train_keys = self._sort_labels(self._train_labels)
+        self.train_keys = self.sort_labels(self._train_labels)
         self.validation_keys = normalize_labels(np.array(request.validation.labels, str))
         self._index_maps = [
             {i: normalize_label(x) for i, x in class_list.name_by_index.items() if i.isdecimal()}
@@ -112,7 +112,7 @@ class ScoreLabels:
         readings.append([self.keys_by_index[x] for x in sorted(self.keys_by_index, key=int)])
         readings += self._group_orders
         for names in (self.names, self._class_names, self._train_labels, seen_names):
-            keys = self._sort_labels(names)
+            keys = self.sort_labels(names)
             readings += [keys, [key for key in self.names_by_key if key in keys]]
         return self._select_reading(
             [keys for keys in readings if keys and len(keys) == column_count],
@@ -151,7 +151,7 @@ class ScoreLabels:
         """Return the groups sorted by name, and as the values of a binary target if it is known."""
         if not request.label_groups:
             return []
-        keys = self._sort_labels(self.names)
+        keys = self.sort_labels(self.names)
         # The training rows themselves, or numeric names, state the targets of the buyer's model.
         if len(keys) > 2 or set(self.train_keys) <= set(keys) or all(map(str.isdecimal, keys)):
             return [keys]
@@ -176,7 +176,7 @@ class ScoreLabels:
         keys = (self.keys_by_index[index] for index in sorted(self.keys_by_index, key=int))
         return [key for key in keys if key in self.train_keys]
 
-    def _sort_labels(self, names: Sequence[object]) -> list[str]:
+    def sort_labels(self, names: Sequence[object]) -> list[str]:
         """Return the keys of `names` in the order of a scikit-learn model of the training rows."""
         spellings = {normalize_label(x): str(x) for x in (*names, *self._train_labels)}
         keys = set(map(normalize_label, names))
