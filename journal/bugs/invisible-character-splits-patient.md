@@ -11,11 +11,12 @@ left those records without naming them.
 quotes. The exact hash is unchanged, so the ID is refused until the clinic decides. Changing the form for every ID was rejected, because an entry from
 an early format is known only by its normalized hash. An ID that the index has in the former form keeps it.
 
-The node has only hashes, so it cannot convert an ID that an earlier release stored. `erase --patient` therefore also hashes 38 usual variants of each
-named ID in the former way, and lists their records as similar. `add` and `correct-records` hash those variants of each new patient, and refuse one
+The node has only hashes, so it cannot convert an ID that an earlier release stored. `erase --patient` therefore also hashes usual variants of each
+named ID in the former way: 38 with a wrapper or a mark at its ends, and one of 11 marks at each inner position, and lists their records as similar. `add` and `correct-records` hash those variants of each new patient, and refuse one
 that is stored.
 
-**Test.** `tests/seller/records/test_similar_ids.py`, the first four tests.
+**Test.** `tests/seller/records/test_similar_ids.py`, the first four tests and
+`test_plain_id_resembles_an_invisibly_different_one_of_an_earlier_release`.
 
-**Cost.** No format change. The variants take 56 microseconds for each new patient of a clinic that has others. An ID that an earlier release
-stored with an invisible character in its middle is not found.
+**Cost.** No format change. The variants take 122 microseconds for each new patient ID of 8 characters, and 464 for a UUID, in a clinic that has others. An ID that an earlier release
+stored with several invisible characters inside it, or a rarer one, is not found: a keyed hash cannot be inverted, and the variants grow exponentially.

@@ -55,7 +55,7 @@ def test_id_that_is_known_only_in_its_former_normalized_form_keeps_its_key():
     assert identifiers.find_keys(index, "patient_id", ids).tolist() == [42]
 
 
-@pytest.mark.parametrize("spelling", ["P-1\u200b", '="P-1"'], ids=ascii)
+@pytest.mark.parametrize("spelling", ["P-1\u200b", '="P-1"', "P\xad-1"], ids=ascii)
 def test_erasure_names_a_patient_that_an_earlier_release_split(state, monkeypatch, spelling):
     with monkeypatch.context() as patch:
         patch.setattr(identifiers, "_extract_visible_text", str)
@@ -135,12 +135,14 @@ def test_label_sheet_without_record_id_names_the_option(state):
     [
         "P-1\u200b",
         '="P-1"',
+        "P\xad-1",
+        "P-\u200b1",
         pytest.param(
-            "P\xad-1",
+            "P\xad-\u200b1",
             marks=pytest.mark.xfail(
                 raises=pytest.fail.Exception,
                 strict=True,
-                reason="The stored hash includes the character",
+                reason="The stored hash includes both characters",
             ),
         ),
     ],

@@ -39,6 +39,8 @@ _FORMER_SPELLINGS = (
     *('="{}"', '"{}"', "'{}", "\u202a{}\u202c", "\u202d{}\u202c"),
     *(x for mark in _PASTED_CHARACTERS for x in (mark + "{}", "{}" + mark, mark + "{}" + mark)),
 )
+# The variants of an ID take time in the square of its length. This covers a SHA-256 digest.
+_MAX_VARIED_LENGTH = 64
 
 
 def hash_ids(identifiers: NDArray[Any], hash_key: bytes) -> Entries:
@@ -100,20 +102,27 @@ def hash_role_ids(
     if is_new.any():
         distinct_ids, inverse = np.unique(identifiers[is_new], return_inverse=True)
         texts = (_extract_visible_text(str(text)) for text in distinct_ids.tolist())
-        hashes = hash_former_spellings(texts, hash_key)
-        hashes *= find_members(hashes, known["normalized"][known["exact"] != UNKNOWN_SPELLING])
-        former = hashes.reshape(len(_FORMER_SPELLINGS), -1).max(axis=0)[inverse]
+        known_hashes = known["normalized"][known["exact"] != UNKNOWN_SPELLING]
+        former = find_former_spellings(texts, hash_key, known_hashes)[inverse]
         ids["normalized"][is_new] = np.where(former != 0, former, ids["normalized"][is_new])
     return ids
 
 
-def hash_former_spellings(texts: Iterable[str], hash_key: bytes) -> Keys:
-    """Return the normalized hashes that releases before 0.5.0 gave to usual variants of `texts`."""
+def hash_former_spellings(text: str, hash_key: bytes) -> Keys:
+    """Return the normalized hashes that releases before 0.5.0 gave to usual variants of `text`."""
     # Each variant has the normal form of its text between quotes, which is never a number.
-    texts = [normalize_label(f'"{text}"')[1:-1] for text in texts]
-    return np.concatenate(
-        [fingerprint_texts(map(template.format, texts), hash_key) for template in _FORMER_SPELLINGS]
-    )
+    text = normalize_label(f'"{text}"')[1:-1]
+    variants = [template.format(text) for template in _FORMER_SPELLINGS]
+    for index in range(1, min(len(text), _MAX_VARIED_LENGTH)):
+        variants += [text[:index] + mark + text[index:] for mark in _PASTED_CHARACTERS]
+    return fingerprint_texts(variants, hash_key)
+
+
+def find_former_spellings(texts: Iterable[str], hash_key: bytes, known_hashes: Keys) -> Keys:
+    """Return one of each text's `hash_former_spellings` that is in `known_hashes`, or 0."""
+    known = set(known_hashes.tolist())
+    matches = (known.intersection(hash_former_spellings(x, hash_key).tolist()) for x in texts)
+    return np.array([max(hashes, default=0) for hashes in matches], np.uint64)
 
 
 def _extract_visible_text(text: str) -> str:

@@ -213,8 +213,10 @@ class _Selection:
     def _mark_former_spellings(self, patient_ids: Sequence[str]) -> None:
         """Mark the rows that an earlier release stored under a look-alike of `patient_ids`."""
         hash_key, known = self._store.state.get_settings().fingerprint_key, self._index.patient_ids
-        hashes = hash_former_spellings(map(str.strip, patient_ids), hash_key)
-        keys = known["key"][find_members(known["normalized"], hashes)]
+        known_hashes, hashes = set(known["normalized"].tolist()), set[int]()
+        for text in map(str.strip, patient_ids):
+            hashes |= known_hashes.intersection(hash_former_spellings(text, hash_key).tolist())
+        keys = known["key"][find_members(known["normalized"], np.array([*hashes], np.uint64))]
         self._has_other_spelling |= find_members(self._index.metadata["patient"], keys)
 
     def _find_named_keys(self, role: IdRole, names: Sequence[str]) -> Keys:
