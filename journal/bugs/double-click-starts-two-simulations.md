@@ -6,9 +6,9 @@
 
 **Cause.** Each submission had a random idempotency key.
 
-**Fix.** Each page has a random `page_id`, and the key is a hash of it and the request. A fast quote has no key, so a double click can still
-issue two; neither commits the buyer to anything.
+**Fix.** Each page has a random `page_id`, and the key is a hash of it and the request. A fast quote had no key, so a double click still
+issued two. The console now submits it as a job with such a key, and waits for it.
 
-**Test.** `test_double_click_starts_one_simulation`. `test_double_click_issues_one_fast_quote` is expected to fail.
+**Test.** `test_double_click_starts_one_simulation` and `test_double_click_issues_one_fast_quote`.
 
-**Cost.** None.
+**Cost.** A fast quote in the console takes a job's writes and a poll of 0.1 s, and is valued on the node that takes the job, which may have to load the task. Not timed.

@@ -1,11 +1,10 @@
 """Repeated clicks, the Back button, scopes and error texts of the console, in headless Chromium."""
 
 import signal
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import psutil
 import pytest
-from playwright.sync_api import TimeoutError as BrowserTimeoutError
 from playwright.sync_api import expect
 
 from lattice_exchange import ModelSpec
@@ -16,16 +15,6 @@ from testing.clusters import create_buyer_task, create_test_cluster
 from testing.waiting import wait_until
 
 __all__ = ["browser", "page"]
-
-# It focuses a link of the progress page, and reports the focused element after a reload.
-FOCUS_SCRIPT = """
-addEventListener("DOMContentLoaded", () => {
-    if (!location.pathname.includes("/simulations/")) return;
-    if (sessionStorage.isFocused) return console.info(document.activeElement.tagName);
-    document.querySelector("a").focus();
-    sessionStorage.isFocused = true;
-});
-"""
 
 
 @pytest.fixture(scope="module")
@@ -86,11 +75,14 @@ def test_double_click_starts_one_simulation(cluster, client, task_page):
     assert first == second != third
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A fast quote has no idempotency key")
-def test_double_click_issues_one_fast_quote(cluster, task_page):
+def test_double_click_issues_one_fast_quote(cluster, client, task_page):
+    earlier_ids = {quote.quote_id for quote in client.iterate_quotes()}
+
     first, second = submit_twice(cluster, task_page, "Quote the selected sellers")
 
     assert first == second
+    quotes = [x for x in client.iterate_quotes() if x.quote_id not in earlier_ids]
+    assert [x.quote_id for x in quotes if x.estimate == "fast"] == [first.rpartition("/")[2]]
 
 
 @pytest.mark.parametrize(
@@ -108,26 +100,35 @@ def test_back_button_returns_to_a_ranking_or_a_curve(task_page, button_name, exp
     expect(task_page.get_by_role("main")).to_contain_text(expected_text)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="The progress page reloads itself")
 def test_progress_of_a_simulation_keeps_the_keyboard_focus(cluster, client, page):
     model = ModelSpec(kind="mlp", hidden_layer_sizes=(16, 1024, 1024))
     task = create_buyer_task(cluster, client, model=model)
     sign_in(page, cluster.state.buyer_api_keys["b0000"])
     job = client.submit_quote_job(task, ["s0000"], estimate="simulated")
     workers = psutil.Process(cluster.state.get_process("exchange-0").pid).children(recursive=True)
+
+    def count_page_loads():
+        return sum(url.endswith(path) for url in urls)
+
     try:
         for worker in workers:
             worker.suspend()
-        page.add_init_script(FOCUS_SCRIPT)
-        focused_tag = "A"
-        with suppress(BrowserTimeoutError):
-            with page.expect_console_message(
-                lambda x: x.type == "info", timeout=120_000
-            ) as message:
-                page.goto(f"/console/simulations/{job.job_id}", wait_until="commit")
-            focused_tag = message.value.text
+        urls, path = [], f"/console/simulations/{job.job_id}"
+        page.get_by_role("button", name="Sign out").wait_for()
+        page.on("request", lambda request: urls.append(request.url))
+        page.goto(path, wait_until="commit")
+        page.get_by_role("button", name="Cancel").focus()
 
-        assert focused_tag == "A"
+        wait_until(
+            lambda: page.locator("progress").count() > 3 or count_page_loads() > 1,
+            "the page has been updated",
+        )
+
+        assert count_page_loads() == 1
+        assert page.evaluate("document.activeElement.textContent") == "Cancel"
+        assert page.get_by_role("progressbar").count() == 1
+        page.keyboard.press("Enter")
+        expect(page.get_by_role("heading", level=1)).to_contain_text("cancelled")
     finally:
         for worker in workers:
             worker.resume()

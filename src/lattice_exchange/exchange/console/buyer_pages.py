@@ -23,6 +23,7 @@ from lattice_exchange.exchange.console.context import (
     build_download,
     build_redirect,
 )
+from lattice_exchange.exchange.console.form_jobs import wait_for_form_quote
 from lattice_exchange.exchange.console.forms import parse_amount_cents
 from lattice_exchange.exchange.console.quote_states import read_quote_states
 from lattice_exchange.exchange.console.simulation_pages import start_simulation
@@ -152,7 +153,7 @@ async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
         request = _read_quote_request(page, task_id)
         if request.estimate == "simulated":
             return await start_simulation(page, request)
-        signed = await page.call_api(api_routes.CREATE_QUOTE, data=request)
+        signed = await wait_for_form_quote(page, request)
     except LatticeError as error:
         return await _render_task(page, task_id, selected_ids, error=error)
     return build_redirect(f"/quotes/{decode_document(signed, Quote).quote_id}")

@@ -69,6 +69,12 @@ class PageContext:
         else:
             self.form = await read_verified_form(self._request, self.session_token)
 
+    async def require_session(self) -> None:
+        """Raise if the session or its key has ended since the request began."""
+        services = self.call.services
+        api_key = await sessions.get_api_key(services.store, self.session_token)
+        await services.directory.authenticate_key(api_key)
+
     def use_query_as_form(self) -> None:
         """Read `form` from the query, for a GET request that changes nothing."""
         self.form = FormMultiDict(self._request.query_params.multi_items())

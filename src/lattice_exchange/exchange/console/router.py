@@ -1,5 +1,6 @@
 """The console's routes: sign-in, error pages, and the pages of each role."""
 
+from contextlib import suppress
 from http import HTTPStatus
 from importlib import resources
 from typing import Any
@@ -31,8 +32,10 @@ from lattice_exchange.exchange.console.context import (
 from lattice_exchange.exchange.console.rendering import render_template
 from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor
 from lattice_exchange.exchange.http.responses import build_error_response
+from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import StoreError
 
 _MAX_PUBLIC_FORM_BYTES = 4_096
 _STYLESHEET = (resources.files(__package__) / "templates" / "console.css").read_bytes()
@@ -136,12 +139,37 @@ async def sign_out(request: AnyRequest, call: ApiCall) -> Redirect:
 
 @get("/", access=api_routes.ANY_KEY)
 async def show_overview(
-    page: PageContext,
+    request: AnyRequest,
+    call: ApiCall,
     cursor: Cursor = None,
     quote_cursor: Cursor = None,
     payment_cursor: Cursor = None,
 ) -> Response[str]:
     """Show the first page of the signed-in role. A key that cannot read sees its own rights."""
+    try:
+        page = await open_page(request, call)
+        return await _render_overview(page, cursor, quote_cursor, payment_cursor)
+    except StoreError as error:
+        with suppress(LatticeError):
+            return await _render_outage(request, call, error)
+        raise
+
+
+async def _render_outage(request: AnyRequest, call: ApiCall, error: StoreError) -> Response[str]:
+    """Show an operator the replicas. Like `/metrics`, it accepts the node's last known keys."""
+    services, token = call.services, request.cookies.get(SESSION_COOKIE_NAME, "")
+    api_key = await sessions.get_api_key(services.store, token, allow_stale=True)
+    if (identity := services.directory.find_identity(hash_secret(api_key))) is None:
+        raise error
+    api_routes.GET_CLUSTER_STATUS.access.require_identity(identity)
+    page = PageContext(request, ApiCall(services, identity), token)
+    status = await services.store.get_status()
+    return page.render_form("operator/outage.html", error, replicas=status.replicas)
+
+
+async def _render_overview(
+    page: PageContext, cursor: str | None, quote_cursor: str | None, payment_cursor: str | None
+) -> Response[str]:
     if not page.call.identity.has_scope("read"):
         return await access_pages.render_keys(page)
     match page.call.identity.role:

@@ -31,9 +31,9 @@ async def create_session(store: Store, api_key: str) -> str:
     return token
 
 
-async def get_api_key(store: Store, token: str) -> str:
+async def get_api_key(store: Store, token: str, *, allow_stale: bool = False) -> str:
     """Return the API key of the session, or raise `unauthenticated`."""
-    session = await store.get_object(_build_key(token), _Session)
+    session = await store.get_object(_build_key(token), _Session, allow_stale=allow_stale)
     if session is None or session.expires_at < store.read_time():
         raise LatticeError(ErrorCode.UNAUTHENTICATED, "the session has ended")
     return _create_cipher(token).decrypt(session.encrypted_api_key).decode()

@@ -1,28 +1,31 @@
 """A buyer's pages for simulated quotes: starting one, its progress, and its cancellation."""
 
-import hashlib
-import uuid
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import suppress
 from typing import Any
 
-import msgspec
-from litestar import Response, get, post
+from litestar import MediaType, Response, get, post
+from litestar.response import Stream
 
 from lattice_exchange.exchange.console.context import PageContext, build_redirect
+from lattice_exchange.exchange.console.form_jobs import submit_form_job
+from lattice_exchange.exchange.console.rendering import RESPONSE_HEADERS, render_template
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, ValuationJobRequest
+from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, ValuationJob
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.signatures import decode_document
+
+_UPDATES_MARKER = "<!-- updates -->"
+_UPDATE_INTERVAL_SECONDS = 1.0
+_MAX_UPDATE_COUNT = 600
 
 
 async def start_simulation(
     page: PageContext, request: QuoteRequest, *, is_exact_mix: bool = False
 ) -> Response[Any]:
-    """Submit `request` as a job, and redirect to its progress. A repeated form finds its job."""
-    page_id = str(page.form.get("page_id") or uuid.uuid4().hex)
-    digest = hashlib.sha256(msgspec.json.encode((page_id, request), order="deterministic"))
-    job_request = ValuationJobRequest(f"console-{digest.hexdigest()}", quote=request)
-    job = await page.call_api(
-        api_routes.SUBMIT_VALUATION, data=job_request, is_exact_mix=is_exact_mix
-    )
+    """Submit `request` as a job, and redirect to its progress."""
+    job = await submit_form_job(page, request, is_exact_mix=is_exact_mix)
     return build_redirect(f"/simulations/{job.job_id}")
 
 
@@ -36,11 +39,33 @@ async def simulate_quote(page: PageContext, quote_id: str) -> Response[Any]:
 
 @get("/simulations/{job_id:str}", access=api_routes.BUYER_READ_OR_QUOTE)
 async def show_simulation(page: PageContext, job_id: str) -> Response[Any]:
-    """Show the progress. The page reloads itself, and finally redirects to the quote."""
+    """Show the progress. The page reloads once its response ends, and redirects to the quote."""
     job = await page.call_api(api_routes.GET_VALUATION, job_id=job_id)
     if job.quote is not None:
         return build_redirect(f"/quotes/{decode_document(job.quote, Quote).quote_id}")
-    return page.render_page("simulation.html", job=job)
+    response = page.render_page("simulation.html", job=job)
+    if job.status != "pending":
+        return response
+    return Stream(
+        _stream_progress(page, job, response.content),
+        media_type=MediaType.HTML,
+        headers=RESPONSE_HEADERS | {"X-Accel-Buffering": "no"},  # nginx would delay the page.
+    )
+
+
+async def _stream_progress(page: PageContext, job: ValuationJob, html: str) -> AsyncIterator[str]:
+    """Append each state to the open page, because a reload would reset the keyboard focus."""
+    start, _, end = html.partition(_UPDATES_MARKER)
+    yield start
+    with suppress(LatticeError):  # The reload shows the error.
+        for _ in range(_MAX_UPDATE_COUNT):
+            await asyncio.sleep(_UPDATE_INTERVAL_SECONDS)
+            await page.require_session()
+            job = await page.call_api(api_routes.GET_VALUATION, job_id=job.job_id)
+            if job.status != "pending":
+                break
+            yield render_template("simulation_progress.html", job=job).content
+    yield end
 
 
 @post("/simulations/{job_id:str}/cancel", access=api_routes.BUYER_QUOTE)
