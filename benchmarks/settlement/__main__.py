@@ -109,7 +109,7 @@ def _settle_order(order):
     started_at = time.monotonic()
     payment = client.settle_quote(quote)
     latency_seconds = time.monotonic() - started_at
-    receipt = verify_receipt(payment.receipt, client.get_public_key())
+    receipt = verify_receipt(payment.receipt, client.get_public_key(), key_ring=None)
     if (receipt.status, receipt.amount_cents) != ("settled", quote.price_cents):
         raise RuntimeError(f"expected a settlement of {quote.price_cents} cents, got {payment}")
     return payment, latency_seconds

@@ -27,6 +27,7 @@ from lattice_exchange.protocol.text.quote_summary import list_price_steps
 from testing.cli import call_lattice, run_lattice, run_lattice_json
 
 SIGNER = DocumentSigner(Ed25519PrivateKey.generate())
+KEY_OPTIONS = ("--public-key", SIGNER.public_key.hex(), "--ignore-revocations")
 SIGNED_QUOTE = SIGNER.sign_document(
     Quote(
         quote_id="q1",
@@ -56,14 +57,21 @@ SIGNED_QUOTE = SIGNER.sign_document(
 )
 
 
+def test_command_verifies_nothing_without_the_revocations(tmp_path):
+    (path := tmp_path / "quote.json").write_bytes(msgspec.json.encode({"signed": SIGNED_QUOTE}))
+
+    process = call_lattice("buyer", "verify", path, "--public-key", SIGNER.public_key.hex())
+
+    assert (process.returncode, process.stdout) == (1, "")
+    assert "--key-ring" in process.stderr
+
+
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
 def test_saved_quote_verifies_as_a_shell_or_an_editor_encodes_it(tmp_path, encoding):
     text = msgspec.json.encode({"signed": SIGNED_QUOTE}).decode()
     (tmp_path / "quote.json").write_text(text, encoding=encoding)
 
-    quote = run_lattice_json(
-        "buyer", "verify", tmp_path / "quote.json", "--public-key", SIGNER.public_key.hex()
-    )
+    quote = run_lattice_json("buyer", "verify", tmp_path / "quote.json", *KEY_OPTIONS)
 
     assert quote["price_cents"] == 123_456
 
@@ -84,20 +92,22 @@ def test_saved_line_may_lack_a_newer_field_but_not_differ(
     fields["lines"] = line_count * [fields["lines"][0] | line_changes]
     (path := tmp_path / "quote.json").write_bytes(msgspec.json.encode(fields))
 
-    arguments = path, "--public-key", SIGNER.public_key.hex()
+    arguments = path, *KEY_OPTIONS
     assert run_lattice("buyer", "verify", *arguments, check=False).returncode == expected_exit_code
 
 
 @pytest.mark.parametrize("name", ["list_price_cents", "list_cents", "free_score"])
 def test_saved_field_that_decoding_would_derive_again_must_be_the_signed_one(tmp_path, name):
-    fields = msgspec.json.decode(msgspec.json.encode(verify_quote(SIGNED_QUOTE, SIGNER.public_key)))
+    fields = msgspec.json.decode(
+        msgspec.json.encode(verify_quote(SIGNED_QUOTE, SIGNER.public_key, None))
+    )
     if name == "free_score":
         fields |= {name: math.nan, "delivered_score": 99.9}
     else:
         (fields if name in fields else fields["lines"][0])[name] = 0
     (path := tmp_path / "quote.json").write_text(json.dumps(fields))
 
-    process = call_lattice("buyer", "verify", path, "--public-key", SIGNER.public_key.hex())
+    process = call_lattice("buyer", "verify", path, *KEY_OPTIONS)
 
     assert "differ from its signed payload" in process.stderr
 
@@ -109,24 +119,26 @@ def test_verification_names_the_fields_that_no_signature_covers(tmp_path):
     fields |= {"refunded_cents": 5, "receipt": SIGNER.sign_document(receipt)}
     (path := tmp_path / "payment.json").write_bytes(msgspec.json.encode(fields))
 
-    process = run_lattice("buyer", "verify", path, "--public-key", SIGNER.public_key.hex())
+    process = run_lattice("buyer", "verify", path, *KEY_OPTIONS)
 
     assert process.stderr == "not signed, and so not verified: ['refunded_cents']\n"
     assert "refunded_cents" not in process.stdout
 
 
 def test_verification_names_a_field_that_was_added_to_a_line(tmp_path):
-    fields = msgspec.to_builtins(verify_quote(SIGNED_QUOTE, SIGNER.public_key))
+    fields = msgspec.to_builtins(verify_quote(SIGNED_QUOTE, SIGNER.public_key, None))
     fields["lines"][0]["discount_cents"] = 5
     (path := tmp_path / "quote.json").write_bytes(msgspec.json.encode(fields))
 
-    process = call_lattice("buyer", "verify", path, "--public-key", SIGNER.public_key.hex())
+    process = call_lattice("buyer", "verify", path, *KEY_OPTIONS)
 
     assert process.stderr == "not signed, and so not verified: ['lines.discount_cents']\n"
 
 
 def format_quote(**changes):
-    return str(msgspec.structs.replace(verify_quote(SIGNED_QUOTE, SIGNER.public_key), **changes))
+    return str(
+        msgspec.structs.replace(verify_quote(SIGNED_QUOTE, SIGNER.public_key, None), **changes)
+    )
 
 
 @pytest.mark.parametrize(
@@ -148,7 +160,7 @@ def build_quote(**changes):
     for name in ("current_score", "free_score", "delivered_score", "list_price_cents"):
         del fields[name]
     quote = msgspec.convert(fields | msgspec.to_builtins(changes), Quote)
-    return verify_quote(SIGNER.sign_document(quote), SIGNER.public_key)
+    return verify_quote(SIGNER.sign_document(quote), SIGNER.public_key, None)
 
 
 def split_sections(quote):
@@ -254,7 +266,7 @@ def test_quote_without_lines_shows_pooled_training_only_if_a_mix_was_valued(inte
 
 
 def test_quote_text_states_negative_gain_price_and_omissions():
-    text = str(verify_quote(SIGNED_QUOTE, SIGNER.public_key))
+    text = str(verify_quote(SIGNED_QUOTE, SIGNER.public_key, None))
 
     assert "-1.5 points (90% interval -2.5 to +0.5)" in text
     assert "1,234.56  78.90" in text
@@ -263,7 +275,7 @@ def test_quote_text_states_negative_gain_price_and_omissions():
 
 
 def test_notebook_form_escapes_text():
-    html = verify_quote(SIGNED_QUOTE, SIGNER.public_key)._repr_html_()
+    html = verify_quote(SIGNED_QUOTE, SIGNER.public_key, None)._repr_html_()
 
     assert "&lt;script&gt;" in html
     assert "<script>" not in html
@@ -281,11 +293,11 @@ def test_changed_payload_other_key_and_other_type_are_refused():
         (verify_receipt, SIGNED_QUOTE, SIGNER.public_key),
     ]:
         with pytest.raises(LatticeError, match="invalid_signature"):
-            verify(signed, public_key)
+            verify(signed, public_key, None)
 
 
 def test_quote_with_an_edited_field_cannot_be_paid():
-    quote = verify_quote(SIGNED_QUOTE, SIGNER.public_key)
+    quote = verify_quote(SIGNED_QUOTE, SIGNER.public_key, None)
     require_unmodified(quote)
 
     with pytest.raises(LatticeError, match="invalid_signature"):

@@ -110,7 +110,9 @@ def read_stored_quotes(paths):
     """Read the quotes from the backup, because a running node purges the unsold ones."""
     public_key = msgspec.json.decode(paths.expectations.read_bytes(), type=Expectations).public_key
     documents = paths.iterate_backup_documents("quote/")
-    return [verify_quote(document.decode(SignedDocument), public_key) for document in documents]
+    return [
+        verify_quote(document.decode(SignedDocument), public_key, None) for document in documents
+    ]
 
 
 def assert_named_keys_keep_their_rights(cluster, api_keys, payment):

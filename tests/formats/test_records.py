@@ -207,8 +207,8 @@ def test_quote_and_receipt_verify_offline(paths, expectations):
     signed = msgspec.json.decode(paths.quote.read_bytes(), type=dict[str, SignedDocument])["signed"]
     payment = decode_record(paths.payment.read_bytes(), Payment, msgspec.json.decode)
 
-    quote = verify_quote(signed, expectations.public_key)
-    receipt = verify_receipt(payment.receipt, expectations.public_key)
+    quote = verify_quote(signed, expectations.public_key, None)
+    receipt = verify_receipt(payment.receipt, expectations.public_key, None)
 
     assert (receipt.quote_id, receipt.amount_cents) == (quote.quote_id, quote.price_cents)
     for payload, record in [(signed.payload, quote), (payment.receipt.payload, receipt)]:

@@ -5,7 +5,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lattice_exchange.client import verify_receipt
+from lattice_exchange.client import verify_provenance, verify_quote, verify_receipt
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -104,16 +104,14 @@ def test_saved_ring_is_read_and_another_file_is_refused(tmp_path):
         read_key_ring(path)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="without a key ring, no key is revoked"
-)
 def test_revoked_key_is_not_accepted_by_default():
     fields = dict.fromkeys(["payment_id", "quote_id", "buyer_id", "journal_hash"], "forged")
     fields |= {"amount_cents": 0, "lines": [], "journal_sequence": 2, "replica_count": 1}
     forged = STOLEN.sign_document(Receipt(**fields, status="settled"))
 
-    with pytest.raises((LatticeError, TypeError)):
-        verify_receipt(forged, ROOT.public_key)
+    for verify in (verify_receipt, verify_quote, verify_provenance):
+        with pytest.raises(TypeError, match="key_ring"):
+            verify(forged, ROOT.public_key)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the list is one request's body")

@@ -131,7 +131,9 @@ def test_saved_files_verify_unless_a_readable_field_was_edited(cluster, quote, t
     def verify_fields(fields):
         (tmp_path / "saved.json").write_text(json.dumps(fields))
         arguments = tmp_path / "saved.json", "--public-key", public_key
-        return run_lattice("buyer", "verify", *arguments, check=False).returncode
+        return run_lattice(
+            "buyer", "verify", *arguments, check=False, environment=environment
+        ).returncode
 
     for command, name in (("show-quote", "price_cents"), ("pay", "amount_cents")):
         fields = run_lattice_json("buyer", command, quote.quote_id, environment=environment)

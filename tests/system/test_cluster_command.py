@@ -119,7 +119,12 @@ def test_search_quote_and_payment(client, task):
     assert quote.gain_interval[0] <= quote.predicted_gain <= quote.gain_interval[1]
     assert 0 < quote.price_cents <= 500_000
     assert (payment.status, payment.amount_cents) == ("settled", quote.price_cents)
-    assert verify_receipt(payment.receipt, client.get_public_key()).replica_count == 3
+    assert (
+        verify_receipt(
+            payment.receipt, client.get_public_key(), client.get_key_ring()
+        ).replica_count
+        == 3
+    )
     refunded_cents = client.wait_for_delivery(payment).refunded_cents
     assert client.get_account().available_cents == (
         available_cents - quote.price_cents + refunded_cents

@@ -76,7 +76,7 @@ def test_concurrent_retries_debit_once_and_the_debit_equals_the_credits(
         (payments[0].payment_id, "settled", quote.price_cents)
     }
     assert sum(line.amount_cents for line in quote.lines) == quote.price_cents
-    receipt = verify_receipt(payments[0].receipt, client.get_public_key())
+    receipt = verify_receipt(payments[0].receipt, client.get_public_key(), client.get_key_ring())
     assert (receipt.quote_id, receipt.amount_cents) == (quote.quote_id, quote.price_cents)
 
     refunded_cents = client.wait_for_delivery(payments[0]).refunded_cents

@@ -181,10 +181,13 @@ def test_provenance_names_the_model_and_its_audits_and_verifies_offline(
             (report,) = [x for x in clinic.iterate_audits() if x.audit_id == seller.audit_id]
         assert (report.outcome, seller.commitment_id) == ("passed", line.commitment_id)
 
+    ring_file = tmp_path / "key-ring.json"
+    ring_file.write_text(run_buyer_command(cluster, buyer_id, "key-ring").stdout)
+
     def verify_text(text):
         (path := tmp_path / "provenance.json").write_text(text)
         options = ("--public-key", client.get_public_key().hex(), "--model", model_path)
-        return run_lattice("buyer", "verify", path, *options, check=False)
+        return run_lattice("buyer", "verify", path, *options, "--key-ring", ring_file, check=False)
 
     saved = run_buyer_command(cluster, buyer_id, "provenance", payment.payment_id, "--json").stdout
     assert provenance.sellers[1].audit_id in verify_text(saved).stdout

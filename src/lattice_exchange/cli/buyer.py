@@ -50,7 +50,7 @@ from lattice_exchange.client.quote_text import format_realized_gains
 from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.protocol.api_payments import Credit
 from lattice_exchange.protocol.api_quotes import PriceCurve, Ranking
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -444,6 +444,7 @@ def print_key_ring(context: typer.Context) -> None:
 
 @app.command("verify")
 def verify_file(
+    context: typer.Context,
     file: Annotated[
         Path, typer.Argument(help="The --json output of `quote`, `pay` or `provenance`.")
     ],
@@ -454,20 +455,26 @@ def verify_file(
         Path | None, typer.Option("--model", help="The file that a provenance must describe.")
     ] = None,
     key_ring_file: KeyRingOption = None,
+    ignore_revocations: Annotated[
+        bool, typer.Option("--ignore-revocations", help="Accept a stolen key's forgeries too.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Verify a saved quote, receipt or provenance offline, and print what was signed.
+    """Verify a saved quote, receipt or provenance, and print what was signed.
 
     A receipt does not cover later events, such as a refund. Unsigned fields are named on stderr.
-    Without a current --key-ring, it also accepts a key that has been revoked.
+    With --key-ring it works offline. Otherwise it fetches the revocations from the exchange.
     """
-    key_ring = read_key_ring(key_ring_file) if key_ring_file else None
     try:
         # Unlike msgspec, `json` reads the UTF-16 that a redirection in PowerShell writes.
         fields = json.loads(file.read_bytes())
         saved = msgspec.convert(fields, SavedResult)
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file}: {error}") from None
+    key_ring = read_key_ring(key_ring_file) if key_ring_file else None
+    if key_ring is None and not ignore_revocations:
+        with prefix_errors("without --key-ring or --ignore-revocations, the exchange is needed"):
+            key_ring = connect_client(context, Client).get_key_ring()
     if saved.signed_provenance is not None:
         provenance = verify_provenance(saved.signed_provenance, public_key, model_path, key_ring)
         _require_signed_fields(fields, provenance)

@@ -196,7 +196,7 @@ class BaseClient:
         if not self._is_key_pinned:
             self._public_key = self._transport.call_route(api_routes.GET_SIGNING_KEY).public_key
         try:
-            return verify(signed, self.get_public_key())
+            return verify(signed, self.get_public_key(), key_ring=None)
         except LatticeError as error:
             if error.code is not ErrorCode.INVALID_SIGNATURE:
                 raise

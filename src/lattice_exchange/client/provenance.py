@@ -21,14 +21,19 @@ def verify_provenance(
     signed: SignedDocument,
     public_key: bytes,
     model_path: str | Path | None = None,
-    key_ring: KeyRing | None = None,
+    key_ring: KeyRing | msgspec.UnsetType | None = msgspec.UNSET,
 ) -> Provenance:
     """Verify and decode an untrusted statement of provenance, offline.
+
+    Args:
+        key_ring: Required, as for `verify_receipt`.
 
     Raises:
         LatticeError: `invalid_signature` as for `verify_receipt`, or if it is about another file
             than `model_path`.
     """
+    if key_ring is msgspec.UNSET:
+        raise TypeError("verify_provenance() needs the argument key_ring")
     payload = verify_unrevoked(signed, api_payments.Provenance, public_key, key_ring)
     if model_path is not None:
         try:

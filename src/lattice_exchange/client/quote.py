@@ -24,10 +24,11 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
         return render_quote_html(self)
 
 
-def verify_quote(
-    signed: SignedDocument, public_key: bytes, key_ring: KeyRing | None = None
-) -> Quote:
+def verify_quote(signed: SignedDocument, public_key: bytes, key_ring: KeyRing | None) -> Quote:
     """Verify and decode an untrusted quote, offline.
+
+    Args:
+        key_ring: A current `get_key_ring()`. With None, a revoked key's forgery is accepted.
 
     Raises:
         LatticeError: `invalid_signature` if no key under the root `public_key` signed it, or if
@@ -37,10 +38,11 @@ def verify_quote(
     return Quote(**msgspec.structs.asdict(payload), signed=signed)
 
 
-def verify_receipt(
-    signed: SignedDocument, public_key: bytes, key_ring: KeyRing | None = None
-) -> Receipt:
+def verify_receipt(signed: SignedDocument, public_key: bytes, key_ring: KeyRing | None) -> Receipt:
     """Verify and decode an untrusted receipt, offline.
+
+    Args:
+        key_ring: A current `get_key_ring()`. With None, a revoked key's forgery is accepted.
 
     Raises:
         LatticeError: `invalid_signature` if no key under the root `public_key` signed it, or if

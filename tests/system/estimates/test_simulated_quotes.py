@@ -151,7 +151,9 @@ def test_repeats_agree_over_nodes_and_interfaces(cluster, client, buyer_id):
             f"{api_url}/v1/quotes", json=body, headers=headers, verify=context, timeout=300
         )
         signed = msgspec.json.decode(response.content, type=SignedDocument)
-        assert not find_different_fields(verify_quote(signed, client.get_public_key()), expected)
+        assert not find_different_fields(
+            verify_quote(signed, client.get_public_key(), client.get_key_ring()), expected
+        )
 
 
 @pytest.mark.parametrize(
