@@ -62,3 +62,10 @@ def test_cited_files_and_benchmarks_exist(page):
     paths += [module.replace(".", "/") + "*" for module in modules]
 
     assert [path for path in paths if not is_path_valid(path)] == []
+
+
+def test_steps_after_a_theft_cover_every_store():
+    page = REPOSITORY_DIRECTORY / "docs/operating/keys.md"
+    steps = page.read_text().partition("## After the theft of a node")[2]
+
+    assert all(text in steps for text in ("`store/`", "each buyer store", "the archiver"))
