@@ -135,7 +135,7 @@ def test_signed_document_is_refused(paths, document_type, verify_document):
     later_type = msgspec.defstruct(document_type.__name__, [("format_version", int)])
 
     with expect_refusal():
-        verify_document(signer.sign_document(later_type(UNKNOWN_VERSION)), signer.public_key)
+        verify_document(signer.sign_document(later_type(UNKNOWN_VERSION)), signer.public_key, None)
 
 
 def test_model_is_refused(paths):
