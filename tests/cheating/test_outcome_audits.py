@@ -23,9 +23,6 @@ def test_honest_sellers_pass_and_a_seller_that_stops_training_loses_more(tmp_pat
     assert not any(audit.is_failed for audit in audits if audit.behavior == HONEST)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="its privacy noise can exceed the tolerance"
-)
 def test_honest_seller_that_can_barely_afford_its_audit_passes(tmp_path):
     spec = MarketSpec(seed=326, seller_count=1, seller_row_counts=(20_000,))
 

@@ -1,17 +1,22 @@
 """The test of an outcome audit: whether a smaller, fresh pilot reproduces a seller's solo pilot."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
+import msgspec
 import numpy as np
 
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import Architecture, InputRows, compute_precise_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.coordinator import (
+    Checkpoint,
     PilotPlan,
     PilotResult,
     compute_round_size,
+    decode_parameters,
+    encode_parameters,
 )
 from lattice_exchange.valuation.pilots.models import PilotModel
 from lattice_exchange.valuation.statistics.context import MarketContext
@@ -24,6 +29,9 @@ _STANDARD_ERROR_COUNT = 5.0
 _MIN_LARGE_MLP_SIZE, _MAX_LARGE_MLP_POINTS_PER_HALVING = 500_000, 2.5
 # That noise does not shrink with more rows, so neither does the standard error beyond this count.
 _MAX_ROW_COUNT = 3_000
+# A linear pilot may also trail by this many deviations of its score under privacy noise, which is
+# estimated from that many draws (journal/bugs/privacy-noise-fails-honest-audit.md).
+_NOISE_DEVIATION_COUNT, _NOISE_DRAW_COUNT = 4.0, 32
 # With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
 _MIN_EFFECTIVE_SIZE = 16_000
 # An honest seller that has erased more of a class cannot repeat its earlier pilots on that class.
@@ -63,9 +71,14 @@ def has_shortfall(
     audit_size = audit.checkpoints[-1].effective_size
     if not is_large_enough(audit_size, audit.architecture):
         return False  # A repeated attempt has less budget than `is_informative` was asked about.
-    losses = compute_row_losses(scorer, inputs, audit, solo, merge_classes, depleted_class_ids)
     is_depleted = np.isin(np.arange(audit.architecture.class_count), depleted_class_ids)
-    losses[merge_classes(is_depleted.astype(np.float64))[scorer.labels] > 0] = 0
+    is_compared = merge_classes(is_depleted.astype(np.float64))[scorer.labels] <= 0
+
+    def compute_losses(result: PilotResult) -> FloatArray:
+        losses = compute_row_losses(scorer, inputs, result, solo, merge_classes, depleted_class_ids)
+        return losses * is_compared
+
+    losses = compute_losses(audit)
     shortfall = float(losses @ scorer.row_weights)
     standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
     standard_error *= math.sqrt(max(len(losses) / _MAX_ROW_COUNT, 1.0))
@@ -73,7 +86,10 @@ def has_shortfall(
     is_large_mlp = solo.architecture.hidden_units and solo.priced_size >= _MIN_LARGE_MLP_SIZE
     points = _MAX_LARGE_MLP_POINTS_PER_HALVING if is_large_mlp else _MAX_POINTS_PER_HALVING
     allowance = points * max(math.log2(solo_size / audit_size), 1.0)
-    return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error
+    if shortfall <= allowance + _STANDARD_ERROR_COUNT * standard_error:
+        return False
+    draws = [compute_losses(x) @ scorer.row_weights for x in _draw_noisy_pilots(audit, solo)]
+    return not draws or shortfall > allowance + _NOISE_DEVIATION_COUNT * float(np.std(draws))
 
 
 def has_operator_shortfall(
@@ -112,3 +128,24 @@ def compute_row_losses(
 def is_large_enough(effective_size: float, architecture: Architecture) -> bool:
     """Return whether a pilot of `effective_size` shows more than its privacy noise."""
     return effective_size >= max(_MIN_EFFECTIVE_SIZE, architecture.parameter_count)
+
+
+def _draw_noisy_pilots(audit: PilotResult, solo: PilotResult) -> Iterator[PilotResult]:
+    """Yield `solo` plus isotropic noise as large as its difference from a linear `audit`.
+
+    A plan lets privacy noise move a row's logits by about 1, so no difference counts for more.
+    """
+    architecture, start, rng = audit.architecture, audit.start, np.random.default_rng(0)
+    if architecture.hidden_units or start is None:
+        return
+    input_map = InputMap.decode(start.input_map, architecture.dimension, start.residual_scale)
+    audited, target = (
+        input_map.unfold_parameters(decode_parameters(x.checkpoints[-1].parameters), architecture)
+        for x in (audit, solo)
+    )
+    variance = (audited - target).reshape(-1, architecture.class_count).var(axis=1, ddof=1).mean()
+    deviation = math.sqrt(min(variance, 1 / architecture.dimension))
+    for _ in range(_NOISE_DRAW_COUNT):
+        noisy = input_map.fold_parameters(rng.normal(target, deviation), architecture)
+        checkpoint = Checkpoint(solo.checkpoints[-1].effective_size, encode_parameters(noisy))
+        yield msgspec.structs.replace(solo, checkpoints=(checkpoint,))
