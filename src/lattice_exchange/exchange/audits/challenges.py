@@ -45,12 +45,21 @@ _PENDING_PREFIX = "audit/pending/"
 _WORKER_TIMEOUT_SECONDS = 15.0
 
 
+class _Failure(msgspec.Struct, frozen=True):
+    """A failed answer for `commitment_id`, and the payments to it that were held then."""
+
+    commitment_id: str
+    reason: str
+    payment_ids: frozenset[str]
+
+
 class PendingAudit(msgspec.Struct, frozen=True):
     """A challenge that has no verdict yet. It also applies to the successors of its commitment.
 
     Attributes:
         due_at: Until this Unix time, a seller that changes its gateway is not late.
         drawn_at: The Unix time at which the seed was drawn.
+        failure: Stored before the delisting, so that any node can finish a verdict after a crash.
     """
 
     challenge: PossessionChallenge
@@ -58,6 +67,7 @@ class PendingAudit(msgspec.Struct, frozen=True):
     format_version: int = 1
     due_at: float = 0.0
     drawn_at: float = 0.0
+    failure: _Failure | None = None
 
 
 class StoredAudit(msgspec.Struct, frozen=True):
@@ -114,6 +124,7 @@ class Challenger:
     async def refresh_pending_flag(self, session: SellerSession) -> None:
         """Have any stored seed sent. The seller may never have received it, so it is not late."""
         async with session.listing_lock:
+            await self.finish_failure(session.seller_id)
             if await self._find_pending(session.seller_id) is not None:
                 session.has_pending_audit = True
 
@@ -179,8 +190,12 @@ class Challenger:
         seller_id, challenge = audit.seller_id, audit.pending.challenge
         payment_ids: set[str] = set()
         if failure is not None:
+            stored = audit.pending.failure
+            payment_ids |= stored.payment_ids if stored else set()
             payment_ids |= await self._find_held_payment_ids(audit.commitment_id)
-            # Delisting comes first: after a crash here, the stored seed is sent again.
+            if stored is None:
+                stored = _Failure(audit.commitment_id, failure, frozenset(payment_ids))
+                audit = await self._store_failure(audit, stored)
             await delist_seller(self.ledger, seller_id, AUDIT_FAILED_REASON)
             payment_ids |= await self._find_held_payment_ids(audit.commitment_id)
         report = AuditReport(
@@ -209,6 +224,21 @@ class Challenger:
         self._verdict_counter.labels(report.kind, report.outcome).inc()
         if failure is not None:
             await delist_if_locked(self.config, self.store, self.ledger, seller_id)
+
+    async def finish_failure(self, seller_id: str) -> None:
+        """Record the verdict of a stored failure, if a crash has interrupted it."""
+        if (document := await self.store.get_document(_build_pending_key(seller_id))) is None:
+            return
+        if failure := (pending := document.decode(PendingAudit)).failure:
+            audit = StoredAudit(seller_id, failure.commitment_id, pending, document.revision, False)
+            await self.record_verdict(audit, failure.reason)
+
+    async def _store_failure(self, audit: StoredAudit, failure: _Failure) -> StoredAudit:
+        """Return `audit` with its new revision, or unchanged if another node has replaced it."""
+        encoded = msgspec.msgpack.encode(msgspec.structs.replace(audit.pending, failure=failure))
+        key = _build_pending_key(audit.seller_id)
+        revision = await self.store.compare_and_swap(key, audit.revision, encoded)
+        return msgspec.structs.replace(audit, revision=revision or audit.revision)
 
     async def _find_pending(self, seller_id: str) -> PendingAudit | None:
         """Only a seller that has a pending audit needs the primary for its greeting."""

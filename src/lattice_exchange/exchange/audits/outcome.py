@@ -17,6 +17,7 @@ from enum import StrEnum, auto
 
 import msgspec
 
+from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.exchange.audits.audit_jobs import compare_pilots, is_audit_useless
 from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.audits.locks import OUTCOME_AUDIT_FAILED_REASON, delist_if_locked
@@ -211,6 +212,7 @@ class OutcomeAuditor:
             result,
             solo,
             erased_shares,
+            await self._find_erased_sketch(solo, commitment_id),
         )
         verdict = _Verdict(comparison)
         is_same_table = result.commitment_ids == solo.commitment_ids
@@ -242,12 +244,25 @@ class OutcomeAuditor:
             return listing.commitment_id
         return line.commitment_id
 
+    def _get_piloted_commitment_id(self, solo: PilotResult) -> str:
+        entry = self.evidence.get_pilot_entry(solo.pilot_id)
+        return (entry and entry.listed_commitment_id) or solo.commitment_ids[0]
+
+    async def _find_erased_sketch(
+        self, solo: PilotResult, commitment_id: str
+    ) -> ListingSketch | None:
+        """Return the sketch of `solo` after any later erasure, even one that no count shows."""
+        piloted = await self.evidence.get_commitment(self._get_piloted_commitment_id(solo))
+        listed = await self.evidence.get_commitment(commitment_id)
+        if set(piloted.segments).issubset(listed.segments):
+            return None
+        return await self.evidence.get_sketch(solo.commitment_ids[0])
+
     async def _compute_erased_shares(
         self, solo: PilotResult, commitment_id: str
     ) -> dict[int, float]:
         """Return the share of each class that has been erased since `solo`, if it is not 0."""
-        entry, table_id = self.evidence.get_pilot_entry(solo.pilot_id), solo.commitment_ids[0]
-        piloted_id = (entry and entry.listed_commitment_id) or table_id
+        piloted_id, table_id = self._get_piloted_commitment_id(solo), solo.commitment_ids[0]
         piloted_counts = await self._count_class_rows(piloted_id, table_id)
         erased_counts = piloted_counts - await self._count_class_rows(commitment_id, table_id)
         return {x: count / piloted_counts[x] for x, count in erased_counts.items()}

@@ -156,6 +156,8 @@ class PossessionAuditor:
             if session is not None:
                 await self.challenger.refresh_overdue_flag(session)
             has_failed = listing is not None and listing.delisting_reason == AUDIT_FAILED_REASON
+            if has_failed:
+                await self.challenger.finish_failure(seller_id)
             return "failed" if is_current and has_failed else "replaced"
         if session is None:
             return "unresponsive"
@@ -166,6 +168,10 @@ class PossessionAuditor:
     ) -> AuditOutcome:
         hold_sequence = progress.requested_sequence
         audit = await self.challenger.store_seed(session.seller_id, progress.commitment_id, kind)
+        if audit.pending.failure is not None:
+            async with session.listing_lock:
+                await self.challenger.finish_failure(session.seller_id)
+            return "failed"
         progress.is_waiting_for_seller = True
         try:
             answer = await self.challenger.request_proof(session, audit)

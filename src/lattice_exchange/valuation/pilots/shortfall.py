@@ -19,7 +19,10 @@ from lattice_exchange.valuation.pilots.coordinator import (
     encode_parameters,
 )
 from lattice_exchange.valuation.pilots.models import PilotModel
+from lattice_exchange.valuation.pilots.start import estimate_moments
 from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.statistics.gaussian import draw_gaussian_rows
+from lattice_exchange.valuation.types import ReleasedSketch
 
 # Under 1% of honest pilots exceed both terms together (journal/pricing.md). The standard error
 # covers only the rows, not the pilots' own noise, which is why so many are allowed.
@@ -59,6 +62,8 @@ def has_shortfall(
     solo: PilotResult,
     merge_classes: ClassMerger = np.asarray,
     depleted_class_ids: Sequence[int] = (),
+    *,
+    excused_points: float = 0.0,
 ) -> bool:
     """Return whether `audit` scores lower than `solo` by more than its size and chance explain.
 
@@ -67,6 +72,7 @@ def has_shortfall(
         merge_classes: Maps the probabilities of the schema's classes to those of `scorer`.
         depleted_class_ids: The schema's classes that the seller has erased since `solo`. Neither
             pilot predicts them, and the two count as equal on the rows that may have them.
+        excused_points: A further allowance.
     """
     audit_size = audit.checkpoints[-1].effective_size
     if not is_large_enough(audit_size, audit.architecture):
@@ -85,7 +91,7 @@ def has_shortfall(
     solo_size = solo.checkpoints[-1].effective_size
     is_large_mlp = solo.architecture.hidden_units and solo.priced_size >= _MIN_LARGE_MLP_SIZE
     points = _MAX_LARGE_MLP_POINTS_PER_HALVING if is_large_mlp else _MAX_POINTS_PER_HALVING
-    allowance = points * max(math.log2(solo_size / audit_size), 1.0)
+    allowance = excused_points + points * max(math.log2(solo_size / audit_size), 1.0)
     if shortfall <= allowance + _STANDARD_ERROR_COUNT * standard_error:
         return False
     draws = [compute_losses(x) @ scorer.row_weights for x in _draw_noisy_pilots(audit, solo)]
@@ -103,6 +109,29 @@ def has_operator_shortfall(
     scorer = Scorer.from_sorted_labels(context.reference_labels[order], "balanced_accuracy")
     inputs = context.build_input_rows(context.reference_features[order])
     return has_shortfall(scorer, inputs, audit, solo, depleted_class_ids=depleted_class_ids)
+
+
+def has_sketch_shortfall(
+    context: MarketContext,
+    sketch: ReleasedSketch,
+    audit: PilotResult,
+    solo: PilotResult,
+    erased_shares: Mapping[int, float],
+) -> bool:
+    """Return whether `audit` falls short on the seller's own distribution by more than it erased.
+
+    A small erasure can remove every row that resembles a task, so it can explain any loss there.
+    On Gaussian rows of `sketch`, it explains only its share of each class.
+    """
+    moments, rng = estimate_moments(context, sketch), np.random.default_rng(0)
+    class_ids = np.flatnonzero(moments.counts)
+    labels = class_ids.repeat(-(-_MAX_ROW_COUNT // len(class_ids)))
+    normals = rng.standard_normal((len(labels), context.dimension), dtype=np.float32)
+    residuals = np.zeros((len(labels), audit.architecture.residual_width), np.float32)
+    inputs = InputRows(draw_gaussian_rows(moments, labels, normals), residuals)
+    scorer = Scorer.from_sorted_labels(labels, "balanced_accuracy")
+    points = 100 * float(np.mean([erased_shares.get(key, 0.0) for key in class_ids]))
+    return has_shortfall(scorer, inputs, audit, solo, excused_points=points)
 
 
 def compute_row_losses(

@@ -1,4 +1,6 @@
-"""Whether a seller can avoid its outcome audit by reporting little budget before its pilots."""
+"""What excuses a seller from its outcome audit, or from a lower score in it."""
+
+import asyncio
 
 import pytest
 from msgspec.structs import replace
@@ -8,10 +10,13 @@ from lattice_exchange.valuation.pilots import shortfall
 from tests.exchange.market import harness
 from tests.exchange.market.harness import run_with_market
 from tests.exchange.market.purchases.test_delivery import (
+    JOB_LABELS,
     RELIES_ON_PILOTS,
+    build_step,
     create_task,
     wait_for_solo_pilots,
 )
+from tests.exchange.market.test_listings import publish_erasure
 from tests.exchange.market.test_revisions import publish_revision
 
 UNPROVEN_UNITS = pytest.mark.xfail(
@@ -34,3 +39,29 @@ async def test_low_reported_budget_waives_no_audit(market, monkeypatch, is_revis
     payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
 
     assert payment.void_reason == "outcome_audit_failed"
+
+
+@pytest.mark.parametrize(
+    ("erased_counts", "expected_reason"),
+    [(None, "outcome_audit_failed"), ((0, 0), None), ((20, 20), None)],
+    ids=["no erasure", "uncounted erasure", "counted erasure"],
+)
+@run_with_market(outcome_audit_share=1.0)
+async def test_erasure_excuses_a_loss_on_other_rows_than_the_sketch_has(
+    market, monkeypatch, erased_counts, expected_reason
+):
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
+    # Only the rows that are erased taught the solo pilot this task.
+    seller, task_id = await market.add_listed_seller(), await create_task(market, JOB_LABELS)
+    seller.logistic_step = 30 * build_step(market, JOB_LABELS)
+    await wait_for_solo_pilots(market, seller)
+    seller.logistic_step = 30 * build_step(market)
+    if erased_counts is not None:
+        seller.segments = [
+            await asyncio.to_thread(seller.segments[0].erase_rows, [], erased_counts)
+        ]
+        await publish_erasure(seller)
+
+    payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert payment.void_reason == expected_reason
