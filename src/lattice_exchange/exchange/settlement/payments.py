@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from prometheus_client import Counter, Summary
 
-from lattice_exchange.exchange.audits.locks import AUDIT_FAILED_REASON
+from lattice_exchange.exchange.audits.locks import AUDIT_FAILED_REASON, delist_if_locked
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.background import start_subtask
@@ -187,6 +187,7 @@ class PaymentService:
         stalled = self._stall_detector.find_stalled(held, is_overdue=fence != self._sweep_fence)
         self._sweep_fence = fence
         if stalled:
+            await asyncio.gather(*map(self._delist_locked_sellers, stalled))
             expired_ids = {payment.payment_id for payment in await ledger.void_expired_payments()}
             is_paused = (await ledger.get_head()).is_paused
             for payment in stalled:
@@ -271,6 +272,11 @@ class PaymentService:
             if await self.ledger.get_payment(payment_id) is None:
                 raise
 
+    async def _delist_locked_sellers(self, payment: Payment) -> None:
+        """Finish a lock whose failure an interrupted outcome audit of `payment` has stored."""
+        for seller_id in payment.seller_ids:
+            await delist_if_locked(self.config, self.store, self.ledger, seller_id)
+
     async def _void_if_declined(self, payment: Payment) -> None:
         """Return the escrow of a payment that waits for an audit and can no longer settle."""
         quote = await self._purchases.find_quote(payment.payment_id)
@@ -307,6 +313,7 @@ class PaymentService:
             or await self._check_parties(payment)
         )
         if cause is not None:
+            await self._delist_locked_sellers(payment)
             return await self.void_payment(payment_id, *cause)
 
         quote = purchase.decode_quote()
