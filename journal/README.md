@@ -9,6 +9,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The audit protocol](audit-protocol.md)
 - [The direction of an outcome audit's updates](audit-alignment.md)
 - [The challenge of an outcome audit](audit-challenge.md)
+- [Cheats that the evidence cannot show](undetected-cheats.md)
 - [Enrollment speed](audit-speed.md)
 - [The baseline](baseline.md)
 - [512 classes](class-limit.md)

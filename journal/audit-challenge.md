@@ -25,6 +25,8 @@ The round replaces the first of 16, which is burn-in, so the privacy cost and th
 If a resumed session still fails it, the attempt counts as interrupted and gets a new secret. A node that always claims to have resumed gets no verdict, and no payment.
 
 **Results.** On seeds that chose nothing, all 37 [simulated pilots](../docs/measurements/pricing.md#outcome-audits) passed honestly, and each of six fakes failed every time.
+The challenge alone ran on 792 further pilots of 700 sellers, some with one class or shifted residuals. One got no challenge. Of the others, 130 had real embeddings, and about 410 the largest erasure that keeps a pilot on sale.
+No honest one failed, and the least descent was 10. Noise never passed.
 
 **No audit can catch every cheat.** The exchange sees only updates, and knows nothing about the table that the seller does not. So a seller can draw rows from its own sketch, label them with its
 solo model, and run the unmodified training on them. That seller holds no record, and passed 36 of those 37 audits. A seller that borrows one table for both pilots does even better: its

@@ -20,5 +20,8 @@ second view of the same rows: another table's sketch, or the public rows themsel
 
 **What holds.** In all 24 of those quotes, the priced gain was at least 2 points below the true gain of the 2,000 real records.
 
+On 20 sites of 1,000 records with few label errors, padded tenfold, the paid gain of 40 quotes exceeded the real records' pooled gain by 0.01 points at the 95th percentile, and by 0.29 at most
+(`test_padded_sites.py`). On 20 sites of 2,000 records with any label errors, those figures were 0.31 and 0.70.
+
 **Test.** `test_padding_a_small_table_does_not_raise_its_price` is the expected failure, and
 `test_padded_table_is_priced_below_the_true_gain_of_its_real_records` passes.

@@ -157,9 +157,6 @@ def test_copy_of_a_small_part_of_a_table_is_a_duplicate():
     assert find_original_ids(*enrollments) == {"copier": "clinic"}
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the index has no covariances of earlier versions"
-)
 def test_copy_with_offsets_by_class_stays_a_duplicate_after_its_original_appends():
     offsets = np.random.default_rng(7).normal(0, 0.05, (12, 32)).astype(np.float32)
     copy = Records(ALL_ROWS.features + offsets[ALL_ROWS.labels], ALL_ROWS.labels)

@@ -1,4 +1,4 @@
-"""Copies and padding must earn nothing, and an honest table must not count as a copy."""
+"""A copy must earn nothing, padding at most its real gain, and no honest table may be a copy."""
 
 from dataclasses import replace
 

@@ -5,7 +5,9 @@ from itertools import combinations
 import numpy as np
 import pytest
 
+from lattice_exchange.valuation.market.profile_blocks import concatenate_fields
 from lattice_exchange.valuation.statistics.clones import are_copies
+from lattice_exchange.valuation.statistics.copy_screen import CopyStatistics, screen_pairs
 from testing.cheating.fabrication import Records
 from testing.cheating.populations import Population, list_candidate_pairs
 
@@ -29,3 +31,17 @@ def test_screen_keeps_borderline_copies_and_drops_independent_samples(family_nam
     assert len(matches) >= 20
     assert matches <= candidates
     assert np.mean([(x, y) in candidates for x, y in pairs if y - x >= 20]) < 0.1
+
+
+def test_selected_tables_keep_their_earlier_versions():
+    population = Population("dermatology", seed=0)
+    first, second, third = (
+        population.build_fingerprint(population.draw_site()(5_000)) for _ in range(3)
+    )
+    tables = [(first, [third, third]), (first, []), (third, [second])]
+    parts = [CopyStatistics.from_fingerprint(*table) for table in tables]
+
+    selected = CopyStatistics(*concatenate_fields(parts)).select_tables([1, 2])
+
+    matches = screen_pairs(selected, CopyStatistics.from_fingerprint(second))
+    assert matches.tolist() == [[False], [True]]

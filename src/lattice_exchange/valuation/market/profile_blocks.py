@@ -24,7 +24,7 @@ BLOCK_SIZE = 128
 
 @dataclass(frozen=True)
 class ProfileBlock:
-    """Some sellers' entries. The first axis of every array is in the order of `seller_ids`."""
+    """Some sellers' entries. The first axis of every array follows the order of `seller_ids`."""
 
     seller_ids: tuple[str, ...]
     evidence_ids: tuple[str, ...]
@@ -73,10 +73,11 @@ class ProfileBlock:
         indices = [index for index, key in enumerate(self.seller_ids) if key in seller_ids]
         if len(indices) == len(self.seller_ids):
             return self
+        index_arrays = [array[indices] for array in self.index]
         return self.from_arrays(
             [self.seller_ids[index] for index in indices],
             [self.evidence_ids[index] for index in indices],
-            [array[indices] for array in self.list_arrays()],
+            [*index_arrays, *self.copy_statistics.select_tables(indices)],
         )
 
 
@@ -91,7 +92,7 @@ def concatenate_fields(parts: Sequence[Sequence[NDArray[Any]]]) -> list[NDArray[
 
 
 def _concatenate_padded(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
-    """Append zeros for a seller that lacks a pilot, testable covariances or as many prefixes."""
+    """Append zeros for a seller that lacks a pilot or testable covariances."""
     shape = max(array.shape[1:] for array in arrays)
     result, start = np.zeros((sum(map(len, arrays)), *shape), arrays[0].dtype), 0
     for array in arrays:

@@ -130,7 +130,7 @@ def has_sketch_shortfall(
     residuals = np.zeros((len(labels), audit.architecture.residual_width), np.float32)
     inputs = InputRows(draw_gaussian_rows(moments, labels, normals), residuals)
     scorer = Scorer.from_sorted_labels(labels, "balanced_accuracy")
-    points = 100 * float(np.mean([erased_shares.get(key, 0.0) for key in class_ids]))
+    points = 100 * float(np.mean([erased_shares.get(key, 0.0) for key in class_ids.tolist()]))
     return has_shortfall(scorer, inputs, audit, solo, excused_points=points)
 
 

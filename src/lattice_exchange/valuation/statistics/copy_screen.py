@@ -5,7 +5,7 @@ journal/market-index.md compares the alternatives.
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,39 +29,48 @@ _QUANTIZATION_DEVIATION_COUNT = 6.0
 
 
 class CopyStatistics(NamedTuple):
-    """Arrays whose first axes are (table_count, class_count), with one for prefixes in between.
+    """The versions of some tables: each current one, and then the table before each append.
+
+    All arrays but `version_counts` have the first axes (version_count, class_count).
 
     Attributes:
+        version_counts: Shape (table_count,).
         mean_scalars: The three other fields of the means' `MomentEstimates`, along the last axis.
         covariance_codes: The entries of the `WeightedCovariances`. Zero if they are absent.
         covariance_scalars: The fields of `_CovarianceScalars`, along the last axis.
-        prefix_values: The `mean_values` of the table before each append, padded with zeros.
-        prefix_scalars: Their `mean_scalars`.
     """
 
+    version_counts: IntArray
     mean_values: FloatArray
     mean_scalars: FloatArray
     covariance_codes: NDArray[np.int8]
     covariance_scalars: FloatArray
-    prefix_values: FloatArray
-    prefix_scalars: FloatArray
 
     @classmethod
     def from_fingerprint(
         cls, fingerprint: Fingerprint, prefixes: Sequence[Fingerprint] = ()
     ) -> Self:
         """Return the statistics of one table, which was each of `prefixes` before an append."""
-        means = [item.means for item in (fingerprint, *prefixes)]
+        versions = (fingerprint, *prefixes)
+        means = [item.means for item in versions]
         values = np.array([x.values[:, 0] for x in means])
         scalars = np.array(
             [np.hstack([x.counts, x.noise_variances, x.sampling_variances]) for x in means]
         )
-        codes, covariance_scalars = _quantize_covariances(fingerprint)
-        covariances = codes[None], covariance_scalars[None]
-        return cls(values[:1], scalars[:1], *covariances, values[None, 1:], scalars[None, 1:])
+        codes, covariance_scalars = zip(*map(_quantize_covariances, versions), strict=True)
+        entry_count = max(x.shape[1] for x in codes)
+        padded = np.array([np.pad(x, ((0, 0), (0, entry_count - x.shape[1]))) for x in codes])
+        return cls(np.array([len(versions)]), values, scalars, padded, np.array(covariance_scalars))
+
+    def select_tables(self, indices: Sequence[int]) -> Self:
+        """Return all versions of the tables at the ascending `indices`."""
+        is_selected = np.isin(np.arange(len(self.version_counts)), indices)
+        is_kept = is_selected.repeat(self.version_counts)
+        arrays: list[NDArray[Any]] = [array[is_kept] for array in self[1:]]
+        return type(self)(self.version_counts[is_selected], *arrays)
 
     def get_means(self) -> MomentEstimates:
-        """Return the class means of all tables."""
+        """Return the class means of all versions."""
         return MomentEstimates(self.mean_values.swapaxes(0, 1), *self.mean_scalars.T)
 
 
@@ -88,24 +97,11 @@ def screen_pairs(rows: CopyStatistics, columns: CopyStatistics) -> BoolArray:
 
     A pair's result depends on its two tables alone.
     """
-    return (
-        _screen_means(rows.get_means(), columns.get_means())
-        | _screen_covariances(rows, columns)
-        | _screen_prefixes(rows, columns)
-        | _screen_prefixes(columns, rows).T
-    )
-
-
-def _screen_prefixes(rows: CopyStatistics, columns: CopyStatistics) -> BoolArray:
-    """Return whether a prefix of each table of `rows` has the means of each of `columns`."""
-    is_candidate = np.zeros((len(rows.mean_values), len(columns.mean_values)), bool)
-    if (is_prefix := rows.prefix_scalars.any(axis=(2, 3))).any():
-        values, scalars = rows.prefix_values[is_prefix], rows.prefix_scalars[is_prefix]
-        matches = _screen_means(
-            MomentEstimates(values.swapaxes(0, 1), *scalars.T), columns.get_means()
-        )
-        np.logical_or.at(is_candidate, np.nonzero(is_prefix)[0], matches)
-    return is_candidate
+    matches = _screen_means(rows.get_means(), columns.get_means())
+    matches |= _screen_covariances(rows, columns)
+    for axis, counts in enumerate((rows.version_counts, columns.version_counts)):
+        matches = np.logical_or.reduceat(matches, counts.cumsum() - counts, axis=axis)
+    return matches
 
 
 def _quantize_covariances(fingerprint: Fingerprint) -> tuple[NDArray[np.int8], FloatArray]:
