@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from lattice_exchange.exchange.settlement.purchase_copies import import_purchase_copy
@@ -11,7 +12,7 @@ from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.exchange.settlement.transfer_copies import read_transfer_copies
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.sqlite import SqliteStore
-from testing.cli import call_lattice
+from testing.cli import call_lattice, run_lattice
 from testing.clusters import create_buyer_task, create_test_cluster
 from testing.waiting import wait_until
 
@@ -93,6 +94,35 @@ def test_model_is_copied_and_its_provenance_waits(cluster, receipt_directory, tm
         receipt_directory.unlink()
         cluster.start_process("archiver-0")
         assert buyer.get_provenance(payment).payment_id == payment.payment_id
+
+
+def test_node_imports_its_copies_after_a_restore_on_another_machine(
+    cluster, receipt_directory, tmp_path
+):
+    node = cluster.state.get_process("exchange-0")
+    settings = msgspec.toml.decode(Path(node.config_file).read_bytes())
+    store_settings = {key: settings[key] for key in ("store", "archive")}
+    (config_file := tmp_path / "store.toml").write_bytes(msgspec.toml.encode(store_settings))
+    with cluster.create_client("b0001") as buyer, cluster.create_operator_client() as operator:
+        quote = buyer.request_quote(create_buyer_task(cluster, buyer, "b0001"), ["s0001"])
+        wait_until(
+            lambda: (
+                not find_error_code(operator.record_withdrawal, "b0001", 1, idempotency_key="a")
+            ),
+            "the archive has the quote",
+        )
+        cluster.kill_process("archiver-0")
+        operator.record_deposit("b0001", 7, idempotency_key="unarchived")
+        delivery = buyer.wait_for_delivery(payment := buyer.settle_quote(quote))
+        expected_account = buyer.get_account()
+        cluster.kill_process(node.id)
+        shutil.rmtree(cluster.state_directory / "store")
+        run_lattice("ledger", "restore", "--config", config_file)
+
+        cluster.start()
+
+        assert buyer.get_account() == expected_account
+        assert buyer.get_delivery(payment).realized_score == delivery.realized_score
 
 
 def test_restore_reports_an_archive_without_its_last_commits(cluster, receipt_directory):

@@ -44,7 +44,10 @@ from lattice_exchange.ledger.recovery.history import (
     read_saved_head,
 )
 from lattice_exchange.ledger.recovery.restore import restore_stores
-from lattice_exchange.ledger.recovery.restore_marker import UNFINISHED_RESTORE_KEY
+from lattice_exchange.ledger.recovery.restore_marker import (
+    UNFINISHED_RESTORE_KEY,
+    request_node_imports,
+)
 from lattice_exchange.ledger.recovery.retention import postpone_purges
 from lattice_exchange.ledger.recovery.sources import select_newest_copies, sort_copies
 from lattice_exchange.ledger.verification import (
@@ -186,7 +189,7 @@ def restore_backup(
 
     async def load_stores(stores: Stores) -> VerificationReport:
         if (name := buyer_store_name) is None:
-            writes = read_own_writes(config_file) if restores_latest else ConfirmedWrites()
+            writes = read_own_writes(config_file) if restores_latest else None
             return await _restore_market(config_file, stores, saved, writes)
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
@@ -250,12 +253,17 @@ async def _update_archive(
 
 
 async def _restore_market(
-    config_file: Path, stores: Stores, saved: SavedStores, writes: ConfirmedWrites
+    config_file: Path, stores: Stores, saved: SavedStores, writes: ConfirmedWrites | None
 ) -> VerificationReport:
+    """Without `writes`, the operator has chosen an earlier state, so no node adds to it."""
+
     async def finish_restore(report: VerificationReport) -> VerificationReport:
         await migrate_stores(stores[""], [stores[key] for key in stores if key])
         await restore_revocations(stores[""], config_file)
-        refusals = await _import_lost_writes(stores, writes)
+        refusals = []
+        if writes is not None:
+            refusals = await _import_lost_writes(stores, writes)
+            await request_node_imports(stores[""])
         for store in stores.values():
             await postpone_purges(store)
         report = await asyncio.to_thread(verify_saved_market, saved, ledger_report=report)

@@ -12,6 +12,7 @@ from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.tasks.task_store import repair_task_history
 from lattice_exchange.ledger.recovery.history import find_archive_progress
 from lattice_exchange.ledger.recovery.restore import complete_store
+from lattice_exchange.ledger.recovery.restore_marker import request_node_imports
 from lattice_exchange.ledger.recovery.retention import postpone_purges
 from lattice_exchange.ledger.recovery.store_names import identify_store
 from lattice_exchange.protocol.errors import LatticeError
@@ -145,6 +146,7 @@ async def _complete_from_archive(
                         f"the remaining disk was behind, and was completed from {snapshot.location}"
                     )
         await repair_task_history(stores[""])
+        await request_node_imports(stores[""])
         await postpone_purges(stores[""])
         return outcome
 

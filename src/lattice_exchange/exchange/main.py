@@ -5,6 +5,7 @@ import gc
 import logging
 import resource
 import signal
+from collections.abc import Collection
 from pathlib import Path
 
 import structlog
@@ -12,17 +13,24 @@ import uvloop
 from filelock import FileLock, Timeout
 
 from lattice_exchange.exchange.background import run_in_background, run_periodically
-from lattice_exchange.exchange.cluster_version import require_supported_version
+from lattice_exchange.exchange.cluster_version import MigrationProgress, require_supported_version
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.console.router import build_console_router, handle_error
 from lattice_exchange.exchange.http.app import create_app
 from lattice_exchange.exchange.http.server import ApiServer
+from lattice_exchange.exchange.recovery.startup_import import StartupImport
 from lattice_exchange.exchange.wiring import open_node, run_market_services
-from lattice_exchange.migrations.store.runner import complete_upgrade, wait_until_migrated
+from lattice_exchange.migrations.store.runner import (
+    complete_upgrade,
+    wait_for_store,
+    wait_until_migrated,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.network.tls import TlsFiles
+from lattice_exchange.store.base import Store
 
 _UPGRADE_INTERVAL_SECONDS = 1.0
+_IMPORT_INTERVAL_SECONDS = 5.0
 
 
 def run_node(config: ExchangeConfig) -> None:
@@ -41,7 +49,16 @@ def run_node(config: ExchangeConfig) -> None:
 
 
 async def _serve_node(config: ExchangeConfig) -> None:
-    async with open_node(config, wait_until_migrated) as node, run_market_services(node):
+    stores: dict[str, Store] = {}
+    startup_import = StartupImport(config, stores)
+
+    async def prepare_stores(store: Store, buyer_stores: Collection[Store]) -> MigrationProgress:
+        progress = await wait_until_migrated(store, buyer_stores)
+        stores.update(zip(("", *config.buyer_stores), (store, *buyer_stores), strict=True))
+        await wait_for_store(startup_import.import_copies)
+        return progress
+
+    async with open_node(config, prepare_stores) as node, run_market_services(node):
         server = ApiServer(
             create_app(
                 node.build_api_services(),
@@ -67,6 +84,7 @@ async def _serve_node(config: ExchangeConfig) -> None:
 
         async with run_in_background(
             run_periodically(convert_earlier_records, _UPGRADE_INTERVAL_SECONDS),
+            run_periodically(startup_import.import_copies, _IMPORT_INTERVAL_SECONDS),
             _stop_server(server, node.signer.is_revoked),
             _stop_server(server, version.is_unsupported),
         ):

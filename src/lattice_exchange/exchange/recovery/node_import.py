@@ -60,12 +60,17 @@ class ConfirmedWrites:
 
 def read_own_writes(config_file: Path) -> ConfirmedWrites:
     """Return the copies that the node of `config_file` has kept, if it is on this machine."""
+    if "data_directory" not in read_config_file(config_file, dict[str, object]):
+        return ConfirmedWrites()
+    return read_node_writes(load_config(config_file))
+
+
+def read_node_writes(config: ExchangeConfig) -> ConfirmedWrites:
+    """Return the copies in the data directory of `config`. It blocks."""
     writes = ConfirmedWrites()
-    if "data_directory" in read_config_file(config_file, dict[str, object]):
-        config = load_config(config_file)
-        if (directory := get_receipt_directory(config.data_directory)).exists():
-            verifier = DocumentVerifier.read_files(KeyFiles.locate_files(config))
-            writes.add_node_directory(directory, verifier)
+    if (directory := get_receipt_directory(config.data_directory)).exists():
+        verifier = DocumentVerifier.read_files(KeyFiles.locate_files(config))
+        writes.add_node_directory(directory, verifier)
     return writes
 
 

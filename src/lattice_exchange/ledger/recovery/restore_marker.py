@@ -1,5 +1,6 @@
 """Keeps nodes and archivers off a store while it is being restored."""
 
+import secrets
 from contextlib import suppress
 
 from lattice_exchange.ledger import keys
@@ -13,6 +14,13 @@ RESTORE_MARKER_KEY = "restore/incomplete"
 # Present in the ledger's store from the load of its head row until the last step of the restore.
 # Migrations and imports need a usable ledger, so only the nodes wait for it. No archive holds it.
 UNFINISHED_RESTORE_KEY = "archiver/unfinished-restore"
+# Names the last recovery after which nodes import their own copies. No archive holds it.
+RECOVERY_ID_KEY = "archiver/recovery-id"
+
+
+async def request_node_imports(store: Store) -> None:
+    """Have each node import what it confirmed without the archive, at its next start."""
+    await store.put_document(RECOVERY_ID_KEY, secrets.token_bytes(16))
 
 
 async def is_restoring(name: str, store: Store) -> bool:

@@ -1,8 +1,9 @@
 """Applies the pending migrations of the stores, in order and under one lease."""
 
 import asyncio
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
+from typing import TypeVar
 
 import structlog
 
@@ -21,6 +22,8 @@ from lattice_exchange.migrations.store.registry import MIGRATIONS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import DamagedStoreError, Fence, Store
 from lattice_exchange.store.leases import LeaseManager
+
+T = TypeVar("T")
 
 _LEASE_NAME = "migration"
 _LEASE_SECONDS = 3.0
@@ -74,10 +77,19 @@ async def complete_upgrade(
 
 async def wait_until_migrated(store: Store, buyer_stores: Collection[Store]) -> MigrationProgress:
     """Repeat `migrate_stores` through outages and restores. A node opens its ports afterwards."""
+
+    async def migrate_restored_stores() -> MigrationProgress:
+        await require_finished_restore(store)
+        return await migrate_stores(store, buyer_stores, MIGRATIONS)
+
+    return await wait_for_store(migrate_restored_stores)
+
+
+async def wait_for_store(call: Callable[[], Awaitable[T]]) -> T:
+    """Repeat `call` until the store is available for it."""
     while True:
         try:
-            await require_finished_restore(store)
-            return await migrate_stores(store, buyer_stores, MIGRATIONS)
+            return await call()
         except LatticeError as error:
             if error.code not in (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN):
                 raise
