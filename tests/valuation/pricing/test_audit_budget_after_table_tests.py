@@ -10,14 +10,19 @@ from lattice_exchange.privacy.table_changes import MAX_NOISE_SCALE, compute_test
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.planning import PilotCandidate, plan_outcome_pilot
 
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the margin omits the cost of table tests"
+UNBOUNDED_TESTS = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the margin covers only four table tests"
 )
-def test_seller_that_is_not_excused_affords_its_audit_after_two_table_tests():
+
+
+@pytest.mark.parametrize(
+    ("test_count", "initial_rho"),
+    [(2, 0.017), (4, 0.03), pytest.param(7, 0.045, marks=UNBOUNDED_TESTS)],
+)
+def test_seller_that_is_not_excused_affords_its_audit_after_table_tests(test_count, initial_rho):
     solo = PilotResult("solo", Architecture(32, 128, 8), ("s",), ("c",), (1.0,), (), ())
-    remainder = PilotCandidate("s", "c", row_count=450_000, remaining_rho=0.017)
-    remaining_rho = remainder.remaining_rho - 2 * compute_test_rho(MAX_NOISE_SCALE)
+    remainder = PilotCandidate("s", "c", row_count=450_000, remaining_rho=initial_rho)
+    remaining_rho = remainder.remaining_rho - test_count * compute_test_rho(MAX_NOISE_SCALE)
 
     is_excused = pilot_credit._count_auditable_generations(remainder, solo) == 0
     plan = plan_outcome_pilot(replace(remainder, remaining_rho=remaining_rho), solo)

@@ -13,6 +13,7 @@ from lattice_exchange.privacy.accounting import DEFAULT_EPSILON
 from lattice_exchange.privacy.budget import SHARES, PrivacyBudget
 from lattice_exchange.privacy.cost_division import divide_generation_budget
 from lattice_exchange.privacy.sketch_budget import MAX_SKETCH_SHARE, get_published_rho
+from lattice_exchange.privacy.table_changes import MAX_NOISE_SCALE, compute_test_rho
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult, compute_round_size
 from lattice_exchange.valuation.pilots.planning import (
     MIN_GENERATION_REMAINDER,
@@ -27,6 +28,8 @@ from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 _RHO_STEP_FACTOR = 2.1
 # An audit of the other kind of model, or an interrupted one, may have come first.
 _AUDIT_BUDGET_MARGIN = 0.75
+# The tests of a changed table have a fixed cost, which a relative margin does not cover.
+_TABLE_TEST_MARGIN_RHO = 4 * compute_test_rho(MAX_NOISE_SCALE)
 # A pilot of release 0.3.0 was credited without a mixture's cost, so that must fit in the margin.
 _UNPLANNED_MIXTURE_SHARE = 0.12
 
@@ -106,7 +109,7 @@ def _count_auditable_generations(remainder: PilotCandidate, solo: PilotResult) -
 
 
 def _can_afford_audit(candidate: PilotCandidate, solo: PilotResult) -> bool:
-    remaining_rho = _AUDIT_BUDGET_MARGIN * candidate.remaining_rho
+    remaining_rho = _AUDIT_BUDGET_MARGIN * (candidate.remaining_rho - _TABLE_TEST_MARGIN_RHO)
     # The pilot stays on sale after an erasure of this share.
     row_count = int((1 - MAX_ERASED_SHARE) * candidate.row_count)
     plan = plan_outcome_pilot(
