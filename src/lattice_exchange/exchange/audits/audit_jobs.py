@@ -67,7 +67,7 @@ def compare_pilots(
     """Return whether `audit` falls short of `solo` on the buyer's task, and on the operator's.
 
     Args:
-        erased_sketch: That of the table of `solo`, if the seller has erased any of its rows since.
+        erased_sketch: That of the table of `solo`, if the seller may have erased rows since.
     """
     task = worker_state.load_task(task_file)
     rows = task.restore_validation_rows()

@@ -251,10 +251,14 @@ class OutcomeAuditor:
     async def _find_erased_sketch(
         self, solo: PilotResult, commitment_id: str
     ) -> ListingSketch | None:
-        """Return the sketch of `solo` after any later erasure, even one that no count shows."""
+        """Return the sketch of `solo`, unless the seller still has every row that it trained on.
+
+        No segment shows an erasure of training-only rows, which stored counts can stand for.
+        """
         piloted = await self.evidence.get_commitment(self._get_piloted_commitment_id(solo))
         listed = await self.evidence.get_commitment(commitment_id)
-        if set(piloted.segments).issubset(listed.segments):
+        has_stored_counts = piloted.stored_counts or listed.stored_counts
+        if set(piloted.segments).issubset(listed.segments) and not has_stored_counts:
             return None
         return await self.evidence.get_sketch(solo.commitment_ids[0])
 

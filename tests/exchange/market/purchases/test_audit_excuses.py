@@ -5,10 +5,15 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.protocol.gateway.seller_messages import TrainingRevision
+from lattice_exchange.protocol.gateway.seller_messages import (
+    ListingState,
+    PublishListing,
+    StoredCounts,
+    TrainingRevision,
+)
 from lattice_exchange.valuation.pilots import shortfall
 from tests.exchange.market import harness
-from tests.exchange.market.harness import run_with_market
+from tests.exchange.market.harness import build_references, run_with_market
 from tests.exchange.market.purchases.test_delivery import (
     JOB_LABELS,
     RELIES_ON_PILOTS,
@@ -65,3 +70,21 @@ async def test_erasure_excuses_a_loss_on_other_rows_than_the_sketch_has(
     payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
 
     assert payment.void_reason == expected_reason
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_training_only_rows_excuse_a_loss_on_other_rows_than_the_sketch_has(
+    market, monkeypatch
+):
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
+    seller, task_id = await market.add_listed_seller(), await create_task(market, JOB_LABELS)
+    counts = StoredCounts((250, 250), (10, 10))
+    request = PublishListing(seller.commitment_id, build_references(seller.segments), counts)
+    seller.commitment_id = (await seller.send_request(request, ListingState)).commitment_id
+    seller.logistic_step = 30 * build_step(market, JOB_LABELS)
+    await wait_for_solo_pilots(market, seller)
+    seller.logistic_step = 30 * build_step(market)
+
+    payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert payment.status == "settled"
