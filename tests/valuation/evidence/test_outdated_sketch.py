@@ -75,6 +75,18 @@ def test_quote_recovers_after_most_wide_rows_are_erased_as_mislabelled():
     assert quote.predicted_gain == pytest.approx(measure_task_gain(task, [remaining]), abs=3)
 
 
+def test_interval_holds_after_most_rows_are_erased_as_mislabelled():
+    draw_wide_records = GaussianClasses(CLASS_COUNT, width=128, separation=0.17).draw_records
+    task = TaskData(*draw_wide_records(100, 2), *draw_wide_records(3_000, 3), ModelSpec())
+    features, labels = records = draw_wide_records(ROW_COUNT, 10)
+    labels[REMAINING_ROW_COUNT:] = (labels[REMAINING_ROW_COUNT:] + 1) % CLASS_COUNT
+    remaining = Records(features[:REMAINING_ROW_COUNT], labels[:REMAINING_ROW_COUNT])
+
+    lower, upper = quote_after_erasure(records, task, draw_wide_records(2_000, 1)).gain_interval
+
+    assert lower <= measure_task_gain(task, [remaining]) <= upper
+
+
 def forge_label_counts(pilot):
     """Report that the linear pilot errs on every row, and the MLP pilot on none."""
     counts = np.zeros(LABEL_COUNT_SHAPE, np.float32)

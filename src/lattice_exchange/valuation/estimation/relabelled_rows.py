@@ -1,4 +1,4 @@
-"""Widens an interval for the rows of a class that its sellers may store under another label.
+"""Widens an interval for rows whose stored labels may differ from those that the evidence shows.
 
 A correction removes a row from its sketch's counts exactly as an erasure does, so that the
 exchange cannot tell them apart. But real training still reads the row, as another class. So it
@@ -22,25 +22,30 @@ _MIN_OWN_LABEL_SHARE = 0.1
 
 
 def include_relabelled_rows(task: PreparedTask, mix: Mix, estimate: Estimate) -> Estimate:
-    """Extend the interval downwards, as if each class lost those rows' share of its score.
-
-    The gain and the cap stay, so an erasure lowers no price.
-    """
+    """Extend the interval of `estimate`. The gain and the cap stay, so no price changes."""
     if not any(profile.has_unproven_rows for profile in mix.profiles):
         return estimate
+    gain, (lower, upper) = estimate.predicted_gain, estimate.gain_interval
+    if loss := _bound_loss(task, mix, estimate.row_values):
+        lower = gain - math.hypot(gain - lower, loss)
+    # Pilots start from a refuted sketch, so their errors may be its own and not the labels'.
+    error_rates = [x.sketch_error_rate * x.is_sketch_refuted for x in mix.profiles]
+    if error_rate := float(mix.loss_shares @ error_rates):
+        upper = gain + math.hypot(upper - gain, error_rate * (100 - task.baseline_score - gain))
+    return replace(estimate, gain_interval=(lower, upper))
+
+
+def _bound_loss(task: PreparedTask, mix: Mix, row_values: FloatArray) -> float:
+    """Return the points that are lost if each class loses those rows' share of its score."""
     weights = np.array(mix.row_weights)
     counts = [_count_relabelled_rows(profile, task.model.kind) for profile in mix.profiles]
     relabelled = task.merge_classes(weights @ np.array(counts))
-    if not relabelled.any():
-        return estimate
     remaining = task.merge_classes(weights @ mix.class_row_counts)
     remaining = remaining + mix.buyer_row_weight * task.train_class_counts
     shares = relabelled / np.maximum(relabelled + remaining, 1)
     if task.scorer.metric in RANKING_METRICS:
         shares **= 2  # To first order, such labels only scale the class's probability.
-    loss = 100 * float((shares[task.scorer.labels] * estimate.row_values) @ task.scorer.row_weights)
-    gain, (lower, upper) = estimate.predicted_gain, estimate.gain_interval
-    return replace(estimate, gain_interval=(gain - math.hypot(gain - lower, loss), upper))
+    return 100 * float((shares[task.scorer.labels] * row_values) @ task.scorer.row_weights)
 
 
 def _count_relabelled_rows(profile: SellerProfile, kind: ModelKind) -> FloatArray:

@@ -89,6 +89,7 @@ class SellerProfile:
         linear_untrained_share: See `compute_linear_untrained_share`.
         mlp_untrained_share: See `compute_mlp_untrained_share`.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
+        is_sketch_refuted: Whether `teachers` are those of `build_pilot_teachers`.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
         pilot_mixings: Those teachers in terms of the logits of `pilots`.
         quadratic_classifier: Fitted to `synthetic_table`, with the classes that it was drawn from.
@@ -120,6 +121,7 @@ class SellerProfile:
     linear_untrained_share: float
     mlp_untrained_share: float
     sketch_error_rate: float
+    is_sketch_refuted: bool
     quantized_embedding: QuantizedEmbedding
     density: SiteDensity
     teachers: dict[ModelKind, Teacher]
@@ -212,6 +214,7 @@ def build_seller_profile(
     teachers |= build_confused_teachers(context, prior, seller_pilots, sketch, pilot_sketches or {})
     error_rates = estimate_error_rates(seller_pilots)
     sketch_error_rate = measure_error_rate(teachers["logistic_regression"], moments)
+    pilot_teachers = None
     if (
         sketch.erased_share > MAX_ERASED_SHARE
         and error_rates is not None
@@ -246,6 +249,7 @@ def build_seller_profile(
             seller_pilots, sketch, pilot_sketches or {}
         ),
         sketch_error_rate=sketch_error_rate,
+        is_sketch_refuted=pilot_teachers is not None,
         quantized_embedding=QuantizedEmbedding.from_embedding(embed_moments(moments)),
         density=SiteDensity.from_moments(moments),
         teachers=teachers,
