@@ -10,9 +10,6 @@ from testing.in_process_market import BimodalClasses, InProcessMarket
 MIN_STUDENT_MARGIN = 5
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the allowance is far above the student's loss"
-)
 def test_seller_of_many_nonlinear_classes_is_sold_if_its_student_gains():
     classes = BimodalClasses(class_count=40)
     classes.modes *= 2

@@ -38,8 +38,10 @@ _LEADER_COUNT = 3
 # times its effective parameters for each row (journal/fusion.md).
 _OPTIMISM_FACTOR = 0.6
 # The points that a student of H units loses on K classes: a constant; this many times K / H of the
-# fusion's gain over a linear one; and this many times the squared halvings by which H is below K.
+# fusion's gain over a linear one or over the tuned free model, which has H units too; and this many
+# times the squared halvings by which H is below K.
 _CONSTANT_LOSS, _NON_LINEAR_LOSS_FACTOR, _RANK_LOSS_FACTOR = 0.1, 0.55, 1.5
+_MAX_NON_LINEAR_LOSS_SHARE = 0.75
 
 
 @dataclass(frozen=True)
@@ -272,11 +274,12 @@ class TaskFusion:
     def _estimate_distillation_loss(self, sources: Sequence[ModelSource], gain: float) -> float:
         linear, leaders = self._linear_fusion, self._rank_sources(sources)[:_LEADER_COUNT]
         terms = (linear._get_source_terms(replace(x, is_linearized=False))[1] for x in leaders)
-        non_linear_gain = max(gain - linear.score_terms(sum(terms, linear.free_terms)), 0)
+        linear_gain = linear.score_terms(sum(terms, linear.free_terms))
+        non_linear_gain = max(gain - max(linear_gain, self.task.free_gain), 0)
         ratio = len(self.task.scorer.class_slices) / self.task.model.hidden_units
         return (
             _CONSTANT_LOSS
-            + min(_NON_LINEAR_LOSS_FACTOR * ratio, 1) * non_linear_gain
+            + min(_NON_LINEAR_LOSS_FACTOR * ratio, _MAX_NON_LINEAR_LOSS_SHARE) * non_linear_gain
             + _RANK_LOSS_FACTOR * max(math.log2(ratio), 0) ** 2
         )
 
