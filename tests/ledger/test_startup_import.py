@@ -52,7 +52,7 @@ async def test_copy_is_imported_after_a_forced_recovery_once_it_has_its_funds(
         await process.import_copies()
 
     assert (await Ledger(store).get_account(BUYER)).available_cents == 71
-    assert read_writes.call_count == 2
+    assert read_writes.call_count == 1
 
 
 @pytest.mark.parametrize("options", [(), ("--ignore-archive",), ("--until", "2999-01-01T00:00Z")])

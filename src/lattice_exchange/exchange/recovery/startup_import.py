@@ -8,7 +8,11 @@ import msgspec
 import structlog
 
 from lattice_exchange.exchange.config import ExchangeConfig
-from lattice_exchange.exchange.recovery.node_import import import_writes, read_node_writes
+from lattice_exchange.exchange.recovery.node_import import (
+    ConfirmedWrites,
+    import_writes,
+    read_node_writes,
+)
 from lattice_exchange.exchange.recovery.receipt_import import find_lost_receipts
 from lattice_exchange.exchange.settlement.receipt_copies import get_receipt_directory
 from lattice_exchange.exchange.settlement.transfer_copies import find_lost_transfers
@@ -27,7 +31,7 @@ class StartupImport:
         self._is_complete = False
         self._config = config
         self._id_file = get_receipt_directory(config.data_directory) / "imported-recovery"
-        self._has_imported = False
+        self._refused_writes: ConfirmedWrites | None = None
 
     async def import_copies(self) -> None:
         """Call this periodically, because another node's deposit may have funded a payment."""
@@ -38,19 +42,18 @@ class StartupImport:
         if request is None or request.value == await asyncio.to_thread(self._read_imported_id):
             self._is_complete = True
             return
-        writes = await asyncio.to_thread(read_node_writes, self._config)
-        if self._has_imported:  # The node now serves, and has copies of running purchases.
-            writes.receipts = await find_lost_receipts(stores[""], writes.receipts)
+        writes = self._refused_writes or await asyncio.to_thread(read_node_writes, self._config)
         results, problems = await import_writes(stores, writes)
-        self._has_imported = True
         for result in results:
             if result.outcome != "already_present":
                 log = _logger.error if result.message or result.lost_data else _logger.info
                 log("own_receipt_import", **msgspec.structs.asdict(result))
         for problem in problems:
             _logger.error("own_copy_not_imported", error=problem)
-        is_refused = any(result.outcome == "refused" for result in results)
-        if not (is_refused or await find_lost_transfers(stores[""], writes.transfers)):
+        receipts = await find_lost_receipts(stores[""], writes.receipts)
+        transfers = await find_lost_transfers(stores[""], writes.transfers)
+        self._refused_writes = ConfirmedWrites(receipts, transfers, writes.directories)
+        if not (receipts or transfers):
             self._is_complete = True
             with suppress(OSError):  # The next start then repeats the import.
                 await asyncio.to_thread(write_private_file, self._id_file, request.value)
