@@ -14,5 +14,5 @@ a short stall of a gateway would move them all; that was not tried. The quote is
 **Test.** `test_seller_leaves_a_partitioned_gateway_without_being_omitted` is an expected failure. It passes if the seller
 leaves within one presence timeout.
 
-**Later.** The omission remains, but quotes now state it as `presence_unconfirmed`, and the test's successor asserts that.
+**Later.** The omission remains, but quotes now state it as `presence_unconfirmed`, and a second test asserts that.
 See [Stating doubt](../unconfirmed-sellers.md).

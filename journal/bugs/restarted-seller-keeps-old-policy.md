@@ -22,8 +22,8 @@ A fix needs evidence from the seller that its previous process has ended. A stor
 data directory contains it too. Binding it to the host and the directory's lock would change the handshake and must also handle
 cloned machines; that was not tried.
 
-**Tests.** `test_approval_applies_after_a_seller_restarts_with_its_gateway` is an expected failure.
+**Tests.** `test_approval_applies_at_once_after_a_restart_with_the_gateway` is an expected failure.
 `test_copy_cannot_override_the_original_while_its_gateway_restarts` passes, and any fix must keep it passing.
 
-**Later.** The delay remains, but quotes now state it as `policy_unconfirmed`, and the first test asserts that.
+**Later.** The delay remains, but quotes now state it as `policy_unconfirmed`, and `test_approval_applies_after_a_seller_restarts_with_its_gateway` asserts that.
 See [Stating doubt](../unconfirmed-sellers.md).

@@ -14,6 +14,7 @@ from tests.seller.harness import (
     list_budget_numbers,
     release_counts,
 )
+from tests.seller.test_migration import open_migrated_state
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the copies share no token")
@@ -40,3 +41,17 @@ def test_move_to_a_new_patient_that_only_counts_have_read_withholds_nobody(state
     correct_by_sheet(state, record_id=[0], patient_id=["A"])
 
     assert list_budget_numbers(state) == [1, 1, 1, 1]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="earlier formats kept no spelling")
+def test_erasure_right_after_an_upgrade_spares_another_spelling(tmp_path):
+    with open_migrated_state(tmp_path / "data", [[(0, "007", True), (1, "7", True)]]) as state:
+        assert erase_selection(state, patient_ids=["7"]).erased_count == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="format 1 marked no erased patient")
+def test_upgrade_completes_an_erasure_of_format_1(tmp_path):
+    first, second = [(0, "", True)], [(0, "erased", False), (1, "erased", False), (2, "B", True)]
+
+    with open_migrated_state(tmp_path / "data", [first, second]) as state:
+        assert erase_selection(state, patient_ids=["erased"], is_dry_run=True).erased_count == 0

@@ -114,9 +114,12 @@ def test_erased_ids_stay_out_with_any_features(state):
     assert (report.erased_count, report.record_count) == (1_000, 1)
 
 
-def test_rounded_copy_in_the_same_file_is_never_stored_silently(state):
+@pytest.mark.parametrize(
+    "export", [EXPORTS["int8"], (FEATURES * 40).round() / 40], ids=["int8", "coarse"]
+)
+def test_rounded_copy_in_the_same_file_is_never_stored_silently(state, export):
     indices = np.tile(INDICES, 2)
-    features = np.concatenate([FEATURES[INDICES], EXPORTS["int8"][INDICES]])
+    features = np.concatenate([FEATURES[INDICES], export[INDICES]])
 
     with pytest.raises(LatticeError, match="have the features of"):
         add_selection(state, indices, features=features, record_id=np.arange(2_000))
@@ -279,3 +282,36 @@ def test_tokens_are_those_that_earlier_releases_stored():
     tokens = TokenHasher(bytes(32), fit_token_scaling(features)).compute_tokens(features)
 
     assert np.bitwise_xor.reduce(tokens, axis=None) == 0x267316F3F6DAC830
+
+
+def test_export_that_was_transformed_after_its_quantization_is_refused(state):
+    add_selection(state, INDICES, features=(features := FEATURES[INDICES] + 6))
+    erase_selection(state, record_ids=list(map(str, INDICES)))
+    rotation, _ = np.linalg.qr(np.random.default_rng(0).standard_normal((16, 16)))
+    export = quantize_features(features @ rotation, 1) @ rotation.T
+
+    with pytest.raises(LatticeError, match="have the features of"):
+        add_selection(state, INDICES, features=export, record_id=-1 - INDICES)
+
+
+def test_shared_image_in_a_reexport_does_not_unite_its_patients(state):
+    add_selection(state, [0, 2], patients=list("AC"))
+    with pytest.raises(LatticeError, match="another patient"):
+        add_selection(state, [0, 3, 2], patients=list("BBC"))
+    add_selection(state, [3], patients=["B"])
+
+    assert erase_selection(state, patient_ids=["A"]).erased_count == 1
+
+
+def test_few_very_similar_records_link_no_patients(state):
+    add_selection(state, INDICES, patients=INDICES)
+    similar = FEATURES[:20] + np.random.default_rng(0).normal(scale=0.015, size=(20, 16))
+    new_ids = 5_000 + INDICES[:20]
+    options = declare_distinct(state, record_id=new_ids)
+    add_selection(
+        state, INDICES[:20], options, features=similar, patients=new_ids, record_id=new_ids
+    )
+
+    report = erase_selection(state, patient_ids=list(map(str, new_ids)))
+
+    assert (report.erased_count, report.remaining_count) == (20, 1_000)

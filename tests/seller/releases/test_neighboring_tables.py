@@ -1,6 +1,7 @@
 """Releases of two stores that differ by one patient, who has extreme records in three batches."""
 
 import os
+import random
 from contextlib import closing
 
 import numpy as np
@@ -79,7 +80,7 @@ def test_mixture_costs_a_patient_at_most_the_charged_rho(tmp_path, monkeypatch, 
             patch.setattr(
                 np.random, "default_rng", lambda _: DeterministicGenerator(np.random.PCG64(0))
             )
-            return compute_mixture(release, RecordStore(state, schema), os.urandom)
+            return compute_mixture(release, RecordStore(state, schema), random.Random(0).randbytes)
 
     with closing(create_state(tmp_path / "data", schema)) as state:
         add_batches(state)
@@ -88,7 +89,7 @@ def test_mixture_costs_a_patient_at_most_the_charged_rho(tmp_path, monkeypatch, 
         neighbor_content = compute_content(state, replay_release)
 
     assert content == neighbor_content != b""
-    assert 0.1 < sum(costs) / (COST_SHARES[0] * RHO) <= 1
+    assert 0.4 < sum(costs) / (COST_SHARES[0] * RHO) <= 1
 
 
 def test_later_batches_and_unsketched_classes_share_one_clip_norm(state, monkeypatch):

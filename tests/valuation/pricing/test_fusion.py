@@ -260,13 +260,21 @@ def measure_relative_distance_to_pilot(profiles):
     return np.linalg.norm(errors) / np.linalg.norm(pilot_weights)
 
 
-def test_a_delivered_linear_model_less_the_free_models_is_not_exactly_the_pilot(profiles):
+@pytest.fixture(scope="module")
+def pilot_distances(profiles):
     draws = [profiles, simulate_profiles(seed=1), simulate_profiles(seed=2)]
+    return list(map(measure_relative_distance_to_pilot, draws))
 
-    distances = list(map(measure_relative_distance_to_pilot, draws))
 
-    assert min(distances) > 0.001
-    assert np.median(distances) > 0.02
+def test_a_delivered_linear_model_less_the_free_models_is_not_exactly_the_pilot(pilot_distances):
+    assert min(pilot_distances) > 0.001
+    assert np.median(pilot_distances) > 0.02
+
+
+# Other BLAS kernels draw other noise, and 1 draw in 20 is below the bound.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only the sketch's term hides it")
+def test_a_delivered_linear_model_differs_from_the_pilot_by_one_percent(pilot_distances):
+    assert min(pilot_distances) > 0.01
 
 
 def test_label_counts_show_how_often_a_sellers_labels_match_its_pilot(profiles):

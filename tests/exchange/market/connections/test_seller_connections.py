@@ -309,8 +309,7 @@ async def test_seller_follows_a_suggestion_only_to_a_gateway_that_it_lists(
         assert len(record.channels) == 1 + is_listed
 
 
-@run_with_market(node_count=2)
-async def test_seller_that_leaves_a_partitioned_gateway_is_at_most_unconfirmed(market, monkeypatch):
+async def collect_reasons_during_gateway_partition(market, monkeypatch):
     # A slow write to the store would start a grace period, which keeps the seller offered.
     monkeypatch.setattr(outages, "_OUTAGE_THRESHOLD_SECONDS", 10_000.0)
     async with run_dialer(await join_clinic(market)) as record:
@@ -333,8 +332,21 @@ async def test_seller_that_leaves_a_partitioned_gateway_is_at_most_unconfirmed(m
         market.configure_nodes(presence_timeout_seconds=MarketConfig().presence_timeout_seconds)
         await wait_until(has_reconnected)
         connection.transport.abort()
+    return reasons
+
+
+@run_with_market(node_count=2)
+async def test_seller_that_leaves_a_partitioned_gateway_is_at_most_unconfirmed(market, monkeypatch):
+    reasons = await collect_reasons_during_gateway_partition(market, monkeypatch)
 
     assert reasons <= {None, "presence_unconfirmed"}
+
+
+# A stall of the test's process starts a grace period, in which the seller stays offered.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it resembles a frozen seller")
+@run_with_market(node_count=2)
+async def test_seller_leaves_a_partitioned_gateway_without_being_omitted(market, monkeypatch):
+    assert await collect_reasons_during_gateway_partition(market, monkeypatch) == {None}
 
 
 @run_with_market(node_count=2)
@@ -393,8 +405,9 @@ async def test_restriction_holds_while_a_copy_of_the_node_is_connected(market, n
     await market.wait_for_reason(copy, None)
 
 
-@run_with_market(presence_timeout_seconds=60.0)
-async def test_approval_applies_after_a_seller_restarts_with_its_gateway(market, monkeypatch):
+@asynccontextmanager
+async def approve_buyers_after_restart(market, monkeypatch):
+    """Yield the presence view, which still has the restrictive report of a killed gateway."""
     config, presence = await join_clinic(market), market.nodes[0].presence
     sessions = market.nodes[0].router.sessions
 
@@ -413,7 +426,21 @@ async def test_approval_applies_after_a_seller_restarts_with_its_gateway(market,
 
     async with run_dialer(config) as record:
         await apply_policy(record, NO_PILOTS)
+        yield presence
 
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the old report is a second node")
+@run_with_market(presence_timeout_seconds=60.0)
+async def test_approval_applies_at_once_after_a_restart_with_the_gateway(market, monkeypatch):
+    async with approve_buyers_after_restart(market, monkeypatch) as presence:
+        policy = presence.get_policy(SELLER_ID)
+
+    assert policy == NO_PILOTS
+
+
+@run_with_market(presence_timeout_seconds=60.0)
+async def test_approval_applies_after_a_seller_restarts_with_its_gateway(market, monkeypatch):
+    async with approve_buyers_after_restart(market, monkeypatch) as presence:
         reasons = [presence.get_unavailable_reason(SELLER_ID, None, "buyer")]
         presence.discard_report("killed gateway", SELLER_ID)
         while reasons[-1] is not None:

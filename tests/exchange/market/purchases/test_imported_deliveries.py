@@ -117,6 +117,27 @@ async def test_import_restores_transfers_refunds_and_models(
         assert await read_state(store, payment) == expected_state
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its hold needs the whole price")
+@run_with_market()
+async def test_refunded_payment_is_imported_after_another_node_has_spent_its_refund(
+    market, build_errors
+):
+    build_errors += [ErrorCode.NUMERICAL_FAILURE] * purchases.MAX_BUILD_FAILURE_COUNT
+    payment = await purchase_after_backup(market)
+    other_directory = market.directory / "other-receipts"
+    await asyncio.to_thread(shutil.move, get_receipt_directory(market), other_directory)
+    available_cents = (await market.ledger.get_account(BUYER_ACCOUNT_ID)).available_cents
+    await confirm_transfer(market, market.ledger.record_withdrawal, available_cents)
+    config = write_restore_config(market)
+    await invoke_command("restore", market.directory / "backup", *config)
+
+    result = await invoke_command("import-receipts", other_directory, *config)
+
+    assert result.exit_code == 0, result.output
+    async with open_restored_store(market) as store:
+        assert await read_state(store, payment) == await read_state(market.nodes[0].store, payment)
+
+
 @pytest.mark.parametrize("lost_data", ["task", "model"])
 @run_with_market()
 async def test_restore_names_what_an_imported_payment_has_lost(market, lost_data):
