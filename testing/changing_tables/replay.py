@@ -88,7 +88,10 @@ def replay_timeline(
             report_progress(f"{seller_id}: {week=}, {status.row_count=}, {status.segment_count=}")
         snapshots.append(
             Snapshot(
-                status.row_count, status.segment_count, status.completed_pilot_count, estimates
+                status.credited_row_count,
+                status.segment_count,
+                status.completed_pilot_count,
+                estimates,
             )
         )
         if week in purchase_indices:

@@ -187,6 +187,8 @@ class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
         state: `admitted` until the seller first submits a commitment. A `locked` seller is not
             listed, and cannot enroll until the operator acts.
         reason: The cause of the state, or why a `listed` seller cannot append.
+        row_count: The audited size, which is a lower bound on the listed records.
+        credited_row_count: The size that prices read. It includes uncounted erased rows.
         copied_segment_count: Listed segments that repeat earlier ones, and are not credited.
         quotable: Whether the answering node would include the seller in a quote now.
         pending_pilot_count: Planned pilots that have neither finished nor been abandoned.
@@ -198,6 +200,7 @@ class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
     reason: str | None = None
     commitment_id: str | None = None
     row_count: int = 0
+    credited_row_count: int = 0
     segment_count: int = 0
     copied_segment_count: int = 0
     online: bool = False

@@ -105,6 +105,7 @@ class SellerStatusReader:
                 commitment_id=listing.commitment_id,
                 quotable=self.is_quotable(listing),
                 row_count=commitment.audited_row_count if listing.is_listed else 0,
+                credited_row_count=commitment.row_count if listing.is_listed else 0,
                 segment_count=len(commitment.segments),
                 copied_segment_count=len(commitment.copied_segment_ids),
                 completed_pilot_count=len(self.evidence.get_solo_pilot_ids(listing.commitment_id)),
