@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import shutil
 
 import pytest
 
@@ -449,3 +450,7 @@ async def test_paused_lock_holder_neither_blocks_nor_overwrites_others(
     await paused_transaction
 
     assert (await store.get_document("ledger/count")).value == b"3"
+
+
+async def test_store_reads_the_spare_bytes_of_its_disk(store, tmp_path):
+    assert 0 < await store.read_spare_bytes() < shutil.disk_usage(tmp_path).total

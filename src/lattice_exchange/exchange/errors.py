@@ -1,6 +1,9 @@
 """Refusals that parts of a node handle specially."""
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import StoreError
+
+_OUTAGE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 
 
 class RateLimitError(LatticeError):
@@ -27,3 +30,12 @@ class WorkerCrashError(LatticeError):
 
 class WorkerOutOfMemoryError(WorkerCrashError):
     """A crash that a lack of memory explains. The job may succeed later, or on another node."""
+
+
+def is_shortage(error: Exception) -> bool:
+    """Return whether `error` may come from this node's lack of memory, disk space or workers."""
+    if isinstance(error, StoreError):
+        return False
+    return isinstance(error, OSError | MemoryError | WorkerOutOfMemoryError) or (
+        isinstance(error, LatticeError) and error.code in _OUTAGE_CODES
+    )

@@ -37,7 +37,7 @@ from lattice_exchange.exchange.gateway.peer_transfers import PeerTransfers
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.gateway.router import DIAL_INTERVAL_SECONDS, SellerRouter
-from lattice_exchange.exchange.http.readiness import require_readiness
+from lattice_exchange.exchange.http.readiness import require_readiness, require_writable_disk
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -102,6 +102,7 @@ from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.ledger.keys import CATALOGUE_PREFIX, UNDELIVERED_PREFIX
 from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
@@ -112,6 +113,9 @@ from lattice_exchange.store.leases import LeaseManager
 
 _LEASE_SECONDS = 3.0
 _LEASE_RETRY_SECONDS = 0.5
+# A node that gives a lease up waits until every peer has tried to take it.
+_LEASE_HANDOVER_SECONDS = 2 * _LEASE_SECONDS
+_SHORTAGE_CHECK_INTERVAL_SECONDS = 1.0
 # With more peers, each checks a lease only once in its duration. One still notices a lapse early.
 _MAX_EAGER_PEER_COUNT = 8
 # The nodes that watch one piece of pending work, besides the node that accepted it.
@@ -538,12 +542,30 @@ class ExchangeNode:
         return self.config.gateway_url in self.presence.rank_nodes(key)[:_STANDBY_NODE_COUNT]
 
     async def run_payment_sweeps(self, fence: Fence) -> None:
-        """Finish the payments that other nodes have left, until cancelled."""
+        """Finish the payments that other nodes have left, or return so that a peer does.
+
+        It returns only after a shortage has failed a settlement, since a node that lacks workers
+        still voids expired holds and settles the payments without an outcome audit.
+        """
 
         async def sweep_payments() -> None:
             await self.payments.sweep_payments(fence)
+            if self.payments.shortage_count > shortage_count and self.presence.peer_announcements:
+                should_release.set()
 
-        await run_periodically(sweep_payments, SWEEP_INTERVAL_SECONDS)
+        should_release, shortage_count = asyncio.Event(), self.payments.shortage_count
+        async with run_in_background(run_periodically(sweep_payments, SWEEP_INTERVAL_SECONDS)):
+            await should_release.wait()
+
+    async def announce_shortage(self) -> None:
+        """Tell the gateway and the peers whether this node lacks workers or disk space."""
+        try:
+            self.workers.require_workers()
+            require_writable_disk("data_directory", Path(self.config.data_directory))
+        except (LatticeError, OSError):
+            self.presence.has_shortage = True
+        else:
+            self.presence.has_shortage = False
 
     async def run_maintenance(self, _: Fence) -> None:
         """Complete the operator's changes, end reservations and purge, until cancelled."""
@@ -685,6 +707,7 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(auditor.poll_stored_seeds, possession.SEED_POLL_INTERVAL_SECONDS),
             run_periodically(balancer.balance_sessions, balancing.BALANCE_INTERVAL_SECONDS),
+            run_periodically(node.announce_shortage, _SHORTAGE_CHECK_INTERVAL_SECONDS),
             run_periodically(node.pacer.adjust_limits, slots.ADJUSTMENT_INTERVAL_SECONDS),
             run_periodically(node.enrollments.copy_former_seeds, SEED_COPY_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
@@ -730,11 +753,12 @@ async def _run_purges(store: Store) -> None:
 async def _run_on_one_node(
     node: ExchangeNode, lease_name: str, work: Callable[[Fence], Awaitable[None]]
 ) -> None:
-    """Compete for the lease `lease_name`, and run `work` while holding it."""
+    """Compete for the lease `lease_name`, and run `work`, which returns to give the lease up."""
 
     async def compete_for_lease() -> None:
-        await node.leases.run_exclusively(lease_name, work, _LEASE_SECONDS)
-        if len(node.presence.peer_announcements) > _MAX_EAGER_PEER_COUNT:
+        if await node.leases.run_exclusively(lease_name, work, _LEASE_SECONDS):
+            await asyncio.sleep(_LEASE_HANDOVER_SECONDS)
+        elif len(node.presence.peer_announcements) > _MAX_EAGER_PEER_COUNT:
             await asyncio.sleep(_LEASE_SECONDS - _LEASE_RETRY_SECONDS)
 
     await run_periodically(compete_for_lease, _LEASE_RETRY_SECONDS)

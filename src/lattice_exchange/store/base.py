@@ -307,6 +307,10 @@ class Store(ABC):
         """Pass None to `handle_batch`, then each later batch in order, until the stream ends."""
 
     @abstractmethod
+    async def read_spare_bytes(self) -> int:
+        """Return the `compute_spare_bytes` that the disks of `quorum_size` replicas each have."""
+
+    @abstractmethod
     async def get_status(self) -> StoreStatus:
         """Report the health of the store. Does not raise `StoreError`."""
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import sqlite3
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -36,6 +37,7 @@ from lattice_exchange.store.base import (
     create_revision,
 )
 from lattice_exchange.store.batching import Batcher, CoalescedLookup
+from lattice_exchange.store.disk_space import MAX_SQLITE_RESERVE_BYTES, compute_spare_bytes
 from lattice_exchange.store.purge_clock import ClockReading, PurgeClock
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES, build_replacement
 from lattice_exchange.store.sqlite_changes import (
@@ -278,6 +280,19 @@ class SqliteStore(Store):
                 last_position = position
                 handle_batch(batch)
             await asyncio.sleep(_EVENT_POLL_SECONDS)
+
+    async def read_spare_bytes(self) -> int:
+        def measure_disk(connection: sqlite3.Connection) -> int:
+            query = "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
+            usage = shutil.disk_usage(self._path)
+            return compute_spare_bytes(
+                total_bytes=usage.total,
+                free_bytes=usage.free,
+                reusable_bytes=connection.execute(query).fetchone()[0],
+                max_reserve_bytes=MAX_SQLITE_RESERVE_BYTES,
+            )
+
+        return await self._run_read(measure_disk)
 
     async def get_status(self) -> StoreStatus:
         try:

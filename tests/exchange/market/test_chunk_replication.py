@@ -17,6 +17,7 @@ from lattice_exchange.exchange.tasks import (
     chunk_repair,
     chunk_replication,
     store_budget,
+    store_space,
 )
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, ChunkId
 from lattice_exchange.exchange.tasks.chunk_store import LOCATION_PREFIX, TASK_CHUNK_PREFIX
@@ -386,3 +387,22 @@ def test_interrupted_write_leaves_no_file_after_a_restart(tmp_path, monkeypatch)
     ChunkDirectory(tmp_path / "chunks")
 
     assert [path for path in tmp_path.rglob("*") if path.is_file()] == []
+
+
+@run_with_market()
+async def test_uploads_are_refused_while_the_store_lacks_disk_space(market, monkeypatch):
+    monkeypatch.setattr(store_space, "_MAX_READING_AGE_SECONDS", 0.0)
+    await market.start_node()
+    node, seller = market.nodes[1], await market.add_listed_seller()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(node.store, "read_spare_bytes", AsyncMock(return_value=0))
+        with pytest.raises(RateLimitError, match="the store has no disk space"):
+            await upload_chunk(node)
+        with pytest.raises(RateLimitError, match="the store has no disk space"):
+            await node.chunk_replicator.budget.take_spare_bytes(BUYER_ID, len(CONTENT))
+        assert await list_stored_expiries(market) == []
+        assert (await market.pay_quote([seller], node_index=1)).status == "settled"
+    await upload_chunk(node)
+
+    assert await read_chunk(node) == CONTENT

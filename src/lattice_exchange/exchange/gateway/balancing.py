@@ -86,7 +86,7 @@ class GatewayBalancer:
         urls = {
             process_id: peer.gateway_url
             for process_id, peer in self._view.peer_announcements.items()
-            if peer.is_initialized and not peer.has_recent_outage
+            if peer.can_serve_sellers()
         }
         self._ready_since = {x: self._ready_since.get(x, now) for x in urls}
         return {

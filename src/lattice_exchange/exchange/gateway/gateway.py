@@ -73,6 +73,9 @@ _DISCONNECT_SILENCE_SECONDS = 60.0
 # its own to fail over. The gap keeps sellers from moving when every gateway has lost the store.
 _REFUSAL_ISOLATION_SECONDS = 3.5
 _FAILOVER_ISOLATION_SECONDS = 5.5
+# A gateway with a shortage advises a session to fail over after this long. That limits the moves of
+# a seller that can reach only such gateways. It refuses none, because the seller may have no other.
+_FAILOVER_SHORTAGE_SECONDS = 5.0
 # The `join` of protocol version 1 prints only the status.
 _REFUSAL_STATUSES = {
     ConnectionRefusal.STORE_UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
@@ -174,7 +177,7 @@ class Gateway:
                 await asyncio.gather(self._acceptor.close(), relay.close())
 
     async def _monitor_sessions(self) -> None:
-        """Act on silence, revocation, isolation and second nodes."""
+        """Act on silence, revocation, isolation, shortages and second nodes."""
         config = self.config
         max_silence_seconds = max(_DISCONNECT_SILENCE_SECONDS, 2 * config.presence_timeout_seconds)
         upload_seconds = config.heartbeat_interval_seconds + 2 * _MONITOR_INTERVAL_SECONDS
@@ -183,6 +186,8 @@ class Gateway:
         node_timeout_seconds = NODE_TIMEOUT_FACTOR * config.presence_timeout_seconds
         self.outages.record_tick(max(node_timeout_seconds, GRACE_SECONDS))
         is_isolated = self._isolated_seconds > _FAILOVER_ISOLATION_SECONDS
+        peers = self.presence.peer_announcements.values()
+        has_better_peer = self.presence.has_shortage and any(x.can_serve_sellers() for x in peers)
         for session, connection in list(self._connections.items()):
             self._update_grace_period(session, interval_seconds)
             if session.is_disconnected:
@@ -210,8 +215,12 @@ class Gateway:
                 )
             has_second_node = self._track_second_node(session, interval_seconds)
             is_paused = self.credentials.is_paused(session.seller_id)
+            session.shortage_seconds = (
+                session.shortage_seconds + interval_seconds if has_better_peer else 0.0
+            )
+            should_fail_over = is_isolated or session.shortage_seconds > _FAILOVER_SHORTAGE_SECONDS
             session.send_notice(
-                GatewayNotice(is_isolated, has_second_node, session.suggested_url, is_paused)
+                GatewayNotice(should_fail_over, has_second_node, session.suggested_url, is_paused)
             )
 
     def _update_grace_period(self, session: SellerSession, interval_seconds: float) -> None:

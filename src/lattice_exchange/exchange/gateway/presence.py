@@ -103,6 +103,7 @@ class Announcements(msgspec.Struct, frozen=True):
         has_recent_outage: Whether the node has just refused all sellers for lack of the store.
         suspected_process_ids: The silent nodes that every other should watch.
         chunk_holder: Its node ID and failure domain, if it keeps copies of tasks' chunks.
+        has_shortage: Whether it lacks workers or disk space, which its sellers' requests need.
     """
 
     refusals: dict[str, str] = {}
@@ -116,6 +117,11 @@ class Announcements(msgspec.Struct, frozen=True):
     has_recent_outage: bool = False
     suspected_process_ids: frozenset[str] = frozenset()
     chunk_holder: tuple[str, str] | None = None
+    has_shortage: bool = False
+
+    def can_serve_sellers(self) -> bool:
+        """Return whether another gateway may advise its sellers to move to this one."""
+        return self.is_initialized and not (self.has_recent_outage or self.has_shortage)
 
 
 class PresenceView:
@@ -132,6 +138,7 @@ class PresenceView:
         has_recent_outage: See `Announcements`.
         suspected_process_ids: See `Announcements`.
         chunk_holder: Likewise.
+        has_shortage: Likewise.
     """
 
     def __init__(self, node_id: str, gateway_url: str, api_url: str = "") -> None:
@@ -149,6 +156,7 @@ class PresenceView:
         self.suspected_process_ids: frozenset[str] = frozenset()
         self._overdue_process_ids: set[str] = set()
         self.chunk_holder: tuple[str, str] | None = None
+        self.has_shortage = False
         self._policies: dict[str, tuple[Policy, ...]] = {}
         self._redialing_ids: TTLCache[str, None] = TTLCache(math.inf, GRACE_SECONDS)
         self._reports: dict[str, dict[str, Presence]] = {}  # By seller ID and process ID.
@@ -237,6 +245,7 @@ class PresenceView:
             self.has_recent_outage,
             self.suspected_process_ids,
             self.chunk_holder,
+            self.has_shortage,
         )
 
     def set_announcements(self, process_id: str, announcements: Announcements) -> None:

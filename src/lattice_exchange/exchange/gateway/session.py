@@ -76,6 +76,7 @@ class SellerSession:
         session_number: That of the seller's `Hello`, or None before it.
         supports_mixtures: See `Hello`.
         overlap_seconds: Time for which another process of the seller has also been connected.
+        shortage_seconds: Time for which this node has had a shortage and another has had none.
         policy_change_count: The heartbeats that had another policy than the previous one.
         has_missing_pilots: It lacks a solo pilot or a mixture, so a new policy retries them.
         suggested_url: See `GatewayNotice`.
@@ -99,7 +100,7 @@ class SellerSession:
         self.key_hash = key_hash
         self.instance_id = instance_id
         self.channel = channel
-        self.overlap_seconds = 0.0
+        self.overlap_seconds = self.shortage_seconds = 0.0
         self._notice = GatewayNotice()
         self.presence: Presence | None = None
         self.silent_seconds = self.grace_seconds = 0.0

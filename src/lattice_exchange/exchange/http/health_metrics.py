@@ -21,8 +21,11 @@ async def collect_health_metrics(services: ApiServices) -> CollectorRegistry:
     registry = CollectorRegistry()
     workers = Gauge("lattice_workers", "Worker processes of this node.", registry=registry)
     workers.set(services.workers.worker_count)
+    stores = {"main": services.store}
+    stores |= {f"buyers/{name}": store for name, store in services.buyer_stores.items()}
     await asyncio.gather(
-        _add_store_gauges(registry, {"": services.store, **services.buyer_stores}),
+        _add_store_gauges(registry, stores),
+        _add_space_gauge(registry, stores),
         _add_market_gauges(registry, services),
         _add_chunk_gauge(registry, services),
     )
@@ -46,10 +49,22 @@ async def _add_store_gauges(registry: CollectorRegistry, stores: Mapping[str, St
         ]
     )
     statuses = await asyncio.gather(*(store.get_status() for store in stores.values()))
-    for name, status in zip(stores, statuses, strict=True):
-        label = f"buyers/{name}" if name else "main"
+    for label, status in zip(stores, statuses, strict=True):
         has_majority.labels(label).set(status.is_available)
         unreachable_count.labels(label).set(sum(x.role == "unavailable" for x in status.replicas))
+
+
+async def _add_space_gauge(registry: CollectorRegistry, stores: Mapping[str, Store]) -> None:
+    description = "Disk space that a majority of replicas has left for uploads."
+    gauge = Gauge("lattice_store_spare_bytes", description, ["store"], registry=registry)
+
+    async def add_store(label: str) -> None:
+        with suppress(StoreError, TimeoutError):
+            async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
+                spare_bytes = await stores[label].read_spare_bytes()
+            gauge.labels(label).set(spare_bytes)
+
+    await asyncio.gather(*map(add_store, stores))
 
 
 async def _add_market_gauges(registry: CollectorRegistry, services: ApiServices) -> None:

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 import structlog
 
-from lattice_exchange.exchange.errors import RateLimitError, WorkerOutOfMemoryError
+from lattice_exchange.exchange.errors import RateLimitError, is_shortage
 from lattice_exchange.exchange.failure_backoff import MAX_OUTAGE_SECONDS
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -41,7 +41,6 @@ from lattice_exchange.store.leases import LeaseManager
 
 _LEASE_SECONDS = 4.0
 _RETRY_AFTER_SECONDS = 2.0
-_OUTAGE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 # A build that still lacks memory or disk space this long after the settlement never will succeed.
 _MAX_OUTAGE_SECONDS = MAX_OUTAGE_SECONDS
 
@@ -191,7 +190,4 @@ def _is_outage(error: Exception, payment_age_seconds: float) -> bool:
     """Return whether `error` is a fault of the store or this node, not one of the purchase."""
     if isinstance(error, StoreError):
         return True
-    is_transient = isinstance(error, OSError | MemoryError | WorkerOutOfMemoryError) or (
-        isinstance(error, LatticeError) and error.code in _OUTAGE_CODES
-    )
-    return is_transient and payment_age_seconds < _MAX_OUTAGE_SECONDS
+    return is_shortage(error) and payment_age_seconds < _MAX_OUTAGE_SECONDS

@@ -17,7 +17,7 @@ from lattice_exchange.exchange.audits.locks import AUDIT_FAILED_REASON, delist_i
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.background import start_subtask
-from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.errors import RateLimitError, is_shortage
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
@@ -83,6 +83,8 @@ class PaymentService:
         self._settlements: KeyedTasks[Payment] = KeyedTasks("settlement")
         self._stall_detector = StallDetector()
         self._sweep_fence: Fence | None = None
+        # The settlements that have failed for a cause that another node may not have.
+        self.shortage_count = 0
         self._outcome_counter = Counter(
             "lattice_settlements",
             "Payments that this node drove to their end, by void reason or `settled`.",
@@ -287,8 +289,10 @@ class PaymentService:
     async def _run_settlement(self, payment: Payment) -> Payment:
         try:
             payment = await self._settle_payment(payment)
-        except LatticeError as error:
-            if error.code is not ErrorCode.NOT_FOUND or not await self._is_task_lost(payment):
+        except Exception as error:
+            self.shortage_count += is_shortage(error)
+            is_missing = isinstance(error, LatticeError) and error.code is ErrorCode.NOT_FOUND
+            if not is_missing or not await self._is_task_lost(payment):
                 raise
             payment = await self.void_payment(payment.payment_id, "task_lost")
         self._outcome_counter.labels(payment.void_reason or payment.status).inc()

@@ -11,6 +11,7 @@ import msgspec
 
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.tasks.store_space import StoreSpace
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import MarketClock
 
@@ -42,12 +43,18 @@ class StorageQuota:
         self._directory = directory
         self._retention_seconds = retention_seconds
         self._clock = clock
+        self._space = StoreSpace(get_store)
         self._prepaid_bytes: Counter[str] = Counter()
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     @asynccontextmanager
     async def reserve_bytes(self, buyer_id: str, byte_count: int) -> AsyncIterator[None]:
-        """Call `charge_bytes`. If the block fails, the buyer's next uploads here use the charge."""
+        """Call `charge_bytes`. If the block fails, the buyer's next uploads here use the charge.
+
+        Raises:
+            RateLimitError: The store's disks lack the space.
+        """
+        await self._space.require_space(buyer_id, byte_count)
         await self.charge_bytes(buyer_id, byte_count)
         try:
             yield

@@ -7,6 +7,7 @@ from collections import defaultdict
 import msgspec
 
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
+from lattice_exchange.exchange.tasks.store_space import StoreSpace
 from lattice_exchange.store.base import MarketClock, Store
 
 # A full budget holds the bytes of this many seconds.
@@ -32,11 +33,17 @@ class StoreBudget:
         self._get_store = get_store
         self._bytes_per_second = bytes_per_second
         self._clock = clock
+        self._space = StoreSpace(get_store)
         self._known_full_at = defaultdict[Store, float](lambda: -math.inf)
         self._locks = defaultdict[Store, asyncio.Lock](asyncio.Lock)
 
     async def take_spare_bytes(self, buyer_id: str, byte_count: int) -> None:
-        """Wait until the budget is nearly full, and charge it for a background write."""
+        """Wait until the budget is nearly full, and charge it for a background write.
+
+        Raises:
+            RateLimitError: The store's disks lack the space.
+        """
+        await self._space.require_space(buyer_id, byte_count)
         while True:
             if await self.try_take_bytes(buyer_id, byte_count, _BACKGROUND_SHARE):
                 return

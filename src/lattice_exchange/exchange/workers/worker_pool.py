@@ -167,6 +167,11 @@ class WorkerPool:
         if not self._started_worker_indices:
             raise LatticeError(ErrorCode.UNAVAILABLE, "the node has no running worker process")
 
+    def require_workers(self) -> None:
+        """Raise `unavailable` once each worker has failed to start several times in a row."""
+        if self._has_worker_outage():
+            raise LatticeError(ErrorCode.UNAVAILABLE, _NO_WORKER_MESSAGE)
+
     def estimate_queue_seconds(self, buyer_id: str) -> float:
         """Return how long a valuation of `buyer_id` would wait for a worker."""
         return self._scheduler.estimate_queue_seconds(buyer_id, time.monotonic())
@@ -386,8 +391,7 @@ class WorkerPool:
         affinity_key: str | None = None,
         wait: RequestWait | None = None,
     ) -> Any:
-        if self._has_worker_outage():
-            raise LatticeError(ErrorCode.UNAVAILABLE, _NO_WORKER_MESSAGE)
+        self.require_workers()
         call = _Call(function, arguments, asyncio.get_running_loop().create_future())
         job = Job(call, flow_id, time.monotonic(), kind, affinity_key, wait=wait or RequestWait())
         if affinity_key is not None:

@@ -401,7 +401,7 @@ class GatewayNotice(Message, frozen=True, forbid_unknown_fields=False):
     """Sent when one of its fields changes. It has no reply.
 
     Attributes:
-        is_isolated: The gateway cannot write to its store, so the seller should try another.
+        is_isolated: The gateway lacks its store, workers or disk, so the seller should try another.
         has_second_node: Another process is connected with the seller's key.
         suggested_url: A gateway with fewer sellers. The seller dials it only if its own
             configuration lists it, and stays if that fails.

@@ -29,6 +29,9 @@ _RETRY_DELAY_SECONDS = 0.1
 _PRIMARY_PENALTY_SECONDS = 0.02
 # A replica whose log is further behind is chosen last, because its answers would be inconclusive.
 _MAX_LAG_SECONDS = 1.5
+# Below this, the spare bytes of two replicas are compared with those of the third.
+_LOW_SPARE_BYTES = 2**28
+_THIRD_REPLICA_TIMEOUT_SECONDS = 1.0
 
 
 class ReplicaGroup:
@@ -134,6 +137,21 @@ class ReplicaGroup:
         if len({address for address, _ in replies} - {""}) < REPLICA_COUNT:
             raise StoreError(ErrorCode.UNAVAILABLE, "not every store replica has answered")
         return [result for _, result in replies]
+
+    async def read_spare_bytes(self) -> int:
+        """Return the bytes that two replicas can each take, so one full disk refuses nothing."""
+
+        async def read_replica(link: ReplicaLink) -> int:
+            spare_bytes[link] = await link.read_spare_bytes()
+            return spare_bytes[link]
+
+        spare_bytes: dict[ReplicaLink, int] = {}
+        if min(await self.call_quorum(read_replica)) < _LOW_SPARE_BYTES:
+            with contextlib.suppress(StoreError):
+                await self._call_replicas(
+                    read_replica, 1, Hedger(0), _THIRD_REPLICA_TIMEOUT_SECONDS, [*spare_bytes]
+                )
+        return sorted(spare_bytes.values())[-QUORUM_SIZE]
 
     async def close(self) -> None:
         """Stop the probes and close the links."""

@@ -14,6 +14,7 @@ from pymongo.write_concern import WriteConcern
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.disk_space import MAX_REPLICA_RESERVE_BYTES, compute_spare_bytes
 from lattice_exchange.store.mongodb_store.client import (
     COLLECTION_NAME,
     DATABASE_NAME,
@@ -145,6 +146,16 @@ class ReplicaLink:
         reply = await self._client.admin.command("hello")
         return VoterView(
             reply.get("setVersion", 0), reply.get("me", ""), frozenset(reply.get("hosts", ()))
+        )
+
+    async def read_spare_bytes(self) -> int:
+        """Return `compute_spare_bytes` of this replica's disk."""
+        reply = await self._client[DATABASE_NAME].command("dbStats", freeStorage=1)
+        return compute_spare_bytes(
+            total_bytes=int(reply["fsTotalSize"]),
+            free_bytes=int(reply["fsTotalSize"] - reply["fsUsedSize"]),
+            reusable_bytes=int(reply["freeStorageSize"]),
+            max_reserve_bytes=MAX_REPLICA_RESERVE_BYTES,
         )
 
     async def wait_for_application(self) -> None:

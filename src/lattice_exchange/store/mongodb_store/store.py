@@ -247,6 +247,9 @@ class MongoStore(Store):
         transaction = self._exclusive_transactions.run_program(program)
         await self._run_operation(transaction, ErrorCode.OUTCOME_UNKNOWN)
 
+    async def read_spare_bytes(self) -> int:
+        return await self._replicas.read_spare_bytes()
+
     async def get_status(self) -> StoreStatus:
         is_available = False
         with contextlib.suppress(StoreError, TimeoutError):
