@@ -27,5 +27,16 @@ restart while P stays primary can be told from run 1. It would be a safe fix, wi
 The last needs two simultaneous faults, ends with either, and gives a true answer. Readmitting X first is no way out: that needs P, or P and F
 could still recover without X.
 
+A later look at the argument tried to give runs 1 and 2 different evidence instead. It was reasoning only, and nothing was built.
+
+| Evidence that F and X have spooled a quote | Why it fails |
+| --- | --- |
+| A mark on F, or on X | Run 1 loses F's with its disk, and X is silent |
+| The issuing node's disk, or a majority of the nodes' | Nodes may be deleted at any time, and the supervisors recover without them |
+| The archive | It is optional, and the supervisors do not read it. With it, P and F would still have to refuse in run 1, which is the second choice |
+
+So the second choice remains the only fix. It changes what two replicas may conclude after a restart, also beside supervisors of release 0.4.0, which do not know the new state.
+A mistake there hides a confirmed quote, which is worse than this refusal.
+
 **Tests.** `test_excluded_replica_is_not_one_of_the_two_copies` holds the choice, and
 `test_spooling_continues_without_the_primary_while_a_replica_is_excluded` shows its cost as an expected failure.

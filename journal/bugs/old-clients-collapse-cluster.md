@@ -78,3 +78,20 @@ In all, the script passed 3 of 5 times with the change, and 5 of 5 without. That
 but a relapse harms every client. So health checks again wait if many addresses connect together.
 
 With the SDK of 0.2.0, that idle run served 20%, and kept a median of 3 to 4 s to its end. It was not repeated without the change.
+
+## Priority for known addresses, which was not landed
+
+**Attempt.** Addresses that the node saw before the overload go first, each at most once a second. The rate stays the same. On the tests' simulated clock:
+
+| Other connections | Prompt checks of 10, before | With it |
+| --- | ---: | ---: |
+| 200 a second from 200 new addresses | 0 | 10 |
+| The same from known addresses | 0 | 0 |
+| 500 a second from the check's own address | 0 | 0 |
+
+An overload comes from the market's own clients, whose addresses are known, so the first row is the least likely one. It would also put new clients last, and
+a change of order has prolonged a collapse before.
+
+**Why no order can do it.** In the second row, the check is one of 201 addresses that each connect once a second, and nothing before TLS tells them apart. At 30 handshakes
+a second, any order serves at most 15% of them. In the third, not even the address differs. A fix needs a higher rate, which caused the relapses above, or a check that
+identifies itself before TLS, as on a port of its own.

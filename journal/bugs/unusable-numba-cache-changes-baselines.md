@@ -8,8 +8,10 @@
 workers' fork server compiled its own.
 
 **Fix.** The node compiles into a private temporary directory, in memory where possible, and its workers load from
-there. Why the two differ was not established. A node that can write no directory at all still differs.
+there. Why the two differ was not established. If no temporary directory is writable either, a separate process
+compiles into `kernels/` of the data directory. A node that cannot write that refuses to start.
 
-**Test.** `test_child_process_loads_the_kernel_although_the_cache_directory_is_not_writable`.
+**Test.** `test_child_process_loads_the_kernel_although_the_cache_directory_is_not_writable`,
+`test_worker_loads_the_kernel_from_the_data_directory_or_never_starts`.
 
 **Cost.** Such a node compiles once instead of twice. If it is killed, it leaves that directory behind. Not timed.

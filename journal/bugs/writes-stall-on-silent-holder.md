@@ -23,10 +23,15 @@ fit MongoDB's timeouts of 20 s for a new connection, and 30 s for a request on a
 
 Restarting the server would end the other wait. But every start is untrusted, and needs two other voters or a round with the silent replica.
 
-**Tests.** `test_secondary_stops_connecting_only_to_a_silent_source`, without processes.
-`test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen` remains an expected failure.
+**Second fix.** No command reaches a connection that awaits a reply, but the kernel does. The supervisor is the server's parent, so it copies the server's sockets to the
+silent source with `pidfd_getfd`, and shuts them down. MongoDB sees what a reset by the network gives, so no new state arises. On a busy machine, all 40 trials then took
+1.3 to 2.8 s. Without it, 4 of 30 took 31 s.
 
-**Cost.** One command in each supervisor step while the source is silent.
+**Tests.** `test_secondary_stops_connecting_only_to_a_silent_source`, `test_shutdown_ends_only_the_requests_to_one_peer`, and
+`test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen`, which meets the wait only in some runs.
+
+**Cost.** One command, and a listing of the server's sockets, in each supervisor step while the source is silent. The call needs Linux 5.6 and the right to trace a
+child. Where a system forbids it, the supervisor logs that, and the stall remains.
 
 ## A slow failover, and a saturated primary
 
@@ -48,5 +53,10 @@ Both reported success, and the second process's row was gone, in 3 of 3 trials.
 A separate writer process can be paused just as well. Killing the holder is safe for the data, but would end
 another node, or an operator's restore, because it is slow. Taking a lock away needs a server that can refuse its former holder,
 which is what the replicated store is.
+
+**Second attempt.** A waiter sends `SIGCONT` to the holder after 0.5 s, commits, and stops it again. In a prototype, 24 of 30 pauses of a busy writer held the lock, and
+each of those 24 writes then committed, with an intact file. But the paused process committed 40 writes meanwhile. It was not landed: it runs a node that an operator has
+stopped on purpose, and does nothing for a frozen container, a debugger or a hung disk. Copying the holder's descriptors, as above, does not help either: SQLite's lock
+belongs to the process, and a holder that lost it would still write its pages.
 
 **Test.** `test_write_commits_while_another_sqlite_writer_is_paused` remains an expected failure.

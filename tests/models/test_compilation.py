@@ -22,6 +22,13 @@ START_CHILD = (
     "import subprocess, sys\n"
     "if len(sys.argv) == 1: subprocess.run([sys.executable, '-B', __file__, 'child'])"
 )
+STORE_KERNELS_AND_START_CHILD = """
+import subprocess, sys
+from lattice_exchange.exchange.workers.kernel_cache import store_uncached_kernels
+if __name__ == "__main__" and len(sys.argv) == 1:
+    store_uncached_kernels({directory!r}, "kernel")
+    subprocess.run([sys.executable, "-B", __file__, "child"])
+"""
 
 
 def run_kernel(directory, offset=1, factor=1, epilogue=""):
@@ -63,19 +70,25 @@ def test_child_process_loads_the_kernel_although_the_cache_directory_is_not_writ
     assert sorted(output.splitlines()) == ["11 0", "11 1"]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="the workers compile their own kernels, which round differently from loaded ones",
+@pytest.mark.parametrize(
+    ("data_path", "expected_lines"),
+    [("data", ["11 0", "11 0", "11 1", "11 1"]), ("cache/data", ["11 0", "11 0"])],
+    ids=["writable", "unwritable"],
 )
-def test_child_process_loads_the_kernel_although_no_directory_is_writable(tmp_path, monkeypatch):
+def test_worker_loads_the_kernel_from_the_data_directory_or_never_starts(
+    tmp_path, monkeypatch, data_path, expected_lines
+):
     for name in ("__pycache__", "cache"):
         (tmp_path / name).touch()
     monkeypatch.setenv("LATTICE_FALLBACK_KERNEL_CACHE", str(tmp_path / "cache"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    epilogue = STORE_KERNELS_AND_START_CHILD.format(directory=str(tmp_path / data_path))
 
-    output, _ = run_kernel(tmp_path, epilogue=START_CHILD)
+    # Loading the kernel imports its module, so the child prints twice.
+    output, errors = run_kernel(tmp_path, epilogue=epilogue)
 
-    assert sorted(output.splitlines()) == ["11 0", "11 1"]
+    assert sorted(output.splitlines()) == expected_lines
+    assert ("cannot store kernels" in errors) == ("11 1" not in expected_lines)
 
 
 @pytest.mark.parametrize("suffix", ["nbi", "nbc"])

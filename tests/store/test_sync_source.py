@@ -49,3 +49,4 @@ async def test_secondary_stops_connecting_only_to_a_silent_source(source_index):
 
     expected_calls = [call("dropConnections", hostAndPort=["db2"])] if source_index == 2 else []
     assert server.run_command.await_args_list[2:] == expected_calls
+    assert server.interrupt_requests.await_args_list == [call("db2")] * len(expected_calls)

@@ -1,19 +1,29 @@
 """Faults that stop all writes for a time. No write is lost."""
 
 import asyncio
+import errno
 import os
+import socket
 import subprocess
 import sys
+from contextlib import ExitStack
 
 import msgspec
 import pytest
 
 from lattice_exchange.store.base import RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig, open_store
+from lattice_exchange.store.replication.socket_shutdown import shut_down_connections
 from testing.replica_set import REPLICA_INDEXES, ReplicaSet
 
 # Half of the 30 s for which a secondary waits on a silent source.
 STORE_TIMEOUT_SECONDS = 15.0
+AWAIT_REPLY = """
+import select, socket, sys
+first, second, probe = (socket.create_connection(("127.0.0.1", int(x))) for x in sys.argv[1:])
+print(flush=True)
+print(first.recv(1) or "ended", "ended" if select.select([second], [], [], 0)[0] else "open")
+"""
 PAUSE_IN_TRANSACTION = """
 import asyncio, os, signal, sys, threading
 from lattice_exchange.store.sqlite import SqliteStore
@@ -67,11 +77,34 @@ async def write_document(config):
         await store.close()
 
 
-@pytest.mark.xfail(
-    raises=StoreError,
-    strict=False,
-    reason="a secondary that chooses the silent primary as its source waits 30 s for it",
-)
+@pytest.fixture
+def connected_child():
+    """Yield a process that awaits a reply from the first of two servers, and their ports."""
+    with ExitStack() as stack:
+        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
+        *ports, probe_port = [server.getsockname()[1] for server in servers]
+        command = [sys.executable, "-c", AWAIT_REPLY, *map(str, [*ports, probe_port])]
+        child = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        stack.callback(child.kill)
+        child.stdout.readline()
+        try:
+            shut_down_connections(child.pid, "127.0.0.1", probe_port)
+        except OSError as error:
+            if error.errno not in (errno.EPERM, errno.ENOSYS):
+                raise
+            pytest.skip("the system forbids pidfd_getfd")
+        yield child, ports
+
+
+def test_shutdown_ends_only_the_requests_to_one_peer(connected_child):
+    child, ports = connected_child
+
+    shut_down_connections(child.pid, "localhost", ports[0])
+
+    assert child.communicate(timeout=300)[0].split() == [b"ended", b"open"]
+
+
+@pytest.mark.usefixtures("connected_child")
 def test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen(tmp_path):
     replica_set = ReplicaSet(tmp_path)
     replica_set.supervisor_arguments = ("-m", "testing.fail_point_supervisor")

@@ -96,6 +96,7 @@ from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
 from lattice_exchange.exchange.worker_setup import initialize_worker
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, compute_code_fingerprint
+from lattice_exchange.exchange.workers.kernel_cache import store_uncached_kernels
 from lattice_exchange.exchange.workers.shared_cache import TABLE_CACHE_SHARE, create_cache_memory
 from lattice_exchange.exchange.workers.worker_pool import NodeLoad, WorkerPool
 from lattice_exchange.exchange.workers.worker_process import WorkerSetup
@@ -594,6 +595,7 @@ async def open_node(
     migrate_stores: Callable[[Store, Collection[Store]], Awaitable[MigrationProgress]],
 ) -> AsyncIterator[ExchangeNode]:
     """Migrate the stores, and run the workers and the periodic work while the context is open."""
+    store_uncached_kernels(Path(config.data_directory) / "kernels", initialize_worker.__module__)
     async with AsyncExitStack() as stack:
         store = await stack.enter_async_context(_connect_store(config.store))
         buyer_stores = {

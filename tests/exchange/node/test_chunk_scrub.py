@@ -3,14 +3,11 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
-import pytest
-
 from lattice_exchange.exchange.tasks import chunk_repair
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkId
 from lattice_exchange.protocol.api import MAX_TASK_BYTES, UPLOAD_CHUNK_BYTES
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the scrub reads 4 MiB a second")
 def test_scrub_reads_each_chunk_of_the_largest_task_every_five_minutes(monkeypatch):
     chunks = [ChunkId("buyer", f"{x:064x}") for x in range(MAX_TASK_BYTES // UPLOAD_CHUNK_BYTES)]
     directory = Mock()

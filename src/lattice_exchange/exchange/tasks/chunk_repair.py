@@ -35,6 +35,8 @@ _PAUSE_RATIO = 9.0
 _MAX_PAUSE_SECONDS = 2.0
 # For a chunk of `UPLOAD_CHUNK_BYTES`, and in proportion for a smaller one.
 _SCRUB_SECONDS_PER_CHUNK = 0.5
+# The most for all chunks together, which leaves 90 s of each 5 minutes to the reads themselves.
+_MAX_SCRUB_PAUSE_SECONDS = 150.0
 # A new copy is kept this long, within which its holder's pass finds the chunk's own expiry.
 _MIN_RETENTION_SECONDS = 3_600.0
 
@@ -132,11 +134,16 @@ class ChunkRepairer:
 
     async def scrub_chunks(self) -> None:
         """Read every file that may be needed. A damaged one starts a pass, which replaces it."""
-        async for chunks in self._iterate_batches():
-            for chunk in chunks:
-                if chunk not in self._latest_pass.redundant_chunks:
-                    byte_count = len(await self._read_local_copy(chunk) or b"")
-                    await asyncio.sleep(_SCRUB_SECONDS_PER_CHUNK * byte_count / UPLOAD_CHUNK_BYTES)
+        chunks = [
+            chunk
+            async for batch in self._iterate_batches()
+            for chunk in batch
+            if chunk not in self._latest_pass.redundant_chunks
+        ]
+        for chunk in chunks:
+            byte_count = len(await self._read_local_copy(chunk) or b"")
+            seconds = _SCRUB_SECONDS_PER_CHUNK * byte_count / UPLOAD_CHUNK_BYTES
+            await asyncio.sleep(min(seconds, _MAX_SCRUB_PAUSE_SECONDS / len(chunks)))
 
     def _is_pass_outdated(self) -> bool:
         self.holders.refresh_holders()

@@ -20,7 +20,9 @@ class StoreSpace:
 
     def __init__(self, get_store: StoreLookup) -> None:
         self._get_store = get_store
-        self._spare_bytes = TTLCache[Store, int](_MAX_STORE_COUNT, _MAX_READING_AGE_SECONDS)
+        self._spare_bytes: TTLCache[Store, int] = TTLCache(
+            _MAX_STORE_COUNT, _MAX_READING_AGE_SECONDS
+        )
         self._locks = defaultdict[Store, asyncio.Lock](asyncio.Lock)
 
     async def require_space(self, buyer_id: str, byte_count: int) -> None:

@@ -252,9 +252,13 @@ class ReplicaMaintenance:
             await self._server.run_command("replSetSyncFrom", primaries[0])
 
     async def _abandon_silent_source(self, source: BsonDocument | None) -> None:
-        """End the 20 s for which a secondary waits to connect to the source that it has chosen."""
+        """End a secondary's wait for its chosen source: 20 s to connect, or 30 s for a reply."""
         if self.has_primary and source is not None and _is_silent(source):
             await self._server.run_command("dropConnections", hostAndPort=[source["name"]])
+            try:  # The command spares a connection that awaits a reply.
+                await self._server.interrupt_requests(source["name"])
+            except OSError as error:
+                _logger.warning("silent_source_not_interrupted", error=repr(error))
 
     async def _seek_admission(self, durable_position: Position) -> None:
         if self._barrier is not None:

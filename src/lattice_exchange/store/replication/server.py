@@ -15,6 +15,7 @@ import msgspec
 from bson import Int64
 from pymongo import ReadPreference, WriteConcern
 from pymongo.errors import ConnectionFailure, OperationFailure, PyMongoError
+from pymongo.uri_parser import parse_host
 
 from lattice_exchange.store.mongodb_store.client import (
     HEALTH_COLLECTION_NAME,
@@ -33,6 +34,7 @@ from lattice_exchange.store.replication.crashes import CrashHistory
 from lattice_exchange.store.replication.data_directory import DataDirectory
 from lattice_exchange.store.replication.membership import get_excluded_index, parse_position
 from lattice_exchange.store.replication.messages import ClientVerdict, DiskReport, ReplicationError
+from lattice_exchange.store.replication.socket_shutdown import shut_down_connections
 from lattice_exchange.store.replication.spool_transfer import SpoolTransfer
 
 T = TypeVar("T")
@@ -45,6 +47,7 @@ _LOOPBACK_HOST = "127.0.0.1"
 _COMMAND_TIMEOUT_SECONDS = 3.0
 _CHECKPOINT_TIMEOUT_SECONDS = 60.0
 _SHUTDOWN_TIMEOUT_SECONDS = 5.0
+_INTERRUPTION_TIMEOUT_SECONDS = 1.0
 _POLL_SECONDS = 0.05
 _MAX_HEALTH_REPORT_AGE = timedelta(seconds=2)
 _NAMESPACE_EXISTS = 48
@@ -104,6 +107,13 @@ class MongodServer:
         endpoint = self._config.endpoint
         bind_host = self._config.bind_host or endpoint.host
         await self._launch_process(bind_host, endpoint.database_port, endpoint.database_address)
+
+    async def interrupt_requests(self, address: str) -> None:
+        """Fail the server's pending requests to `address`, or raise `OSError`."""
+        if (process := self._process) is not None:
+            host, port = parse_host(address)
+            async with asyncio.timeout(_INTERRUPTION_TIMEOUT_SECONDS):
+                await asyncio.to_thread(shut_down_connections, process.pid, host, port or 0)
 
     async def stop(self, *, is_graceful: bool = False) -> None:
         """End the process. Killing it loses nothing, because acknowledged writes are journaled."""
