@@ -66,7 +66,7 @@ RAW_DECODER_COUNTS = {
     "datasets.sources.arrow_sources": 1,
     "datasets.class_lists": 1,
     # The HTTP API: this file.
-    "client.network.messages": 1,
+    "client.network.messages": 2,
     "client.network.quote_stream": 1,
     "datasets.name_lists": 1,
     "exchange.http.quote_stream": 1,
