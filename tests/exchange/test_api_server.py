@@ -2,12 +2,14 @@
 
 import asyncio
 import itertools
+import logging
 import ssl
 from contextlib import asynccontextmanager, suppress
+from unittest.mock import patch
 
 import pytest
 
-from lattice_exchange.exchange.http import connection, listener
+from lattice_exchange.exchange.http import connection, listener, server
 from lattice_exchange.exchange.http.deadlines import cancel_abandoned_valuations
 from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.protocol.api import TIMEOUT_HEADER, Identity
@@ -178,3 +180,17 @@ async def test_quote_ends_at_the_timeout_of_its_caller(tmp_path, value, expected
         request = encode_request(CREATE_QUOTE, f"{TIMEOUT_HEADER}: {value}")
 
         assert await read_status((await server.open_connection(request))[0]) == expected_status
+
+
+async def test_shutdown_cancels_a_request_without_a_traceback(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "_SHUTDOWN_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(server, "_ABORT_DELAY_SECONDS", 0)
+    async with run_server(tmp_path) as running:
+        with patch.object(logging.getLogger("uvicorn.error"), "error") as log_error:
+            await running.open_connection(encode_request(CREATE_PAYMENT))
+            assert await running.events.get() == "started"
+            running.server.should_exit = True
+            await asyncio.wait(running.server.server_state.tasks)
+
+    assert running.events.get_nowait() == "cancelled"
+    assert not [call for call in log_error.call_args_list if "exc_info" in call.kwargs]

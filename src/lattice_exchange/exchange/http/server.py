@@ -5,7 +5,7 @@ import socket
 import ssl
 
 import uvicorn
-from litestar.types import ASGIApp
+from litestar.types import ASGIApp, Receive, Scope, Send
 
 from lattice_exchange.exchange.http.connection import HttpConnection, StreamConnection
 from lattice_exchange.exchange.http.listener import LimitedListener
@@ -27,7 +27,7 @@ class ApiServer(uvicorn.Server):
     ) -> None:
         super().__init__(
             uvicorn.Config(
-                app,
+                self._run_app,
                 interface="asgi3",
                 lifespan="off",
                 ws=StreamConnection,
@@ -41,6 +41,7 @@ class ApiServer(uvicorn.Server):
                 timeout_graceful_shutdown=_SHUTDOWN_TIMEOUT_SECONDS,
             )
         )
+        self._app = app
         self._address = address
         self._listener = LimitedListener(
             create_server_context(tls, ssl.CERT_NONE),
@@ -73,6 +74,14 @@ class ApiServer(uvicorn.Server):
             await super().shutdown(sockets)
         finally:
             timer.cancel()
+
+    async def _run_app(self, scope: Scope, receive: Receive, send: Send) -> None:
+        """Uvicorn would log a traceback for each request that its own shutdown cancels."""
+        try:
+            await self._app(scope, receive, send)
+        except asyncio.CancelledError:
+            if not self.should_exit:
+                raise
 
     def _abort_connections(self) -> None:
         for connection in list(self.server_state.connections):
