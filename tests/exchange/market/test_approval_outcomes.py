@@ -120,7 +120,33 @@ async def test_approved_withdrawal_that_has_ended_moves_no_funds(market, status)
         with pytest.raises(LatticeError, match=f"is {status}"):
             await call
 
-    assert staff.get_approval(approval_id).status in (status, "failed")  # The sweep may log it.
+    assert staff.get_approval(approval_id).status == status
+    assert await staff.get_debit_cents() == 0
+
+
+@pytest.mark.parametrize("first_to_log", ["approver", "sweep"])
+@run_with_market()
+async def test_rejection_that_the_ledger_has_stored_is_logged_as_one(market, first_to_log):
+    staff = await Staff(market).set_threshold()
+    approval_id = await staff.request_withdrawal()
+
+    with hold_ledger_command(staff.node) as (debit_arrived, debit_released):
+        approval = asyncio.create_task(staff.approve_request(approval_id))
+        await debit_arrived.wait()
+        with hold_first_call(staff.node.directory, "end_approval") as (arrived, released):
+            rejection = asyncio.create_task(
+                staff.call_route("primary", access_routes.reject_request, approval_id=approval_id)
+            )
+            await arrived.wait()
+            if first_to_log == "sweep":
+                await staff.node.withdrawals.reconcile_approvals()
+            debit_released.set()
+            with pytest.raises(LatticeError, match="is rejected"):
+                await approval
+            released.set()
+            rejected = await rejection
+
+    assert (rejected.status, rejected.decided_by) == ("rejected", "primary")
     assert await staff.get_debit_cents() == 0
 
 

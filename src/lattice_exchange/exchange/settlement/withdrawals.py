@@ -4,6 +4,7 @@ The ledger stores one outcome for a transfer's idempotency key, and that outcome
 approval ends. An approved transfer is therefore stopped by storing a refusal for its key.
 """
 
+import re
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
@@ -107,6 +108,8 @@ class WithdrawalService:
         request = decode_request(ended)
         approval = self.directory.approvals.require_approval(ended.approval_id)
         message = ended.failure_reason or f"the request {ended.approval_id} is {ended.status}"
+        if ended.status == "rejected":
+            message += f" by {ended.decided_by!r}"
         refusal = LatticeError(ErrorCode.INVALID_REQUEST, message)
         try:
             transfer = await self._bind_transfer(ended.action, request)(
@@ -115,7 +118,9 @@ class WithdrawalService:
         except LatticeError as error:
             if not is_final_refusal(error):
                 raise
-            if ended.status != "failed" and not error.message.startswith(message):
+            if (stored := _decode_refusal(approval, error)) is not None:
+                ended = stored
+            elif ended.status != "failed":
                 ended = build_failure(approval, error)
         else:
             ended = await self._describe_outcome(approval, transfer)
@@ -160,6 +165,16 @@ class WithdrawalService:
 
     def _get_account_id(self, request: TransferRequest) -> str:
         return build_account_id(self.directory.require_party(request.party_id))
+
+
+def _decode_refusal(approval: Approval, refusal: LatticeError) -> Approval | None:
+    """Return the rejection or expiry of `approval` that `_end_approval` stored as `refusal`."""
+    pattern = f"the request {approval.approval_id} is (?:expired|rejected by '([^']+)')"
+    if (match := re.match(pattern, refusal.message)) is None:
+        return None
+    if match[1] is None:
+        return replace(approval, status="expired")
+    return replace(approval, status="rejected", decided_by=match[1])
 
 
 def decode_request(approval: Approval) -> TransferRequest:
