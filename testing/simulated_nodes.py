@@ -213,6 +213,9 @@ class SimulatedNode:
     def get_quota(self, _buyer_id):
         return Quota()
 
+    async def refresh_for_key(self, _):
+        await self.require_majority()
+
     async def require_majority(self):
         await asyncio.sleep(self.store_seconds)
         if self.state == "isolated":

@@ -1,6 +1,7 @@
 """A change that was authorized before a revocation, and commits after it, has no effect."""
 
 import asyncio
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -14,6 +15,7 @@ from lattice_exchange.exchange.http import (
     upgrade_routes,
 )
 from lattice_exchange.exchange.http.seller_routes import review_audit
+from lattice_exchange.exchange.parties.directory import LOG_PREFIX
 from lattice_exchange.exchange.quotes.valuation_jobs import _JOB_PREFIX
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol.api import encode_dataset
@@ -27,10 +29,16 @@ from lattice_exchange.protocol.api_operator import (
     TransferRequest,
     UpgradeRequest,
 )
-from lattice_exchange.protocol.api_quotes import QuoteRequest, TaskRequest, ValuationJobRequest
+from lattice_exchange.protocol.api_quotes import (
+    Quote,
+    QuoteRequest,
+    TaskRequest,
+    ValuationJobRequest,
+)
 from lattice_exchange.protocol.api_signing import KeyActivation, RootStatement
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation
+from lattice_exchange.protocol.signatures import decode_document
 from tests.audit.harness import generate_records
 from tests.exchange.market.access_harness import (
     call_route,
@@ -38,7 +46,13 @@ from tests.exchange.market.access_harness import (
     hold_first_call,
     hold_ledger_command,
 )
-from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, DIMENSION, run_with_market
+from tests.exchange.market.harness import (
+    BUYER_ID,
+    DEPOSIT_CENTS,
+    DIMENSION,
+    run_with_market,
+    wait_until,
+)
 from tests.exchange.node.test_audit_reviews import record_failure
 
 TRANSFER = TransferRequest(party_id=BUYER_ID, amount_cents=1, idempotency_key="wire")
@@ -286,3 +300,27 @@ async def test_revocation_is_on_the_nodes_disk_when_it_returns(market):
         contents.add(path.read_bytes())
 
     assert len(contents) == 3
+
+
+@run_with_market(node_count=2)
+async def test_owner_resolves_an_undecided_tariff_before_a_forwarded_quote(market):
+    owner, other = market.nodes
+    await market.add_listed_seller()
+    task = await owner.tasks.create_task(BUYER_ID, build_task_request())
+    await owner.market_caches.get_cache().refresh_snapshot()
+    await wait_until(lambda: other.presence.peer_announcements)
+    log, tariff = owner.directory._log, owner.directory.settings.cents_per_point + 1_000
+
+    async def read_undecided_tail():
+        return await owner.store.scan_documents(LOG_PREFIX, after=log._last_key)
+
+    with (
+        patch.object(log, "apply_committed", read_undecided_tail),
+        patch.object(log, "apply_all", AsyncMock()),  # The background work calls it.
+        patch.object(other.valuations, "find_owner", AsyncMock(return_value=owner.peers.own_url)),
+    ):
+        await other.directory.update_settings(SettingsUpdate(cents_per_point=tariff))
+        request = QuoteRequest(task.task_id, max_seller_count=1)
+        signed = await other.valuations.create_quote(BUYER_ID, request)
+
+    assert decode_document(signed, Quote).cents_per_point == tariff

@@ -31,6 +31,7 @@ class ApprovalIndex:
         self._keys = keys
         self._clock = clock
         self._approvals: dict[str, Approval] = {}
+        self._open_approvals: dict[str, Approval] = {}
         self._request_versions: dict[str, int] = {}
         self._former_key_ids: set[str] = set()
 
@@ -46,6 +47,10 @@ class ApprovalIndex:
         if approval.failure_reason is not None:  # See `encode_status`.
             approval = replace(approval, status="failed")
         self._approvals[approval.approval_id] = approval
+        if _is_open(approval):
+            self._open_approvals[approval.approval_id] = approval
+        else:
+            self._open_approvals.pop(approval.approval_id, None)
         self._request_versions.setdefault(approval.approval_id, version)
 
     def get_request_version(self, approval_id: str) -> int:
@@ -59,8 +64,7 @@ class ApprovalIndex:
 
     def list_open_transfers(self) -> list[Approval]:
         """Return the transfers whose end the log lacks, expired ones included."""
-        approvals = filter(_is_open, self._approvals.values())
-        return [approval for approval in approvals if approval.action in _TRANSFER_ACTIONS]
+        return [x for x in self._open_approvals.values() if x.action in _TRANSFER_ACTIONS]
 
     def has_completed_duplicate(self, approval: Approval) -> bool:
         """Return whether another approval of the same request and key is completed."""
@@ -109,9 +113,11 @@ class ApprovalIndex:
     ) -> Approval:
         """Return the pending or approved approval of exactly this request, or else a new one."""
         content = msgspec.json.encode(request)
-        for approval in filter(self.is_usable, reversed(self._approvals.values())):
-            if (approval.action, approval.requested_by) == (action, key_name) and (
-                msgspec.json.encode(approval.request) == content
+        for approval in reversed(self._open_approvals.values()):
+            if (
+                (approval.action, approval.requested_by) == (action, key_name)
+                and msgspec.json.encode(approval.request) == content
+                and self.is_usable(approval)
             ):
                 return approval
         now = self._clock()
@@ -128,7 +134,9 @@ class ApprovalIndex:
         """Raise unless the pending `approval` is still to be stored."""
         if approval.approval_id in self._approvals:
             raise build_approval_error(approval)
-        if sum(item.status == "pending" for item in self.list_approvals()) >= MAX_PENDING_COUNT:
+        pending = [x for x in self._open_approvals.values() if x.status == "pending"]
+        is_full = len(pending) >= MAX_PENDING_COUNT  # `is_usable` is far slower.
+        if is_full and sum(map(self.is_usable, pending)) >= MAX_PENDING_COUNT:
             message = f"{MAX_PENDING_COUNT:,} requests already await an approval"
             raise LatticeError(ErrorCode.LIMIT_EXCEEDED, message)
 

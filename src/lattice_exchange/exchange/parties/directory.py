@@ -8,7 +8,7 @@ copy is current, which is how a revocation takes effect at once on every node.
 import hmac
 import secrets
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from contextlib import suppress
 
 import msgspec
@@ -24,6 +24,7 @@ from lattice_exchange.exchange.parties.approvals import (
     build_failure,
     encode_status,
 )
+from lattice_exchange.exchange.parties.log_writer import LogWriter, Priority
 from lattice_exchange.exchange.parties.named_keys import KeyIndex, KeyRecord
 from lattice_exchange.exchange.parties.party_access import (
     AccessIndex,
@@ -49,7 +50,6 @@ from lattice_exchange.protocol.api_operator import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.store.base import DamagedStoreError, Document, Put, Store, StoreError
-from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.logs import LogFollower
 
 JOIN_TOKEN_LIFETIME_SECONDS = 7 * 86_400
@@ -153,6 +153,25 @@ class LogEntry(msgspec.Struct, frozen=True):
             return self.keys[0].party_id
         return None if self.record is None else self.record.party.party_id
 
+    @property
+    def priority(self) -> Priority:
+        """Its rank among the entries that wait to be written."""
+        if self.action.action in ("revoke_api_key", "restore_revocations"):
+            return Priority.REVOCATION
+        has_change = self.record is not None or self.settings is not None or self.keys
+        return Priority.CHANGE if has_change else Priority.APPROVAL
+
+    @property
+    def targets(self) -> frozenset[Hashable]:
+        """The state on which it depends. A new request depends on all earlier ones."""
+        targets: set[Hashable] = set()
+        if self.priority is not Priority.APPROVAL:
+            targets.add(("party", self.party_id))
+        if (approval := self.approval) is not None:
+            is_request = approval.status == "pending"
+            targets.add("requests" if is_request else ("approval", approval.approval_id))
+        return frozenset(targets)
+
     def get_record(self) -> _PartyRecord:
         if self.record is None:
             raise ValueError(f"an entry of action={self.action.action!r} has no record")
@@ -188,7 +207,12 @@ class Directory:
         self._changes: defaultdict[str | None, dict[str, tuple[int, str]]] = defaultdict(dict)
         self._entries_by_request: dict[str, LogEntry] = {}
         self._log = LogFollower(store, LOG_PREFIX, self._apply_entries)
-        self._batcher = Batcher(self._append_batch, max_batch_size=256)
+        self._batcher = LogWriter[LogEntry](
+            store,
+            self.refresh_state,
+            self._write_entries,
+            lambda entry: entry.request_hash in self._entries_by_request,
+        )
         self.version = 0
         self.settings = MarketSettings()
         self.access = AccessIndex()
@@ -221,6 +245,16 @@ class Directory:
         """Raise `unavailable` unless a majority of the store answers. It needs no primary."""
         await self._ledger.require_usable_ledger()
         await self._log.apply_committed()
+
+    async def refresh_for_key(self, key_hash: str | None) -> None:
+        """Apply the earlier changes of the settings, the sellers, and the key and its buyer.
+
+        It needs the primary only while one of those is undecided.
+        """
+        await self._ledger.require_usable_ledger()
+        undecided = await self._log.apply_committed()
+        if any(self._affects_key(item.decode(LogEntry), key_hash or "") for item in undecided):
+            await self._log.resolve_undecided()
 
     def get_party(self, party_id: str) -> Party | None:
         """Return the party, or None if it was never admitted."""
@@ -296,10 +330,7 @@ class Directory:
             with suppress(StoreError):  # The metrics need no store.
                 await self._ledger.require_usable_ledger()
             return OPERATOR_IDENTITY
-        await self._ledger.require_usable_ledger()
-        undecided = await self._log.apply_committed()
-        if any(self._affects_key(item.decode(LogEntry), key_hash) for item in undecided):
-            await self._log.resolve_undecided()
+        await self.refresh_for_key(key_hash)
         if (identity := self.find_identity(key_hash)) is None:
             raise _build_key_error()
         if identity.role != "operator":
@@ -557,8 +588,6 @@ class Directory:
             return entry
 
         outcome = await self._batcher.submit_request(build_unless_changed)
-        if isinstance(outcome, LatticeError):
-            raise outcome
         if outcome.approval is not None and outcome.approval.status == "pending":
             raise build_approval_error(outcome.approval)
         if outcome.approval is not None and outcome.approval.failure_reason is not None:
@@ -586,32 +615,8 @@ class Directory:
             values.get(name, value) != value for name, value in entry.action.parameters.items()
         )
 
-    async def _append_batch(
-        self, builders: list[Callable[[], LogEntry]]
-    ) -> list[LogEntry | LatticeError]:
-        """Store the entries in few writes, and return each builder's stored entry or refusal."""
-        outcomes: dict[int, LogEntry | LatticeError] = {}
-        await self.refresh_state()
-        while len(outcomes) < len(builders):
-            # An entry depends on its target's state, so one write holds one entry for each target.
-            entries: dict[str | None, tuple[int, LogEntry]] = {}
-            for index, build_entry in enumerate(builders):
-                if index not in outcomes:
-                    try:
-                        entry = build_entry()
-                    except LatticeError as refusal:
-                        outcomes[index] = refusal
-                        continue
-                    if entry.request_hash in self._entries_by_request:
-                        outcomes[index] = entry
-                    else:
-                        entries.setdefault(entry.party_id, (index, entry))
-            if entries and await self._write_entries([entry for _, entry in entries.values()]):
-                outcomes.update(entries.values())
-        return [outcomes[index] for index in range(len(builders))]
-
     async def _write_entries(self, entries: list[LogEntry]) -> bool:
-        """Claim the next entry numbers and refresh. Return False if another node has them."""
+        """Claim the next entry numbers. Return False if another node has them."""
         first_number = self.version + 1
         puts = [_build_history_put(entry.action) for entry in entries] + [
             Put(_build_log_key(number), msgspec.msgpack.encode(entry))
@@ -622,7 +627,6 @@ class Directory:
         revision = await self._store.write_documents(
             puts, expected_revisions={_build_log_key(first_number): None}
         )
-        await self.refresh_state()
         return revision is not None
 
     async def _find_surviving_store(self, request: AdmissionRequest) -> str | None:

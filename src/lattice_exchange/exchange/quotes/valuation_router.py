@@ -119,7 +119,7 @@ class ValuationRouter:
 
         async def serve_call(call: _Call[RequestT]) -> _Reply[ResultT]:
             # Like authentication, this makes the settings and the sellers' records current.
-            await self._quotes.directory.require_majority()
+            await self._quotes.directory.refresh_for_key(call.key_hash)
             with (
                 self._admission.admit_valuation(*call.key, is_ranking=result_type is Ranking),
                 bind_requesting_key(call.key_hash),

@@ -219,7 +219,7 @@ class TaskService:
 
     async def _create_forwarded_task(self, forwarded: _ForwardedTask) -> Task:
         buyer_id, encoded_request, spelling, key_hash = forwarded
-        await self._directory.require_majority()
+        await self._directory.refresh_for_key(key_hash)
         request = decode_task_request(encoded_request)
         split = await asyncio.to_thread(SplitRequest.from_request, request)
         with bind_requesting_key(key_hash):
