@@ -13,4 +13,4 @@ failing store.
 **Test.** `test_refused_uploads_do_not_use_the_quota`.
 
 **Cost.** The refund is local: another node cannot use it, and a restart forgets it. That loses at most the writes that
-were in progress together. A write with an unknown outcome is free.
+were in progress together. A write with an unknown outcome [stays charged](unknown-upload-is-refunded.md).

@@ -71,6 +71,32 @@ def test_refused_uploads_do_not_use_the_quota(tmp_path, monkeypatch):
     asyncio.run(upload_chunks())
 
 
+def test_upload_with_an_unknown_outcome_is_charged_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(storage_quota, "BYTES_PER_DAILY_TASK", 0)
+    monkeypatch.setattr(storage_quota, "_PREPAID_BYTES", 0)
+    monkeypatch.setattr(storage_quota, "MIN_LIMIT_BYTES", 2**20)
+
+    async def upload_chunks():
+        async with open_node_with_buyer(tmp_path) as node:
+
+            async def upload_chunk(value):
+                content = bytes([value]) * 2**20
+                await node.tasks.chunks.receive_chunk("buyer", content, write_behind=False)
+
+            for code in (ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE):
+                with monkeypatch.context() as patch:
+                    fail = AsyncMock(side_effect=LatticeError(code, "outage"))
+                    patch.setattr(node.chunk_replicator, "write_chunk", fail)
+                    with pytest.raises(LatticeError, match="outage"):
+                        await upload_chunk(0)
+
+            with pytest.raises(LatticeError, match="limit_exceeded"):
+                await upload_chunk(1)
+            await upload_chunk(0)
+
+    asyncio.run(upload_chunks())
+
+
 @pytest.mark.parametrize("repair", ["inline_upload", "chunk_upload", "another_sale"])
 def test_replaced_chunk_of_a_sold_task_is_permanent(tmp_path, repair):
     labels = np.arange(10_000) % 2

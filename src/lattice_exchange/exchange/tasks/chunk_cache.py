@@ -149,7 +149,7 @@ class ChunkCache:
             async with self._transfer_slots.acquire_slot(buyer_id):
                 content = await asyncio.to_thread(_read_content, file)
                 byte_count = max(len(content), _MIN_COUNTED_BYTES)
-                async with self._quota.reserve_bytes(buyer_id, byte_count):
+                async with self._quota.reserve_bytes(buyer_id, chunk_hash, byte_count):
                     expires_at = self._clock() + self._retention_seconds
                     await self._replicator.write_chunk(
                         ChunkId(buyer_id, chunk_hash), content, expires_at

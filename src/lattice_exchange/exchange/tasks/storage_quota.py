@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager
 from functools import partial
 
 import msgspec
+from cachetools import LRUCache
 
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
@@ -20,6 +21,7 @@ MIN_LIMIT_BYTES = 2**32
 # A node charges this much ahead, so that most chunks need no write of the usage.
 _PREPAID_BYTES = 2**25
 _PERIOD_COUNT = 30
+_MAX_UNDECIDED_WRITE_COUNT = 65_536
 
 
 class _StorageUsage(msgspec.Struct, frozen=True):
@@ -45,21 +47,32 @@ class StorageQuota:
         self._clock = clock
         self._space = StoreSpace(get_store)
         self._prepaid_bytes: Counter[str] = Counter()
+        self._undecided_writes = LRUCache[tuple[str, str, int], bool](_MAX_UNDECIDED_WRITE_COUNT)
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     @asynccontextmanager
-    async def reserve_bytes(self, buyer_id: str, byte_count: int) -> AsyncIterator[None]:
+    async def reserve_bytes(
+        self, buyer_id: str, content_id: str, byte_count: int
+    ) -> AsyncIterator[None]:
         """Call `charge_bytes`. If the block fails, the buyer's next uploads here use the charge.
+
+        If its write may have committed, only a repeat with the same `content_id` does.
 
         Raises:
             RateLimitError: The store's disks lack the space.
         """
         await self._space.require_space(buyer_id, byte_count)
-        await self.charge_bytes(buyer_id, byte_count)
+        key = (buyer_id, content_id, byte_count)
+        if not (is_repeat := self._undecided_writes.pop(key, False)):
+            await self.charge_bytes(buyer_id, byte_count)
         try:
             yield
-        except BaseException:
-            self._prepaid_bytes[buyer_id] += byte_count
+        except BaseException as error:
+            is_refusal = isinstance(error, LatticeError) and error.code != ErrorCode.OUTCOME_UNKNOWN
+            if is_refusal and not is_repeat:
+                self._prepaid_bytes[buyer_id] += byte_count
+            else:
+                self._undecided_writes[key] = True
             raise
 
     async def charge_bytes(self, buyer_id: str, byte_count: int) -> None:

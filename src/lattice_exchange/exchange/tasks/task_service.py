@@ -264,7 +264,8 @@ class TaskService:
         await self._task_store.extend_chunks(task, hashes)
 
     async def _store_request(self, task: Task, split: SplitRequest, upload: TaskUpload) -> Task:
-        async with self._storage_quota.reserve_bytes(task.buyer_id, len(split.encoded_request)):
+        byte_count = len(split.encoded_request)
+        async with self._storage_quota.reserve_bytes(task.buyer_id, task.task_id, byte_count):
             await self.chunks.store_files(task.buyer_id, upload.chunk_files)
             chunk_hashes = split.request.list_chunk_hashes()
             return await self._task_store.save_request(task, split.encoded_request, chunk_hashes)
