@@ -90,7 +90,7 @@ from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.exchange.tasks.store_budget import StoreBudget
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_service import TaskService
-from lattice_exchange.exchange.training import reservations, slots, solo_pilots
+from lattice_exchange.exchange.training import reservations, runner, slots, solo_pilots
 from lattice_exchange.exchange.training.mixtures import MixtureCollector
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
@@ -107,7 +107,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
-from lattice_exchange.store import events
+from lattice_exchange.store import events, leases
 from lattice_exchange.store.base import Fence, MarketClock, Store
 from lattice_exchange.store.config import StoreConfig, open_store
 from lattice_exchange.store.leases import LeaseManager
@@ -585,6 +585,8 @@ class ExchangeNode:
             run_periodically(
                 self.withdrawals.reconcile_approvals, suspensions.RECONCILE_INTERVAL_SECONDS
             ),
+            run_periodically(self.runner.delete_ended_jobs, runner.SWEEP_INTERVAL_SECONDS),
+            run_periodically(self.leases.delete_abandoned_leases, leases.SWEEP_INTERVAL_SECONDS),
             *map(_run_purges, [self.store, *self.buyer_stores.values()]),
         )
 

@@ -18,6 +18,8 @@ from cachetools import LRUCache
 from lattice_exchange.store.base import Document, Fence, LeaseLostError, Put, Store, StoreError
 
 LEASE_PREFIXES = ("lease/", "heartbeat-of-lease/")
+SWEEP_INTERVAL_SECONDS = 10.0
+ABANDONMENT_SECONDS = 60.0
 
 _MAX_OBSERVATION_COUNT = 100_000
 _RENEWALS_PER_DURATION = 4
@@ -39,6 +41,7 @@ class LeaseManager:
         self._holder_id = holder_id
         self._clock = clock
         self._observations: LRUCache[str, tuple[str, float]] = LRUCache(_MAX_OBSERVATION_COUNT)
+        self._sweep_observations: dict[tuple[str, str | None], float] = {}
 
     async def try_acquire(self, name: str, duration_seconds: float = 8.0) -> Fence | None:
         """Take the lease `name`, or return None while it has a holder, even in this process.
@@ -102,6 +105,29 @@ class LeaseManager:
             await asyncio.gather(*tasks, return_exceptions=True)
             await self.release_lease(fence)
         return True
+
+    async def delete_abandoned_leases(self) -> None:
+        """Delete each lease that all calls in `ABANDONMENT_SECONDS` have found unchanged.
+
+        Nobody takes over the lease of finished work. A failed call restarts the observation,
+        because a holder cannot renew during an outage.
+        """
+        previous, self._sweep_observations = self._sweep_observations, {}
+        store, observations = self._store, {}
+        owners = [x async for x in store.iterate_documents("lease/", allow_stale=True)]
+        heartbeat_keys = [_build_heartbeat_key(owner.key) for owner in owners]
+        heartbeats = await store.get_many(heartbeat_keys, allow_stale=True) if owners else {}
+        now = self._clock()
+        for owner, key in zip(owners, heartbeat_keys, strict=True):
+            revision = heartbeats[key].revision if key in heartbeats else None
+            state = (owner.revision, revision)
+            observations[state] = first_seen = previous.get(state, now)
+            if now - first_seen >= max(ABANDONMENT_SECONDS, owner.decode(_Owner).duration_seconds):
+                await store.write_documents(
+                    deletes=[owner.key, key],
+                    expected_revisions={owner.key: owner.revision, key: revision},
+                )
+        self._sweep_observations = observations
 
     async def _renew_until_lost(self, fence: Fence, duration_seconds: float) -> None:
         while True:

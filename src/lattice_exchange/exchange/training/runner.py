@@ -42,6 +42,8 @@ from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.valuation.pilots import coordinator as pilots
 from lattice_exchange.valuation.pilots.planning import PilotCandidate, is_state_storable
 
+SWEEP_INTERVAL_SECONDS = 30.0
+
 _LEASE_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.5
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 1.0, 600.0
@@ -204,15 +206,27 @@ class PilotRunner:
         pilot_id = job.plan.pilot_id
         while True:
             try:
-                await self.leases.run_exclusively(
-                    f"pilot/{pilot_id}", partial(self._run_under_lease, job), _LEASE_SECONDS
-                )
+                await self._try_run_job(job)
                 await self.evidence.refresh_index()
                 if (entry := self.evidence.get_pilot_entry(pilot_id)) is not None:
                     return entry
             except StoreError as error:
                 _logger.warning("pilot_interrupted", pilot_id=pilot_id, error=str(error))
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def delete_ended_jobs(self) -> None:
+        """Close and delete the jobs whose node failed after it had recorded their result.
+
+        A solo pilot is omitted, because its seller's next connection or commitment runs it again.
+        """
+        for job in [*await self.list_jobs("outcome"), *await self.list_jobs("training_job")]:
+            if self.evidence.get_pilot_entry(job.plan.pilot_id) is not None:
+                await self._try_run_job(job)
+
+    async def _try_run_job(self, job: PilotJob) -> None:
+        await self.leases.run_exclusively(
+            f"pilot/{job.plan.pilot_id}", partial(self._run_under_lease, job), _LEASE_SECONDS
+        )
 
     async def _scan_jobs(self, prefix: str) -> list[PilotJob]:
         return [item.decode(PilotJob) async for item in self.store.iterate_documents(prefix)]
