@@ -103,6 +103,18 @@ def assign_cameras_by_class(market: CorpusMarket, random: np.random.Generator) -
     return replace(changed, reference=change_table(market.reference))
 
 
+def project_features(market: CorpusMarket, random: np.random.Generator) -> CorpusMarket:
+    """Replace all features by the reference set's first 64 to 128 principal components."""
+    reference, width = market.reference.load_rows()[0], int(random.choice([64, 96, 128, 128]))
+    center = reference.mean(axis=0)
+    axes = np.linalg.svd(reference - center, full_matrices=False)[2][:width].T
+
+    def change_table(table: Table) -> Table:
+        return table.map_features(lambda features, _: (features - center) @ axes, width)
+
+    return replace(market.map_tables(change_table), width=width)
+
+
 def separate_classes(market: CorpusMarket, random: np.random.Generator) -> CorpusMarket:
     """Offset each class equally for all parties, which raises the baselines."""
     return market.map_tables(_draw_class_shift(market, random.uniform(1.5, 3.5), random))

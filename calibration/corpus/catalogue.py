@@ -106,6 +106,28 @@ _MISCALIBRATED_MARKET_COUNTS = {
     "small_classes": {"histogram": 2, "spherical": 2},
     "large_schema": {"isotropic": 2, "modes": 2},
 }
+# The same for further sources, which have no held-out market.
+_FURTHER_MARKET_COUNTS = {
+    "small_clinics": {
+        "factors": 3,
+        "modes": 3,
+        "parts": 2,
+        "blood-resnet18": 2,
+        "gtsrb-resnet18": 2,
+    },
+    "separable_clinics": {"isotropic": 8, "factors": 2, "modes": 2, "hypercube": 2},
+    "narrow_cameras": {f"{x}-resnet18": 4 for x in ("blood", "fashion", "gtsrb", "mednist")},
+    "distinct_sites": {"hypercube": 2, "isotropic": 2, "manifolds": 2},
+    "strong_penalty": {"factors": 2, "blood-resnet18": 2},
+    "confounded_cameras": {
+        "isotropic": 2,
+        "parts": 2,
+        "blood-resnet18": 2,
+        "gtsrb-resnet18": 2,
+        "mednist-resnet18": 2,
+    },
+    "few_rows_per_feature": {"factors": 2, "blood-resnet18": 2, "fashion-resnet18": 2},
+}
 _FIRST_HELD_OUT_INDEX, _HELD_OUT_SEED_COUNT = 100, 2
 
 
@@ -252,7 +274,7 @@ def _list_randomized_markets() -> list[str]:
                 names.append(f"{family}-{layout}{rotation % 3}")
             elif not is_sealed(family):
                 names.append(f"{family}-{layout}0")
-    for layout, counts in _MISCALIBRATED_MARKET_COUNTS.items():
+    for layout, counts in (*_MISCALIBRATED_MARKET_COUNTS.items(), *_FURTHER_MARKET_COUNTS.items()):
         for prefix, count in counts.items():
             names += _format_names([prefix], layout, count)
     return names + [

@@ -331,6 +331,13 @@ RANDOM_LAYOUTS = {
         add_anomaly=partial(anomalies.rescale_sellers, scale_ranges=((0.4, 0.85),))
     ),
     "class_cameras": RandomLayout(add_anomaly=anomalies.assign_cameras_by_class),
+    "narrow_cameras": replace(_CONFOUNDED_CAMERAS, add_anomaly=anomalies.project_features),
+    "separable_clinics": replace(
+        _SMALL_CLINICS,
+        seller_count_range=(3, 3),
+        exact_label_probability=0.9,
+        family_effects=(reduce_site_shifts, partial(add_power_law_spectrum, signal_range=(3, 5.5))),
+    ),
     **SMALL_LAYOUTS,
     **MISCALIBRATED_LAYOUTS,
 }
