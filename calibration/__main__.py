@@ -16,7 +16,7 @@ from calibration.parallel import map_in_parallel
 from calibration.report import format_report, tabulate_errors
 from calibration.samples import Sample, SampleJob, list_sample_jobs
 from lattice_exchange.valuation import estimation
-from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME
+from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME, Constants
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
@@ -32,6 +32,9 @@ def calibrate_estimator(
     cache_directory: Annotated[Path, typer.Argument(help="Also gets errors.parquet.")],
     *,
     cached_only: Annotated[bool, typer.Option(help="Skip markets without samples.")] = False,
+    extend: Annotated[
+        Path | None, typer.Option(help="Keep this constants file's weights, and fit new terms.")
+    ] = None,
     dry_run: Annotated[bool, typer.Option(help="Change no constant.")] = False,
 ) -> None:
     """Refit both models on the unsealed markets, and rewrite the package's constants file.
@@ -48,7 +51,8 @@ def calibrate_estimator(
 
     jobs = list_sample_jobs(corpus_directory)
     samples = [sample for market in map_in_parallel(load_samples, jobs) for sample in market]
-    fit = fit_constants(samples)
+    previous = msgspec.json.decode(extend.read_bytes(), type=Constants) if extend else None
+    fit = fit_constants(samples, previous)
     if not dry_run:
         write_constants(fit.constants)
     table = tabulate_errors(fit)

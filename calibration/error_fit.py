@@ -8,7 +8,11 @@ import pandas as pd
 from msgspec.structs import replace
 
 from calibration.parallel import map_in_parallel
-from calibration.regression import compute_network_gradients, standardize_covariates
+from calibration.regression import (
+    compute_network_gradients,
+    restore_fixed_values,
+    standardize_covariates,
+)
 from lattice_exchange.models.adam import Adam
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.valuation.estimation.covariate_network import INTERCEPT, evaluate_network
@@ -52,11 +56,18 @@ class ErrorSample(NamedTuple):
 
 
 def fit_error_model(
-    samples: Sequence[ErrorSample], folds: Sequence[Sequence[str]]
+    samples: Sequence[ErrorSample],
+    folds: Sequence[Sequence[str]],
+    previous: ErrorModel | None = None,
 ) -> tuple[ErrorModel, list[ErrorMargins]]:
-    """Return the model, and each sample's margins from a fit without its fold of sources."""
+    """Return the model, and each sample's margins from a fit without its fold of sources.
+
+    With `previous`, only the defects that it lacks are fitted. Its coverage factors stay, because
+    `samples` may be from the sources that it was fitted on.
+    """
     *models, final_model = map_in_parallel(
-        lambda fold: fit_margins([x for x in samples if x.source not in fold]), [*folds, ()]
+        lambda fold: fit_margins([x for x in samples if x.source not in fold], previous),
+        [*folds, ()],
     )
 
     def predict_left_out(factors: dict[str, float]) -> list[ErrorMargins]:
@@ -64,7 +75,10 @@ def fit_error_model(
         by_source = {x: model for fold, model in zip(folds, scaled, strict=True) for x in fold}
         return [by_source[sample.source].predict_margins(sample.inputs) for sample in samples]
 
-    factors = compute_coverage_factors(samples, predict_left_out(final_model.coverage_factors))
+    if previous:
+        factors = previous.coverage_factors
+    else:
+        factors = compute_coverage_factors(samples, predict_left_out(final_model.coverage_factors))
     return replace(final_model, coverage_factors=factors), predict_left_out(factors)
 
 
@@ -83,10 +97,15 @@ def compute_coverage_factors(
     return {str(stage): round(factor, 4) for stage, factor in quantiles.items()}
 
 
-def fit_margins(samples: Sequence[ErrorSample]) -> ErrorModel:
-    """Maximize the penalized likelihood of the errors of `samples`."""
+def fit_margins(samples: Sequence[ErrorSample], previous: ErrorModel | None = None) -> ErrorModel:
+    """Maximize the penalized likelihood of the errors of `samples`.
+
+    With `previous`, fit only the defects that it lacks.
+    """
     defect_names = list(samples[0].inputs.defects)
-    ranges, scores, is_indicator = standardize_covariates([x.inputs.covariates for x in samples])
+    ranges, scores, is_indicator = standardize_covariates(
+        [x.inputs.covariates for x in samples], previous.covariates if previous else None
+    )
     scales = np.float32([sample.inputs.scale for sample in samples])
     defects = np.float32([[x.inputs.defects[name] for name in defect_names] for x in samples])
     matrices = _train_network(
@@ -95,6 +114,7 @@ def fit_margins(samples: Sequence[ErrorSample]) -> ErrorModel:
         is_indicator=is_indicator,
         defects=defects / scales[:, None],
         weights=np.array([sample.weight for sample in samples]),
+        fixed_values=_pack_parameters(previous, defect_names) if previous else None,
     )
     first, second, defect_weights = (matrix.astype(float).round(4) for matrix in matrices)
     return ErrorModel(
@@ -106,6 +126,16 @@ def fit_margins(samples: Sequence[ErrorSample]) -> ErrorModel:
     )
 
 
+def _pack_parameters(model: ErrorModel, defect_names: Sequence[str]) -> FloatArray:
+    """Return `model` as the parameters of `_train_network`, with NaN for a defect that it lacks."""
+    first = [model.inputs[name] for name in (INTERCEPT, *model.covariates)]
+    second = np.transpose([model.outputs[name] for name in END_NAMES])
+    defect_weights = [model.defects.get(name, [np.nan] * len(END_NAMES)) for name in defect_names]
+    logs = np.log(defect_weights) - _INITIAL_LOG_DEFECT_WEIGHT
+    ends = second @ np.linalg.inv(_NETWORK_ENDS), logs @ np.linalg.inv(_DEFECT_ENDS)
+    return np.concatenate([first, *ends], axis=None, dtype=np.float32)
+
+
 def _train_network(
     errors: FloatArray,
     *,
@@ -113,6 +143,7 @@ def _train_network(
     is_indicator: BoolArray,
     defects: FloatArray,
     weights: FloatArray,
+    fixed_values: FloatArray | None,
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
     """Return the matrices of `evaluate_network`, and the weights of `add_defects`.
 
@@ -138,6 +169,9 @@ def _train_network(
     first_penalties[0], second_penalties[0], defect_penalties[:] = 0, _BIAS_DECAY, _BIAS_DECAY
     first = split_layers(parameters)[0]
     first[:], first[0] = random.normal(0, 0.1, first.shape), random.normal(0, 0.5, first.shape[1])
+    if fixed_values is None:
+        fixed_values = np.full_like(parameters, np.nan)
+    restore_fixed_values(parameters, fixed_values)
     optimizer = Adam(parameters, penalties, second_moment_decay=0.99)
     noise_scales = np.float32(_INPUT_NOISE) * ~is_indicator
     batches = random.choice(len(weights), (_STEP_COUNT, _BATCH_SIZE), p=weights / weights.sum())
@@ -156,6 +190,7 @@ def _train_network(
             np.concatenate([first_gradient, *gradients], axis=None),
             _LEARNING_RATE * min(1, 1.5 * (1 - step / _STEP_COUNT)),
         )
+        restore_fixed_values(parameters, fixed_values)
     return expand_parameters()
 
 

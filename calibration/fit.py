@@ -1,7 +1,7 @@
 """Fits the score models, and then the error model to their errors on sources that they left out."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from calibration.corpus.catalogue import get_layout, get_source, is_held_out, is_real
@@ -43,9 +43,10 @@ class FitResult(NamedTuple):
     margins: list[ErrorMargins]
 
 
-def fit_constants(samples: Sequence[Sample]) -> FitResult:
-    """Fit every constant of the fast estimate."""
-    (score_models, scores), requests = fit_score_models(samples), [x.key for x in samples]
+def fit_constants(samples: Sequence[Sample], previous: Constants | None = None) -> FitResult:
+    """Fit every constant of the fast estimate, or only the weights that `previous` lacks."""
+    score_models, scores = fit_score_models(samples, previous.score_models if previous else None)
+    requests = [sample.key for sample in samples]
     error_samples = [
         ErrorSample(
             inputs=build_error_inputs(sample.measurements, score),
@@ -56,13 +57,17 @@ def fit_constants(samples: Sequence[Sample]) -> FitResult:
         )
         for sample, score, weight in zip(samples, scores, weight_requests(requests), strict=True)
     ]
-    error_model, margins = fit_error_model(error_samples, list_folds(requests))
-    markets = describe_markets(requests)
+    error_model, margins = fit_error_model(
+        error_samples, list_folds(requests), previous.error_model if previous else None
+    )
+    markets = describe_markets(requests, previous.manifest.markets if previous else None)
     manifest = Manifest(METHOD_VERSION, markets, compute_digest(score_models, error_model))
     return FitResult(Constants(manifest, score_models, error_model), samples, scores, margins)
 
 
-def fit_score_models(samples: Sequence[Sample]) -> tuple[dict[ModelKind, ScoreModel], list[float]]:
+def fit_score_models(
+    samples: Sequence[Sample], previous: Mapping[ModelKind, ScoreModel] | None = None
+) -> tuple[dict[ModelKind, ScoreModel], list[float]]:
     """Return the models, and each sample's score from a fit without its fold of sources."""
     requests = [sample.key for sample in samples]
     folds = list_folds(requests)
@@ -74,7 +79,8 @@ def fit_score_models(samples: Sequence[Sample]) -> tuple[dict[ModelKind, ScoreMo
     ]
 
     def fit_without_fold(job: tuple[ModelKind, tuple[str, ...]]) -> ScoreModel:
-        return fit_score_model([x for key, x in pairs if key[0] == job[0] and key != job])
+        selected = [x for key, x in pairs if key[0] == job[0] and key != job]
+        return fit_score_model(selected, previous[job[0]] if previous else None)
 
     jobs = [(kind, fold) for kind in FINAL_STAGES for fold in (*folds, ())]
     models = dict(zip(jobs, map_in_parallel(fit_without_fold, jobs), strict=True))
@@ -82,11 +88,15 @@ def fit_score_models(samples: Sequence[Sample]) -> tuple[dict[ModelKind, ScoreMo
     return {kind: models[kind, ()] for kind in FINAL_STAGES}, scores
 
 
-def describe_markets(keys: Sequence[RequestKey]) -> FittedMarkets:
+def describe_markets(
+    keys: Sequence[RequestKey], previous: FittedMarkets | None = None
+) -> FittedMarkets:
     """Return the sources, the layouts and the number of the markets of `keys`."""
     names = {key.market_name for key in keys}
-    sources, layouts = (sorted(set(map(get_part, names))) for get_part in (get_source, get_layout))
-    return FittedMarkets(sources, layouts, len(names))
+    sources, layouts = (set(map(get_part, names)) for get_part in (get_source, get_layout))
+    if previous:
+        sources, layouts = sources.union(previous.sources), layouts.union(previous.layouts)
+    return FittedMarkets(sorted(sources), sorted(layouts), len(names))
 
 
 def list_folds(keys: Sequence[RequestKey]) -> list[tuple[str, ...]]:

@@ -5,7 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from calibration.regression import compute_network_gradients, standardize_covariates
+from calibration.regression import (
+    compute_network_gradients,
+    restore_fixed_values,
+    standardize_covariates,
+)
 from lattice_exchange.models.adam import Adam
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.covariate_network import INTERCEPT, evaluate_network
@@ -33,11 +37,15 @@ class ScoreSample(NamedTuple):
     weight: float
 
 
-def fit_score_model(samples: Sequence[ScoreSample]) -> ScoreModel:
-    """Fit the median of the true scores."""
+def fit_score_model(
+    samples: Sequence[ScoreSample], previous: ScoreModel | None = None
+) -> ScoreModel:
+    """Fit the median of the true scores. With `previous`, fit only the terms that it lacks."""
     random, term_names = np.random.default_rng(0), list(samples[0].inputs.terms)
     terms = np.float32([[x.inputs.terms[name] for name in term_names] for x in samples])
-    ranges, scores, is_indicator = standardize_covariates([x.inputs.covariates for x in samples])
+    ranges, scores, is_indicator = standardize_covariates(
+        [x.inputs.covariates for x in samples], previous.covariates if previous else None
+    )
     changes = np.float32([x.true_score - x.inputs.initial_score for x in samples])
     gaps = np.abs(terms[:, [name.endswith("_gap") for name in term_names]]).sum(axis=1)
     precisions = (_TYPICAL_ERROR * (_MIN_EXPECTED_ERROR + _ERROR_PER_GAP * gaps)) ** -0.5
@@ -57,6 +65,13 @@ def fit_score_model(samples: Sequence[ScoreSample]) -> ScoreModel:
     second_penalties *= (term_sizes / _TYPICAL_TERM_SIZE) ** _TERM_SIZE_EXPONENT
     first, second = split_layers(parameters)
     first[:], first[0] = random.normal(0, 0.1, first.shape), random.normal(0, 0.5, first.shape[1])
+    fixed_values = np.full_like(parameters, np.nan)
+    if previous:
+        fixed_first, fixed_second = split_layers(fixed_values)
+        fixed_first[:] = [previous.inputs[name] for name in (INTERCEPT, *ranges)]
+        for name, values in previous.outputs.items():
+            fixed_second[:, term_names.index(name)] = values
+    restore_fixed_values(parameters, fixed_values)
     optimizer = Adam(parameters, penalties, second_moment_decay=0.99)
     noise_scales = np.float32(_INPUT_NOISE) * ~is_indicator
     batches = random.choice(len(weights), (_STEP_COUNT, _BATCH_SIZE), p=weights / weights.sum())
@@ -71,6 +86,7 @@ def fit_score_model(samples: Sequence[ScoreSample]) -> ScoreModel:
             np.concatenate(gradients, axis=None),
             _LEARNING_RATE * min(1, 1.5 * (1 - step / _STEP_COUNT)),
         )
+        restore_fixed_values(parameters, fixed_values)
     return ScoreModel(
         ranges,
         dict(zip((INTERCEPT, *ranges), first.astype(float).round(4).tolist(), strict=True)),

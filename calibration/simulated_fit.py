@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
+import msgspec
 import pandas as pd
 import typer
 from threadpoolctl import threadpool_limits
@@ -23,6 +24,8 @@ from calibration.simulated_runs import get_training_runs
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation import simulation as simulation_package
 from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Stage
+from lattice_exchange.valuation.estimation.measurements import measure_mix
+from lattice_exchange.valuation.estimation.score_model import ScoreModel
 from lattice_exchange.valuation.simulation.constants import SimulationConstants
 from lattice_exchange.valuation.simulation.measurements import Measurements, measure_runs
 from testing.caching import load_or_compute
@@ -45,9 +48,11 @@ def list_samples(simulation: MarketSimulation, true_scores: TrueScores) -> list[
         if (stage := request.classifiers.stage) in FINAL_STAGES.values():
             runs = get_training_runs(simulation, request)
             for metric, (score, baseline) in request.true_scores.items():
-                task = request.sessions[metric].task
+                session = request.sessions[metric]
+                task = session.task
                 true_score = score - baseline + task.baseline_score / 100
-                measurements = measure_runs(task, request.mix, runs)
+                fast, _ = measure_mix(task, request.mix, request.classifiers, session.cache)
+                measurements = measure_runs(task, request.mix, runs, fast)
                 samples.append(
                     SimulatedSample(request.key, stage, metric, measurements, true_score)
                 )
@@ -69,8 +74,13 @@ def add_fast_estimates(
     ]
 
 
-def fit_constants(samples: Sequence[SimulatedSample]) -> tuple[SimulationConstants, pd.DataFrame]:
-    """Return the constants, and each sample's error under a fit without its source."""
+def fit_constants(
+    samples: Sequence[SimulatedSample], previous: SimulationConstants | None = None
+) -> tuple[SimulationConstants, pd.DataFrame]:
+    """Return the constants, and each sample's error under a fit without its source.
+
+    With `previous`, fit only the defects that its error model lacks.
+    """
     keys = [sample.key for sample in samples]
     folds, sources = list_folds(keys), [get_source(key.market_name) for key in keys]
     rows = list(zip(samples, sources, weight_requests(keys), strict=True))
@@ -78,10 +88,13 @@ def fit_constants(samples: Sequence[SimulatedSample]) -> tuple[SimulationConstan
         (source, ScoreSample(x.measurements.build_score_inputs(), x.true_score, weight))
         for x, source, weight in rows
     ]
-    *models, score_model = map_in_parallel(
-        lambda fold: fit_score_model([x for source, x in score_samples if source not in fold]),
-        [*folds, ()],
-    )
+
+    def fit_without_fold(fold: tuple[str, ...]) -> ScoreModel:
+        if previous:
+            return previous.score_model
+        return fit_score_model([x for source, x in score_samples if source not in fold])
+
+    *models, score_model = map_in_parallel(fit_without_fold, [*folds, ()])
     left_out = {source: model for fold, model in zip(folds, models, strict=True) for source in fold}
     scores = [left_out[source].predict_score(x.inputs) for source, x in score_samples]
     error_samples = [
@@ -94,7 +107,9 @@ def fit_constants(samples: Sequence[SimulatedSample]) -> tuple[SimulationConstan
         )
         for (x, source, weight), score in zip(rows, scores, strict=True)
     ]
-    error_model, margins = fit_error_model(error_samples, folds)
+    error_model, margins = fit_error_model(
+        error_samples, folds, previous.error_model if previous else None
+    )
     table = pd.DataFrame(
         describe_error(x.key, x.stage, x.metric, x.true_score, score, margin)
         | {
@@ -105,7 +120,8 @@ def fit_constants(samples: Sequence[SimulatedSample]) -> tuple[SimulationConstan
         }
         for x, score, margin in zip(samples, scores, margins, strict=True)
     )
-    return SimulationConstants(describe_markets(keys), score_model, error_model), table
+    markets = describe_markets(keys, previous.markets if previous else None)
+    return SimulationConstants(markets, score_model, error_model), table
 
 
 def calibrate_simulation(
@@ -113,6 +129,9 @@ def calibrate_simulation(
     cache_directory: Annotated[Path, typer.Argument(help="That of `python -m calibration fit`.")],
     *,
     cached_only: Annotated[bool, typer.Option(help="Skip markets without samples.")] = False,
+    extend: Annotated[
+        Path | None, typer.Option(help="Keep this constants file's weights, and fit new defects.")
+    ] = None,
     dry_run: Annotated[bool, typer.Option(help="Change no constant.")] = False,
 ) -> None:
     """Refit on the unsealed markets of the randomized layouts, after each fit of the fast estimate.
@@ -137,7 +156,10 @@ def calibrate_simulation(
         if get_layout(name) in RANDOM_LAYOUTS and is_available(corpus_directory, name)
     ]
     samples = [sample for market in map_in_parallel(get_samples, names) for sample in market]
-    constants, table = fit_constants(add_fast_estimates(samples, fast_errors))
+    previous = (
+        msgspec.json.decode(extend.read_bytes(), type=SimulationConstants) if extend else None
+    )
+    constants, table = fit_constants(add_fast_estimates(samples, fast_errors), previous)
     if not dry_run:
         write_constants(constants, simulation_package)
     table.to_parquet(cache_directory / "simulated_errors.parquet")

@@ -35,4 +35,4 @@ So the sampled surrogate is about a point too low there, and twice the rows woul
 
 ## Not measured
 
-The calibration's markets have at most 114 classes, so none of them exercises the sampled surrogate.
+The calibration's markets had at most 114 classes, so none of them exercised the sampled surrogate. [Later ones do](bugs/large-schema-has-no-calibration.md).

@@ -4,7 +4,7 @@
 
 Independent model testers found ordinary markets on which the 90% intervals of 0.4.0 mostly missed. The [corpus](corpus-widening.md) had none
 like them, so a refit could not have helped. Each now has a [randomized layout](../calibration/corpus/README.md#miscalibrated-layouts), with held-out seeds and a held-out variant.
-No constant has changed, and no sealed or held-out market was scored.
+No constant changed here, and no sealed or held-out market was scored. [The next fit](overfitting-terms.md) read these layouts.
 
 ## Coverage of the shipped constants
 

@@ -82,3 +82,21 @@ def test_coverage_factor_covers_all_but_the_markets_with_the_largest_errors(mode
     covered_share = np.mean(is_covered.mean(axis=0) >= MIN_COVERAGE)
     assert covered_share == pytest.approx(COVERED_MARKET_SHARE, abs=0.03)
     assert factor > 1.2
+
+
+def test_extension_fits_a_new_defect_and_keeps_every_other_weight(model):
+    def add_defect(inputs, size):
+        return inputs._replace(defects={**inputs.defects, "new": size})
+
+    samples = [x._replace(inputs=add_defect(x.inputs, 0.0)) for x in draw_samples(2)]
+    samples[::4] = [
+        x._replace(inputs=add_defect(x.inputs, 0.2), error=x.error + 0.15) for x in samples[::4]
+    ]
+
+    extended = fit_margins(samples, model)
+
+    ordinary, defective = (
+        extended.predict_margins(add_defect(build_inputs(), x)) for x in (0, 0.2)
+    )
+    assert ordinary == pytest.approx(model.predict_margins(build_inputs()))
+    assert defective.above > 0.15 > defective.below

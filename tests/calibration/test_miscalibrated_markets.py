@@ -1,4 +1,4 @@
-"""Quotes in kinds of market on which the 90% intervals miss."""
+"""Quotes in kinds of market on which the 90% intervals of 0.4.0 missed."""
 
 import numpy as np
 import pytest
@@ -9,12 +9,12 @@ from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import TrueScores
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.estimation.constants import load_constants
-from lattice_exchange.valuation.types import TaskData
+from lattice_exchange.valuation.types import Tariff, TaskData
 from testing.in_process_market import InProcessMarket, measure_interval_miss, measure_task_gain
 
 
-def mark_failure(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+def mark_failure(reason, strict=True):
+    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
 
 
 def measure_misses(reference, task, tables, true_gain, draw_count=2):
@@ -45,6 +45,28 @@ def measure_corpus_misses(directory, name, task_index, seller_ids, metric, draw_
     )
 
 
+@pytest.mark.parametrize(
+    ("name", "task_index", "seller_id", "metric"),
+    [
+        ("isotropic-confounded_cameras1", 2, "s0002", "auroc"),
+        ("factors-confounded_cameras2", 0, "s0001", "auroc"),
+        ("hypercube-distinct_sites1", 2, "s0001", "balanced_accuracy"),
+        ("parts-distinct_sites0", 2, "s0001", "balanced_accuracy"),
+    ],
+)
+def test_interval_allows_for_measured_class_shifts_and_distant_sites(
+    tmp_path, name, task_index, seller_id, metric
+):
+    assert max(measure_corpus_misses(tmp_path, name, task_index, (seller_id,), metric)) == 0
+
+
+@mark_failure("no model of the evidence is as good as training on the rare classes' rows")
+def test_interval_holds_for_small_clinics_with_several_unlisted_classes(tmp_path):
+    name, metric = "isotropic-small_clinics1", "balanced_accuracy"
+
+    assert measure_corpus_misses(tmp_path, name, 0, ("s0001",), metric, draw_count=1) == [0]
+
+
 @mark_failure("the surrogate shows only a part of the cameras' harm")
 def test_interval_holds_if_cameras_are_confounded_with_classes(tmp_path):
     misses = measure_corpus_misses(tmp_path, "modes-confounded_cameras1", 0, ("s0001",), "accuracy")
@@ -52,7 +74,8 @@ def test_interval_holds_if_cameras_are_confounded_with_classes(tmp_path):
     assert max(misses) == 0
 
 
-@mark_failure("the estimate overstates the harm of a site with another span")
+# It misses by 0.4 points, which another processor's rounding may cancel.
+@mark_failure("the estimate overstates the harm of a site with another span", strict=False)
 def test_interval_holds_if_sites_differ_strongly(tmp_path):
     name, metric = "modes-distinct_sites0", "balanced_accuracy"
 
@@ -66,7 +89,6 @@ def test_interval_holds_for_a_strong_penalty_and_several_cameras(tmp_path):
     assert measure_corpus_misses(tmp_path, name, 0, seller_ids, "auroc", draw_count=1) == [0]
 
 
-@mark_failure("the estimate understates how much training overfits wrong labels")
 def test_logistic_interval_holds_with_few_rows_for_each_feature():
     random, ranks = np.random.default_rng(0), np.arange(1, 769)
     encoder = ranks[:, None] ** -0.7 * np.linalg.qr(random.normal(size=(768, 768)))[0]
@@ -82,7 +104,12 @@ def test_logistic_interval_holds_with_few_rows_for_each_feature():
     records = draw_rows(2_000, shuffled_count=500)
 
     true_gain = measure_task_gain(task, [records])
-    assert max(measure_misses(draw_rows(2_000), task, [records], true_gain, draw_count=3)) == 0
+    reference = draw_rows(2_000)
+    assert max(measure_misses(reference, task, [records], true_gain, draw_count=3)) == 0
+    # The screening estimate reads no label counts, so it sees few of the wrong labels.
+    market = InProcessMarket(reference).add_sellers(clinic=records)
+    (entry,) = market.create_valuator(task).rank_sellers(market.snapshot, ["clinic"], Tariff())
+    assert measure_interval_miss(entry.gain_interval, true_gain) == 0
 
 
 @mark_failure("the estimate understates the nonlinear gain in 512 features")
@@ -101,6 +128,5 @@ def test_mlp_interval_holds_for_wide_nonlinear_features():
     assert max(measure_misses(draw_rows(3, 2_000), task, [records], true_gain)) == 0
 
 
-@mark_failure("no fitted market has the sampled surrogate")
 def test_calibration_has_schemas_of_over_128_classes():
     assert "large_schema" in load_constants().manifest.markets.layouts

@@ -41,3 +41,17 @@ def test_beyond_the_fitted_range_the_weights_are_held(model):
     inside, outside = (model.predict_score(build_inputs(0.1, 0, x)) for x in (upper, 10 * upper))
 
     assert outside == inside
+
+
+def test_extension_fits_a_new_term_and_keeps_every_other_weight(model):
+    changes = np.random.default_rng(2).normal(0, 0.04, 2_000)
+    samples = [
+        ScoreSample(x._replace(terms=x.terms | {"new": change}), score + change / 2, weight)
+        for (x, score, weight), change in zip(draw_samples(2), changes, strict=True)
+    ]
+
+    extended = fit_score_model(samples, model)
+
+    assert extended.inputs == model.inputs
+    assert extended.outputs == model.outputs | {"new": extended.outputs["new"]}
+    assert np.mean([abs(extended.predict_score(x.inputs) - x.true_score) for x in samples]) < 0.005

@@ -50,7 +50,10 @@ def compute_scores(classifiers, labels, metric, logit_noise=0.1):
     classes, rows = ClassCovariates(1 + zeros, zeros, zeros), measure_rows(classifiers, labels)
     description = MixDescription(SimpleNamespace(logit_noise=logit_noise), classes, rows)
     scorer = Scorer.from_sorted_labels(labels, metric)
-    return score_classifiers(scorer, classifiers, classifiers.voters[0], description)[0].scores
+    surrogate = classifiers.voters[0]
+    return score_classifiers(scorer, classifiers, surrogate, surrogate.copy(), description)[
+        0
+    ].scores
 
 
 def test_noisy_variants_score_as_labels_drawn_from_the_surrogate_do(labelled_classifiers):

@@ -62,7 +62,6 @@ def misses():
     return result
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="sketch noise biases the surrogate")
 @pytest.mark.parametrize("kind", ["ranking", "fast", "simulated"])
 def test_intervals_hold_for_small_clinics_with_wide_features(misses, kind):
     assert misses[kind] == [0, 0, 0]

@@ -16,12 +16,12 @@ from lattice_exchange.valuation.estimation.error_model import END_NAMES, ErrorMo
 from lattice_exchange.valuation.estimation.score_model import ScoreModel
 
 CONSTANTS_FILE_NAME = "constants.json"
-METHOD_VERSION = 9
+METHOD_VERSION = 10
 """Increase it with any change to the code that changes estimates or needs new constants."""
 
 
 class FittedMarkets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The corpus markets that one fit read."""
+    """The corpus markets that the fits read. After an extension, `market_count` is its own."""
 
     sources: list[str]
     layouts: list[str]

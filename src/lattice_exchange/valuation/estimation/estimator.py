@@ -111,7 +111,7 @@ def _predict_cap_margin(model: ErrorModel, measurements: Measurements, score: fl
     a shift by class, which an honest site can also show.
     """
     ordinary = measurements.remove_task_anomalies()._replace(transport_gain=0.0)
-    margins = model.predict_margins(build_error_inputs(ordinary, score))
+    margins = model.predict_margins(build_error_inputs(ordinary, score, is_for_cap=True))
     return 100 * _CAP_DISTANCE_SHARE * margins.below
 
 

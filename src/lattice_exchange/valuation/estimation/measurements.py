@@ -25,6 +25,7 @@ from lattice_exchange.valuation.estimation.effects.rare_classes import (
     average_rarity,
     measure_rarity,
 )
+from lattice_exchange.valuation.estimation.effects.recalibration import recalibrate_surrogate
 from lattice_exchange.valuation.estimation.effects.site_adaptation import adapt_classifiers
 from lattice_exchange.valuation.estimation.effects.untested_rows import (
     add_unlisted_classes,
@@ -49,6 +50,8 @@ _MAX_VARIANCE_RATIO = 100.0
 # Between these median clipping factors of the validation rows, a saturated table becomes ordinary.
 _VALIDATION_CLIPPING_FACTORS = (0.7, 0.9)
 _MIN_RANK_CHANGE = 2
+# Even a perfect predicted score can be wrong.
+_MIN_SPREAD = 0.01
 
 
 class TaskMeasurements(NamedTuple):
@@ -139,6 +142,11 @@ class Measurements(NamedTuple):
     pilot_row_count: float
     validation_row_count: int
 
+    def compute_error_scales(self, score: float) -> tuple[float, float]:
+        """Return the exposure and the spread. Both vanish with the sellers' share of the rows."""
+        exposure = math.sqrt(1 - self.covariates.buyer_row_share)
+        return exposure, exposure * (score * (1 - score) + _MIN_SPREAD)
+
     def remove_task_anomalies(self) -> "Measurements":
         """Return these without the properties that a buyer could add to lower a price."""
         task = self.task
@@ -158,7 +166,10 @@ def measure_mix(
     unadapted = add_unlisted_classes(classifiers, untested)
     classifiers = adapt_classifiers(task, mix, unadapted)
     description = describe_mix(task, mix, classifiers, untested)
-    scores, rows = score_classifiers(scorer, classifiers, unadapted.voters[SURROGATE], description)
+    recalibrated = recalibrate_surrogate(classifiers, untested, scorer.labels)
+    scores, rows = score_classifiers(
+        scorer, classifiers, unadapted.voters[SURROGATE], recalibrated, description
+    )
     rarity, nonlinear_gain = measure_rarity(classifiers.counts, untested), 0.0
     accuracies, outlier_change = correct_absent_recalls(
         task, rarity.absence, rows.accuracies, cache

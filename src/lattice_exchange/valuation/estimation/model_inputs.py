@@ -9,10 +9,12 @@ from lattice_exchange.valuation.estimation.covariates import compute_log_odds
 from lattice_exchange.valuation.estimation.effects.gaussian_classifiers import Advantage
 from lattice_exchange.valuation.estimation.error_model import ErrorInputs
 from lattice_exchange.valuation.estimation.measurements import Measurements
+from lattice_exchange.valuation.estimation.overfitting_terms import (
+    build_overfitting_defects,
+    build_overfitting_terms,
+)
 from lattice_exchange.valuation.pilots.planning import SOLO_WIDTH
 
-# Even a perfect predicted score can be wrong.
-_MIN_SPREAD = 0.01
 # An ordinary task has at most this `scale_imbalance`.
 _ORDINARY_IMBALANCE = 3.0
 # A pilot starts from the sketch. On this many rows, it corrects about half of an outdated one.
@@ -67,7 +69,7 @@ def build_score_inputs(measurements: Measurements) -> ScoreInputs:
     A screening score sets ranks and caps prices. So it reads no unproven release, no signal that
     only the validation rows show, and no anomaly of the task.
     """
-    if measurements.stage not in FINAL_STAGES.values():
+    if not (is_final := measurements.stage in FINAL_STAGES.values()):
         task = measurements.remove_task_anomalies().task
         measurements = measurements._replace(
             task=task._replace(quadratic_advantage=Advantage(0.0, 0.0)),
@@ -76,7 +78,7 @@ def build_score_inputs(measurements: Measurements) -> ScoreInputs:
     ignored_signal = measurements.sellers.loss_share * measurements.task.ignored_signal
     ignored_signal *= measurements.purity  # Wrong labels are wrong for every feature.
     score = measurements.scores.scores["surrogate"]
-    exposure, spread = _compute_error_scales(measurements, score)
+    exposure, spread = measurements.compute_error_scales(score)
     gaps = _compute_gaps(measurements, score)
     magnitudes = _build_magnitudes(measurements, score, exposure, spread)
     terms = _build_gap_terms(measurements, gaps) | {x: magnitudes[x] for x in _BIAS_NAMES}
@@ -87,6 +89,8 @@ def build_score_inputs(measurements: Measurements) -> ScoreInputs:
     noise_names = "law_gap", "noisy_gap", "very_noisy_gap", "memorizing_gap"
     for name in (*_BIAS_NAMES, *noise_names, "free_gap"):
         terms[name] *= listed_share
+    overfitting_terms = build_overfitting_terms(measurements)
+    terms |= {name: is_final * value for name, value in overfitting_terms.items()}
     relative_gaps = {
         f"relative_{name}_gap": math.asinh(exposure * gap / spread / _MIN_RELATIVE_TERM)
         for name, gap in gaps.items()
@@ -106,9 +110,15 @@ def compute_baseline_weight(measurements: Measurements) -> float:
     return measurements.covariates.buyer_row_share**_BASELINE_SHARE_EXPONENT
 
 
-def build_error_inputs(measurements: Measurements, score: float) -> ErrorInputs:
-    """Return the inputs of `ErrorModel.predict_margins` for the predicted `score`."""
-    exposure, spread = _compute_error_scales(measurements, score)
+def build_error_inputs(
+    measurements: Measurements, score: float, *, is_for_cap: bool = False
+) -> ErrorInputs:
+    """Return the inputs of `ErrorModel.predict_margins` for the predicted `score`.
+
+    Args:
+        is_for_cap: Whether they bound a price. The overfitting defects are then 0.
+    """
+    exposure, spread = measurements.compute_error_scales(score)
     gaps = _compute_gaps(measurements, score)
     del gaps["very_noisy"], gaps["no_gain"]  # They repeat `memorizing` and `baseline`.
     terms = {
@@ -122,18 +132,15 @@ def build_error_inputs(measurements: Measurements, score: float) -> ErrorInputs:
     row_count = measurements.validation_row_count / measurements.task.design_effect
     factor = math.sqrt(1 + _NOISY_VALIDATION_ROW_COUNT / row_count)
     loss = _UNBOUNDED_LOSS_SHARE * max(terms["saturated_rows"], score * terms["impure_rankings"])
-    return inputs._replace(scale=factor * inputs.scale, unbounded_loss=loss)
-
-
-def _compute_error_scales(measurements: Measurements, score: float) -> tuple[float, float]:
-    """Return the exposure and the spread. Both vanish with the sellers' share of the rows."""
-    exposure = math.sqrt(1 - measurements.covariates.buyer_row_share)
-    return exposure, exposure * (score * (1 - score) + _MIN_SPREAD)
+    overfitting = build_overfitting_defects(measurements, score)
+    defects = {**inputs.defects, **(dict.fromkeys(overfitting, 0.0) if is_for_cap else overfitting)}
+    return inputs._replace(scale=factor * inputs.scale, defects=defects, unbounded_loss=loss)
 
 
 def _compute_gaps(measurements: Measurements, score: float) -> dict[str, float]:
     """Return each other predictor's score minus `score`."""
     scores = measurements.scores.scores | {"no_gain": measurements.task.baseline_score}
+    del scores["recalibrated"]  # Only the overfitting terms read it.
     return {name: value - score for name, value in scores.items()}
 
 

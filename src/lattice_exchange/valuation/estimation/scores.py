@@ -51,7 +51,8 @@ class ClassifierScores:
             `adapt_classifiers`. `baseline_blend` fits the buyer's rows more. `unweighted` has
             weaker class weights, as a model that memorizes rare classes does. `law` has the scaling
             law's noise in its logits, and `noisy` and `very_noisy` a fixed noise. `memorizing`
-            repeats the label of a training row nearby.
+            repeats the label of a training row nearby. For `recalibrated`, see
+            `recalibrate_surrogate`.
         row_variance: The mean of `p * (1 - p)` for the probability that `noisy` is right.
         sampling_variance: Of the surrogate's score, over validation sets of this size.
         effective_row_count: The equally weighted rows whose mean is as precise as the metric.
@@ -78,12 +79,16 @@ class RowPredictions(NamedTuple):
 
 
 def score_classifiers(
-    scorer: Scorer, classifiers: Classifiers, unadapted: FloatArray, description: MixDescription
+    scorer: Scorer,
+    classifiers: Classifiers,
+    unadapted: FloatArray,
+    recalibrated: FloatArray,
+    description: MixDescription,
 ) -> tuple[ClassifierScores, RowPredictions]:
     """Score `classifiers`. `unadapted` is their surrogate before `adapt_classifiers`."""
     weights, labels, classes = scorer.row_weights, scorer.labels, description.classes
     rows, is_ranking = description.rows, scorer.metric in RANKING_METRICS
-    variants = _build_variants(classifiers)
+    variants = _build_variants(classifiers) | {"recalibrated": recalibrated}
     if is_ranking:
         variants = {name: bound_log_probabilities(logits) for name, logits in variants.items()}
     if unadapted is not classifiers.log_probabilities["surrogate"]:

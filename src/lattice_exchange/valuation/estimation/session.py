@@ -21,7 +21,7 @@ from lattice_exchange.valuation.estimation.estimator import (
     predict_gain,
 )
 from lattice_exchange.valuation.estimation.fusion.task_fusion import TaskFusion
-from lattice_exchange.valuation.estimation.measurements import get_distance
+from lattice_exchange.valuation.estimation.measurements import Measurements, get_distance
 from lattice_exchange.valuation.estimation.relabelled_rows import include_relabelled_rows
 from lattice_exchange.valuation.estimation.unsketched_classes import include_unsketched_classes
 from lattice_exchange.valuation.market.mix import BUYER_SHARES, Mix
@@ -76,17 +76,17 @@ class TaskSession:
     def estimate_ranking_entry(
         self, profiles: Iterable[SellerProfile], *, is_exact: bool
     ) -> Estimate:
-        """Return the screening estimate, with an interval that also holds for the whole tables.
+        """Return the screening estimate, with an interval that also allows for unproven releases.
 
-        Stored counts are unproven, so they move no gain that orders a ranking. The interval spans
-        that of the final estimate if `is_exact`, and otherwise that of a screening of those tables.
+        Stored counts and label counts move no gain that orders a ranking. The interval spans that
+        of the final estimate if `is_exact`, and otherwise that of a screening of the whole tables.
         """
         mix = self._weight_sellers(profiles)
         estimate = include_relabelled_rows(self.task, mix, self._get_screening_estimate(mix))
-        if (stored := self.include_stored_rows(mix)) is mix:
-            return estimate
         if is_exact:
             whole = self._get_final_estimate(mix)
+        elif (stored := self.include_stored_rows(mix)) is mix:
+            return estimate
         else:
             whole = include_unsketched_classes(
                 self.fusion, mix, self._get_screening_estimate(stored)
@@ -105,6 +105,10 @@ class TaskSession:
     def get_seller_gain(self, profile: SellerProfile) -> float:
         """Return only the `predicted_gain` of `screen_seller`, which costs less."""
         return self._get_gain(profile.evidence_id, lambda: self._build_solo_mix(profile))
+
+    def measure_mix(self, mix: Mix) -> Measurements:
+        """Return the measurements of a final estimate of `mix`. They are not cached."""
+        return self._compute_prediction(mix, FINAL_STAGES[self.task.model.kind]).measurements
 
     def include_stored_rows(self, mix: Mix) -> Mix:
         """Return `mix` with the sellers' whole tables. Optimized weights keep their loss shares."""

@@ -8,7 +8,9 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.error_model import ErrorInputs
+from lattice_exchange.valuation.estimation.measurements import Measurements as FastMeasurements
 from lattice_exchange.valuation.estimation.model_inputs import ScoreInputs
+from lattice_exchange.valuation.estimation.overfitting_terms import build_overfitting_defects
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.simulation.runs import TrainingRuns
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -24,12 +26,17 @@ _DEFECT_NAMES = ("fast_gap", "fast_width", "erased", "saturated", "appended_erro
 
 
 class Measurements(NamedTuple):
-    """The uncorrected `score`, in [0, 1], with terms in its units and dimensionless covariates."""
+    """The uncorrected `score`, in [0, 1], with terms in its units and dimensionless covariates.
+
+    Attributes:
+        fast: Those of the final fast estimate of the same mix.
+    """
 
     score: float
     differences: dict[str, float]
     magnitudes: dict[str, float]
     covariates: dict[str, float]
+    fast: FastMeasurements
 
     def add_fast_estimate(self, fast_score: float, fast_width: float) -> "Measurements":
         """Add the score of the fast estimate, and the width of its interval."""
@@ -43,6 +50,7 @@ class Measurements(NamedTuple):
             self.differences | {"fast_gap": difference},
             self.magnitudes | {"fast_width": fast_width / 2},
             self.covariates | covariates,
+            self.fast,
         )
 
     def build_score_inputs(self) -> ScoreInputs:
@@ -56,13 +64,17 @@ class Measurements(NamedTuple):
         terms = {name: abs(value) for name, value in differences.items()}
         spread = corrected_score * (1 - corrected_score) + _MIN_SPREAD
         stage = "mlp" if self.covariates["is_mlp"] else "logistic"
-        return ErrorInputs.from_terms(
+        inputs = ErrorInputs.from_terms(
             stage, spread, terms | self.magnitudes, self.covariates, _DEFECT_NAMES
         )
+        overfitting = build_overfitting_defects(self.fast, corrected_score)
+        return inputs._replace(defects={**inputs.defects, **overfitting})
 
 
-def measure_runs(task: PreparedTask, mix: Mix, runs: TrainingRuns) -> Measurements:
-    """Return the mean score of both labellings, without the inputs from the fast estimate."""
+def measure_runs(
+    task: PreparedTask, mix: Mix, runs: TrainingRuns, fast: FastMeasurements
+) -> Measurements:
+    """Return the mean score of both labellings, without the inputs of `add_fast_estimate`."""
     scorer, checks = task.scorer, runs.checks
 
     def compute_score(probabilities: FloatArray) -> float:
@@ -112,7 +124,7 @@ def measure_runs(task: PreparedTask, mix: Mix, runs: TrainingRuns) -> Measuremen
             "nonlinearity": math.tanh(15 * (checks.mlp_accuracy - checks.linear_accuracy)),
         }
     )
-    return Measurements(score, differences, magnitudes, covariates)
+    return Measurements(score, differences, magnitudes, covariates, fast)
 
 
 def _measure_evidence_shares(task: PreparedTask, mix: Mix) -> dict[str, float]:

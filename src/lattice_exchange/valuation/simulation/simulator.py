@@ -49,7 +49,7 @@ def simulate_mix(
     score = lower = upper = whole / 100
     if is_corrected:
         bounds = np.clip(np.add(fast.estimate.gain_interval, baseline), 0, 100)
-        measurements = measure_runs(task, mix, runs).add_fast_estimate(
+        measurements = measure_runs(task, mix, runs, session.measure_mix(mix)).add_fast_estimate(
             (baseline + fast.estimate.predicted_gain) / 100, float(np.ptp(bounds)) / 100
         )
         score, (lower, upper) = load_simulation_constants().correct_score(measurements)

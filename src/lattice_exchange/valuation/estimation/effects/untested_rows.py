@@ -27,6 +27,7 @@ from lattice_exchange.models.kernels import (
     normalize_logits,
 )
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.estimation.class_counts import ClassCounts
 from lattice_exchange.valuation.estimation.classifiers import Classifiers, add_class_offsets
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -73,6 +74,13 @@ def estimate_untested_rows(task: PreparedTask, mix: Mix) -> UntestedRows:
     return UntestedRows(*fields)
 
 
+def compute_expected_masses(counts: ClassCounts, untested: UntestedRows) -> FloatArray:
+    """Return each class's relative weight in real training's loss, with the unlisted rows."""
+    if len(set(counts.loss_weights.tolist())) > 1:
+        return np.ones(len(counts.pooled))
+    return np.asarray((counts.pooled + 1) * counts.loss_weights + untested.unlisted_counts)
+
+
 def add_unlisted_classes(classifiers: Classifiers, untested: UntestedRows) -> Classifiers:
     """Let the free model stand for unlisted rows, since it too has a few rows of every class.
 
@@ -83,9 +91,7 @@ def add_unlisted_classes(classifiers: Classifiers, untested: UntestedRows) -> Cl
     if max(shares.tolist()) < _NEGLIGIBLE_SHARE:
         return classifiers
     masses = (counts.pooled + 1) * counts.loss_weights
-    is_balanced = len(set(counts.loss_weights.tolist())) > 1
-    expected_masses = 1 if is_balanced else masses + untested.unlisted_counts
-    offsets = np.log(expected_masses / masses, dtype=np.float32)
+    offsets = np.log(compute_expected_masses(counts, untested) / masses, dtype=np.float32)
     models["free"] = add_class_offsets(models["free"], offsets)
     normalize_logits(models["free"], free := np.empty_like(models["free"]))
     for name in models.keys() - {"free", "baseline"}:
