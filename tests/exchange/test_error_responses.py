@@ -24,6 +24,7 @@ def test_full_disk_is_an_outage_that_clients_retry(route, expected_code):
     request = SimpleNamespace(
         scope={"path": route.path, "user": object()},
         method=route.method,
+        headers={},
         route_handler=SimpleNamespace(opt={"route": route}),
     )
 
