@@ -188,7 +188,8 @@ class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
             listed, and cannot enroll until the operator acts.
         reason: The cause of the state, or why a `listed` seller cannot append.
         row_count: The audited size, which is a lower bound on the listed records.
-        credited_row_count: The size that prices read. It includes uncounted erased rows.
+        credited_row_count: The size that prices read. It includes uncounted erased rows. A node
+            of 0.4.0 leaves it 0, and reports this size as `row_count`.
         copied_segment_count: Listed segments that repeat earlier ones, and are not credited.
         quotable: Whether the answering node would include the seller in a quote now.
         pending_pilot_count: Planned pilots that have neither finished nor been abandoned.

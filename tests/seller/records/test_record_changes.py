@@ -386,6 +386,22 @@ def test_returning_record_withholds_a_patient_whose_released_unit_has_changed(st
     assert list_budget_numbers(state)[0] == 0
 
 
+@pytest.mark.parametrize("first_patient", ["A", "B"], ids=["swapped", "both moved"])
+def test_returning_records_that_shared_a_sketch_slot_withhold_their_patient(state, first_patient):
+    add_selection(state, np.arange(4), patients=list("AABB"))
+    release_counts(state)
+    correct_by_sheet(state, record_id=[0], patient_id=["B"])
+    add_selection(state, [4], patients=["A"])  # It takes the sketch slot of record 0.
+    release_counts(state)
+    correct_by_sheet(state, record_id=[0, 4], patient_id=[first_patient, "B"])
+    release_counts(state)
+
+    report = correct_by_sheet(state, record_id=[0, 4], patient_id=["A", "A"])
+
+    assert list_budget_numbers(state) == [0, 0, 1, 1, 0]
+    assert "several privacy units" in report.warnings[0]
+
+
 @pytest.mark.parametrize(("is_released", "expected_number"), [(False, 1), (True, 0)])
 def test_move_that_is_undone_before_a_release_withholds_no_patient(
     state, is_released, expected_number

@@ -90,7 +90,7 @@ def merge_budgets(
     metadata["budget_batch_id"][rows] = np.where(is_withheld[units], NO_BUDGET, new_ids)
     others = index.withheld_rows[~np.isin(index.withheld_rows["row_index"], rows)]
     is_recorded = was_released & (metadata["budget_batch_id"][rows] == NO_BUDGET)
-    _link_continued_units(state, metadata, old_patients, history, is_recorded & ~was_withheld[rows])
+    _link_continued_units(state, index, old_patients, history, is_recorded & ~was_withheld[rows])
     index.withheld_rows = np.concatenate([others, history[is_recorded]])
     warnings = []
     if count := is_merged.sum():
@@ -219,20 +219,22 @@ def _list_release_history(index: RecordIndex, rows: IntArray, old_patients: Keys
 
 
 def _link_continued_units(
-    state: SellerState, metadata: Entries, old_patients: Keys, history: Entries, is_new: BoolArray
+    state: SellerState, index: RecordIndex, old_patients: Keys, history: Entries, is_new: BoolArray
 ) -> None:
     """Set the unit of each new entry of `history` whose former patient is still released.
 
-    That unit is 1 plus the index of the patient's last released row.
+    That unit is 1 plus the index of the patient's last released row. A later row keeps its own
+    unit if a withheld row already has that one, since it may have taken that row's sketch slot.
     """
-    former_patients = old_patients[history["row_index"][is_new]]
+    metadata, entries = index.metadata, history[is_new]
+    former_patients = old_patients[entries["row_index"]]
     is_continued = (metadata["patient"] == old_patients) & (old_patients != NO_PATIENT)
     is_continued &= find_members(old_patients, former_patients)
     rows = np.flatnonzero(is_continued & (metadata["budget_batch_id"] != NO_BUDGET))[::-1]
     rows = rows[_find_released_rows(state, rows, metadata["budget_batch_id"][rows])[1]]
-    history["unit"][is_new] = look_up(
-        former_patients, old_patients[rows], rows.astype(np.uint64) + 1, history["unit"][is_new]
-    )
+    keys = look_up(former_patients, old_patients[rows], rows.astype(np.uint64) + 1, entries["unit"])
+    is_successor = (entries["row_index"] >= keys) & find_members(keys, index.withheld_rows["unit"])
+    history["unit"][is_new] = np.where(is_successor, entries["unit"], keys)
 
 
 def _resolve_continued_units(
