@@ -129,3 +129,4 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Checking release 0.4.0 against the earlier ones](release-check.md)
 - [Review of keys, approvals and events](access-review.md)
 - [Review of the packed profiles, the caches and the kernels](cache-review.md)
+- [Loosened bounds and deleted tests](loosened-tests.md)

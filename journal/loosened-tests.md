@@ -34,3 +34,27 @@ The commit deleted ten expected failures. Its other deleted tests passed, and we
 | `test_erasure_spares_an_equal_record_with_its_own_patient_and_id` | Fixed: `test_erasure_reports_an_equal_record_of_another_patient_and_spares_it` is as strict |
 | `test_restored_machine_notices_a_lost_offline_erasure` | Wrong, because it erased all evidence and then demanded detection. `erase` now fails until the exchange knows of it, unless it has `--offline`: `test_erasure_on_a_stopped_node_survives_a_restore_of_the_machine` |
 | `test_decision_erases_coarsely_rounded_copies_without_record_ids` | Obsolete. Records need IDs, and `erase --committed` is gone |
+
+## The estimator's errors and widths
+
+The figures are in points, with the [overfitting terms](overfitting-terms.md), over four to six draws of the noise where a range is given.
+No width was narrowed: that takes another fit, and [narrower intervals](direct-intervals.md) must still cover.
+
+| Commit | Old bound or test | Measured | Verdict |
+| --- | --- | --- | --- |
+| `59f99c95`, `d4044fb0`, `332a966b` | A mean width of at most 5 times the error, now 6 | 5.8 in the test, and 4.8 to 6.1 | Expected failure, `test_mean_width_is_at_most_five_times_the_error` |
+| `d4044fb0` | `test_median_half_width_is_under_three_points`, deleted | 3.06 to 3.15 | Expected failure again |
+| `59f99c95`, `d4044fb0`, `332a966b` | An ordinary table's width under 3, now 4 | 2.9 to 3.1 | Expected failure, `test_ordinary_table_has_an_interval_of_under_three_points` |
+| The same | A width under 4 on the scale of the buyer's rows, then 7 and 4.5 | 3.4 to 3.5 | Restored, and passes |
+| `d4044fb0` | `test_moderately_larger_scale_keeps_a_narrow_interval`, deleted: under 12 | 33 | Expected failure again |
+| `06fd9bf9`, `d4044fb0` | `test_site_with_its_own_signal_keeps_a_narrow_interval`, marked and then deleted: under 5 | 9.3 to 9.5, and 7.6 before the overfitting terms | Expected failure again |
+| `06fd9bf9`, `fe9c2452` | Eight markets' width of at most 7 times their error, then 8.5 and 8.2 on thirteen | 7.9 on the eight, and 7.3 on all | Expected failure, `test_intervals_of_eight_markets_are_at_most_seven_times_the_error`. `fe9c2452` itself only lowered bounds |
+| `59f99c95` | `test_accuracy_intervals_cover_85_percent_of_a_corpus_market`, deleted | 10 to 12 of 15 | Expected failure again |
+| `59f99c95` | A weighted MLP's error under 8, now 9 | 5.9 to 6.6 for accuracy, and 4.5 to 7.0 for balanced accuracy | Already restored beside the looser bound. It passes, and the second keeps its marker because of that spread |
+| `5d732ff9` | The AUROC's error under 3 for absent classes, now 3.5 | 3.03 in one of three cases | Already restored beside the looser bound, as an expected failure in that case |
+| `06fd9bf9` | The interval for an append with a single label, marked | | Already restored, without a marker |
+| `59f99c95` | `test_mlp_interval_holds_for_a_seller_with_a_smaller_feature_scale`, marked | | It has its old assertion, and is a known issue |
+| `768ee1b9` | A mean width of at most 9 for all metrics, now 12 for the two new ones | 6.9 to 7.2, and 9.6 to 10.0 | Kept. Each metric that the bound of 9 covered still has it. Likewise, `test_committed_scores_are_complete_and_match_a_new_training` compares the same scores as before |
+| `59f99c95` | Equal screening widths with many validation rows of each patient | | The old one was wrong: a ranking's interval must widen too. The price cap, which it protected, is asserted instead |
+| `59f99c95` | The interval doubles outside the fitted range | | Moved to `test_interval_doubles_for_each_quarter_of_a_range_beyond_it` |
+| `59f99c95`, `d4044fb0` | Passing tests of the single widenings, the conditioning loss and the row model | | Obsolete with the functions that they called |

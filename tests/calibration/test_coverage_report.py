@@ -90,3 +90,11 @@ def test_each_market_is_within_its_limits(report):
     summary = report.groupby("market")[["error", "width"]].mean().loc[list(LIMITS)]
 
     assert (summary.to_numpy() <= list(LIMITS.values())).all(), summary.to_string()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="easy tables resemble hard ones")
+def test_intervals_of_eight_markets_are_at_most_seven_times_the_error(report):
+    rows = report[report.market.isin(list(LIMITS)[:8])]
+    summary = rows.groupby("stage")[["width", "error"]].mean()
+
+    assert summary.width.sum() <= 7 * summary.error.sum(), summary.to_string()

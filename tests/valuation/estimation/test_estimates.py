@@ -101,8 +101,7 @@ def get_half_width(estimate):
     return np.ptp(estimate.gain_interval) / 2
 
 
-@pytest.mark.parametrize(("metrics", "max_width"), [(METRICS, 9), (SPARSE_METRICS, 12)])
-def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market, metrics, max_width):
+def measure_estimates(market, metrics):
     errors, misses, half_widths, is_large = [], [], [], []
     for name in TASKS:
         for seller_id in TABLES:
@@ -113,6 +112,19 @@ def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market, 
                 misses.append(measure_interval_miss(estimate.gain_interval, true_gain))
                 is_large.append(seller_id != "small")
                 half_widths.append(get_half_width(estimate))
+    return errors, misses, half_widths, is_large
+
+
+@pytest.fixture(scope="module")
+def results(market):
+    return {metrics: measure_estimates(market, metrics) for metrics in (METRICS, SPARSE_METRICS)}
+
+
+@pytest.mark.parametrize(("metrics", "max_width"), [(METRICS, 9), (SPARSE_METRICS, 12)])
+def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(
+    results, metrics, max_width
+):
+    errors, misses, half_widths, is_large = results[metrics]
 
     assert misses.count(0) >= 0.85 * len(misses)
     assert max(misses) < 0.5
@@ -120,6 +132,26 @@ def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market, 
     assert np.mean(errors, where=is_large) < 1.5
     assert 2 * np.mean(half_widths) <= max_width
     assert metrics == SPARSE_METRICS or 2 * np.mean(half_widths) <= 6 * np.mean(errors)
+
+
+# Other BLAS kernels draw other noise, with which these bounds can hold.
+WIDE_INTERVALS = pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="easy tables resemble hard ones"
+)
+
+
+@WIDE_INTERVALS
+def test_mean_width_is_at_most_five_times_the_error(results):
+    errors, _, half_widths, _ = results[METRICS]
+
+    assert 2 * np.mean(half_widths) <= 5 * np.mean(errors)
+
+
+@WIDE_INTERVALS
+def test_median_half_width_is_under_three_points(results):
+    _, _, half_widths, _ = results[METRICS]
+
+    assert np.median(half_widths) < 3
 
 
 def test_full_width_pilots_recover_the_gain_that_the_projection_hides(market):

@@ -87,4 +87,22 @@ def test_table_on_the_scale_of_the_buyers_rows_keeps_its_interval():
     )
 
     assert MARKET.snapshot.profiles["clinic"].saturated_share > 0.9
-    assert np.ptp(quote.gain_interval) < 4.5
+    assert np.ptp(quote.gain_interval) < 4
+
+
+def measure_interval_width(seller_scale):
+    task = TaskData(*draw_records(200, 2), *draw_records(3_000, 3), ModelSpec())
+    features, labels = draw_records(10_000, 10)
+    market = InProcessMarket(draw_records(600, 1))
+    quote = market.add_sellers(clinic=Records(seller_scale * features, labels)).quote_task(task)
+    return np.ptp(quote.gain_interval)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="easy tables resemble hard ones")
+def test_ordinary_table_has_an_interval_of_under_three_points():
+    assert measure_interval_width(seller_scale=1) < 3
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="clipped rows have no scale")
+def test_moderately_larger_scale_keeps_a_narrow_interval():
+    assert measure_interval_width(seller_scale=1.8) < 12

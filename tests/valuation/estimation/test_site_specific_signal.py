@@ -30,3 +30,10 @@ def test_site_with_its_own_signal_is_paid_for_most_of_its_gain(quote_and_true_ga
     quote, true_gain = quote_and_true_gain
 
     assert 0.6 * true_gain < quote.priced_gain <= true_gain + 0.5
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it resembles confounded cameras")
+def test_site_with_its_own_signal_keeps_a_narrow_interval(quote_and_true_gain):
+    quote, _ = quote_and_true_gain
+
+    assert np.ptp(quote.gain_interval) < 5
