@@ -215,3 +215,15 @@ def test_unnamed_columns_are_refused_if_the_positive_group_sorts_first(
     groups = {"melanoma": [1], "other": other_classes}
     with pytest.raises(InputError, match="name the columns"):
         decode_model(range(4), table, scores, label_groups=groups, **options)
+
+
+def test_index_in_a_column_name_must_agree_with_the_class_list(decode_model):
+    names, risks = ["benign", "malignant"], np.linspace(0.01, 0.99, ROW_COUNT)
+    table = {"features": FEATURES, "labels": np.resize([0, 1], ROW_COUNT)}
+    options = {"metric": "sensitivity", "positive_label": "malignant", "specificity": 0.9}
+
+    model = decode_model(names, table | {"class_names": names}, {"proba_1": risks}, **options)
+
+    np.testing.assert_array_equal(model.predictions, risks > 0.5)
+    with pytest.raises(InputError, match="name the column by its label"):
+        decode_model(names, table | {"class_names": names[::-1]}, {"proba_1": risks}, **options)

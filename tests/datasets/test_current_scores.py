@@ -221,3 +221,33 @@ def test_second_column_is_not_read_as_a_positive_label_that_sorts_first():
 )
 def test_column_with_a_neutral_name_has_the_positive_label(name):
     assert_scores_match({name: RISKS}, BINARY, **GROUPS, **SENSITIVITY)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("class_0_prob", "class0_probability", "xgb_proba_0", "target_0_PREDICTION", "softmax_0"),
+        *("0_probability", "prob_0.0", "probbenign", "1-p", "one_minus_risk"),
+    ],
+)
+def test_negative_class_is_found_in_any_part_of_a_column_name(name):
+    with pytest.raises(LatticeError, match="name the column by its label"):
+        decode_scores({name: 1 - RISKS}, **GROUPS, **SENSITIVITY)
+
+
+def test_negative_label_of_two_words_is_found_in_camel_case():
+    options = SENSITIVITY | {"positive_label": "high risk"}
+
+    with pytest.raises(LatticeError, match="name the column by its label"):
+        decode_scores({"pLowRisk": 1 - RISKS}, ["high risk", "low risk"], **options)
+
+
+@pytest.mark.parametrize(
+    "name", ["class_1_prob", "fold_0_pred", "model_v1.0", "score_0_100", "1-year risk", "v2_0"]
+)
+def test_other_number_in_a_column_name_is_no_negative_class(name):
+    assert_scores_match({name: RISKS}, BINARY, **GROUPS, **SENSITIVITY)
+
+
+def test_column_name_of_repeated_words_is_matched_without_exponential_backtracking():
+    assert_scores_match({"prob" * 60 + "_x": RISKS}, BINARY, **GROUPS, **SENSITIVITY)

@@ -215,12 +215,16 @@ class CurrentScoreEncoder:
                 key = max(keys)
             # The label 1 may be an index, and a name such as "p_benign" contradicts the default.
             other_keys = self._find_named_keys(column_name)
-            if len(labels.keys_by_index) == 2 and (is_indicator or self._positive_label is None):
-                other_keys.add(labels.groups.get(labels.keys_by_index.get("1", key), key))
+            second_keys = []
+            if len(labels.keys_by_index) == 2:
+                second_keys.append(labels.groups.get(labels.keys_by_index.get("1", key), key))
+            if is_indicator or self._positive_label is None:
+                other_keys.update(second_keys)
+            sorted_keys = labels.sort_labels(labels.names)
             is_default_name = may_be_default and column_name == "0"
             if other_keys - {key} or (
                 not is_default_name
-                and may_name_other_label(column_name, key, labels.sort_labels(labels.names))
+                and may_name_other_label(column_name, key, sorted_keys, second_keys)
             ):
                 key = ""
         if key not in keys:  # A class is only part of its group.
