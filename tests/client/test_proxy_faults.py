@@ -65,7 +65,9 @@ class ProxyHandler(BaseHTTPRequestHandler):
         if "Upgrade" in self.headers:
             return self.relay_handshake()
         status, content = 200, self.server.health
-        if self.path != "/ready":
+        if self.path == "/ready" and not self.server.is_ready:
+            status, content = 503, {"code": "unavailable", "message": "the disk is full"}
+        elif self.path not in ("/ready", "/health"):
             self.server.bodies.append(body)
             responses = self.server.responses
             status, content = responses.pop(0) if len(responses) > 1 else responses[0]
@@ -106,7 +108,7 @@ def proxy(tmp_path):
     ):
         context = create_server_context(files, ssl.CERT_NONE)
         server.socket = context.wrap_socket(server.socket, server_side=True)
-        server.health = {"node_id": "node", "version": __version__}
+        server.health, server.is_ready = {"node_id": "node", "version": __version__}, True
         server.bodies, url = [], f"https://127.0.0.1:{server.server_port}"
         server.connect_client = lambda client_type=Client, **options: clients.enter_context(
             client_type(url, api_key="key", ca_file=files.ca_file, **options)
@@ -171,6 +173,17 @@ def test_refusal_of_an_earlier_release_counts_only_if_it_repeats(proxy):
     proxy.responses = [(402, REFUSAL)]
     with pytest.raises(LatticeError, match=r"^insufficient_funds"):
         client.settle_quote(SIGNED_QUOTE)
+
+
+@pytest.mark.parametrize(
+    ("version", "expected_code"),
+    [("0.4.0", "insufficient_funds"), (__version__, "outcome_unknown")],
+)
+def test_release_of_a_node_that_is_not_ready_decides_a_refusal(proxy, version, expected_code):
+    proxy.health["version"], proxy.is_ready, proxy.responses = version, False, [(402, REFUSAL)]
+
+    with pytest.raises(LatticeError, match=f"^{expected_code}"):
+        proxy.connect_client(retry_seconds=0).settle_quote(SIGNED_QUOTE)
 
 
 def test_proxy_with_a_code_and_status_of_the_exchange_cannot_refuse(proxy):

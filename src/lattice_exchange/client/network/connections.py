@@ -37,7 +37,7 @@ from lattice_exchange.protocol.api import (
     TASK_NODE_HEADER,
     TIMEOUT_HEADER,
 )
-from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS
+from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_HEALTH, GET_READINESS
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.network.proxies import find_proxy_url
 from lattice_exchange.protocol.quote_stream import MAX_STREAMED_BODY_BYTES, QUOTE_STREAM_PATH
@@ -315,7 +315,10 @@ async def _send_change(
         return result
     if result.attempt_id is None and not result.is_ambiguous:
         with suppress(aiohttp.ClientError, OSError):
-            if predates_attempt_ids(await fetch(PROBE_REQUEST)):
+            health = await fetch(PROBE_REQUEST)
+            if isinstance(health, Failure):  # A node that is not ready still decides requests.
+                health = await fetch(Request(GET_HEALTH, GET_HEALTH.path))
+            if predates_attempt_ids(health):
                 repeated = await fetch(request, attempt_id)
                 if isinstance(repeated, Response) or repeated.code == result.code:
                     return repeated
