@@ -136,7 +136,8 @@ class WithdrawalService:
         is_duplicate = self.directory.approvals.has_completed_duplicate(approval)
         if is_same_key and not is_duplicate and entry.timestamp <= approval.expires_at:
             return replace(approval, status="completed")
-        message = f"another request has already withdrawn with idempotency_key={entry.reference!r}"
+        verb = "deposited" if approval.action == "record_deposit" else "withdrawn"
+        message = f"another request has already {verb} with idempotency_key={entry.reference!r}"
         return build_failure(approval, LatticeError(ErrorCode.IDEMPOTENCY_CONFLICT, message))
 
     async def _read_threshold(self, action: TransferAction) -> int | None:
