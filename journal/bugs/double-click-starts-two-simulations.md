@@ -12,3 +12,4 @@ issued two. The console now submits it as a job with such a key, and waits for i
 **Test.** `test_double_click_starts_one_simulation` and `test_double_click_issues_one_fast_quote`.
 
 **Cost.** A fast quote in the console takes a job's writes and a poll of 0.1 s, and is valued on the node that takes the job, which may have to load the task. Not timed.
+It also needs a primary, as the page that shows the quote already did.

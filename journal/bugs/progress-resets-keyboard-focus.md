@@ -11,4 +11,4 @@ A frame for the progress was rejected, because it cannot lead its parent to the 
 
 **Test.** `test_progress_of_a_simulation_keeps_the_keyboard_focus`.
 
-**Cost.** One connection for each open page. The focus is still reset every ten minutes. A proxy that buffers despite `X-Accel-Buffering` shows the page only when the response ends.
+**Cost.** One connection for each open page. The focus is still reset every ten minutes. A proxy that buffers despite `X-Accel-Buffering` [needs a complete first page](buffering-proxy-hides-simulation.md).

@@ -1,7 +1,7 @@
 """Repeated clicks, the Back button, scopes and error texts of the console, in headless Chromium."""
 
 import signal
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, suppress
 
 import psutil
 import pytest
@@ -9,7 +9,7 @@ from playwright.sync_api import expect
 
 from lattice_exchange import ModelSpec
 from lattice_exchange.protocol.api_operator import SettingsUpdate
-from testing.browsers import browser, page, sign_in
+from testing.browsers import browser, open_http_session, page, sign_in
 from testing.cli import run_lattice
 from testing.clusters import create_buyer_task, create_test_cluster
 from testing.waiting import wait_until
@@ -100,39 +100,60 @@ def test_back_button_returns_to_a_ranking_or_a_curve(task_page, button_name, exp
     expect(task_page.get_by_role("main")).to_contain_text(expected_text)
 
 
-def test_progress_of_a_simulation_keeps_the_keyboard_focus(cluster, client, page):
+@pytest.fixture
+def pending_job(cluster, client):
+    """A long simulation whose workers are suspended. A cancellation kills its worker."""
     model = ModelSpec(kind="mlp", hidden_layer_sizes=(16, 1024, 1024))
     task = create_buyer_task(cluster, client, model=model)
-    sign_in(page, cluster.state.buyer_api_keys["b0000"])
     job = client.submit_quote_job(task, ["s0000"], estimate="simulated")
     workers = psutil.Process(cluster.state.get_process("exchange-0").pid).children(recursive=True)
+
+    def signal_workers(signal_number):
+        for worker in workers:
+            with suppress(psutil.NoSuchProcess):
+                worker.send_signal(signal_number)
+
+    signal_workers(signal.SIGSTOP)
+    yield job
+    signal_workers(signal.SIGCONT)
+    client.cancel_job(job)
+
+
+def test_progress_of_a_simulation_keeps_the_keyboard_focus(cluster, page, pending_job):
+    sign_in(page, cluster.state.buyer_api_keys["b0000"])
+    urls, path = [], f"/console/simulations/{pending_job.job_id}"
 
     def count_page_loads():
         return sum(url.endswith(path) for url in urls)
 
-    try:
-        for worker in workers:
-            worker.suspend()
-        urls, path = [], f"/console/simulations/{job.job_id}"
-        page.get_by_role("button", name="Sign out").wait_for()
-        page.on("request", lambda request: urls.append(request.url))
-        page.goto(path, wait_until="commit")
-        page.get_by_role("button", name="Cancel").focus()
+    page.get_by_role("button", name="Sign out").wait_for()
+    page.on("request", lambda request: urls.append(request.url))
+    page.goto(path, wait_until="commit")
+    page.get_by_role("button", name="Cancel").focus()
 
-        wait_until(
-            lambda: page.locator("progress").count() > 3 or count_page_loads() > 1,
-            "the page has been updated",
-        )
+    wait_until(
+        lambda: page.locator("progress").count() > 3 or count_page_loads() > 1,
+        "the page has been updated",
+    )
 
-        assert count_page_loads() == 1
-        assert page.evaluate("document.activeElement.textContent") == "Cancel"
-        assert page.get_by_role("progressbar").count() == 1
-        page.keyboard.press("Enter")
-        expect(page.get_by_role("heading", level=1)).to_contain_text("cancelled")
-    finally:
-        for worker in workers:
-            worker.resume()
-        client.cancel_job(job)
+    assert count_page_loads() == 1
+    assert page.evaluate("document.activeElement.textContent") == "Cancel"
+    assert page.get_by_role("progressbar").count() == 1
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("heading", level=1)).to_contain_text("cancelled")
+
+
+def test_first_page_of_a_simulation_is_complete_for_a_buffering_proxy(cluster, pending_job):
+    path = f"/simulations/{pending_job.job_id}"
+    with closing(open_http_session(cluster, cluster.state.buyer_api_keys["b0000"])) as session:
+
+        def is_streamed(referring_path):
+            headers = {"Referer": f"{cluster.state.api_urls[0]}/console{referring_path}"}
+            with session.stream("GET", path, headers=headers) as response:
+                return "Content-Length" not in response.raise_for_status().headers
+
+        assert not is_streamed("/tasks")
+        assert is_streamed(path)
 
 
 def test_link_does_not_select_an_unavailable_seller(cluster, task, task_page):

@@ -8,7 +8,7 @@ from typing import Any
 from litestar import MediaType, Response, get, post
 from litestar.response import Stream
 
-from lattice_exchange.exchange.console.context import PageContext, build_redirect
+from lattice_exchange.exchange.console.context import AnyRequest, PageContext, build_redirect
 from lattice_exchange.exchange.console.form_jobs import submit_form_job
 from lattice_exchange.exchange.console.rendering import RESPONSE_HEADERS, render_template
 from lattice_exchange.protocol import api_routes
@@ -38,13 +38,15 @@ async def simulate_quote(page: PageContext, quote_id: str) -> Response[Any]:
 
 
 @get("/simulations/{job_id:str}", access=api_routes.BUYER_READ_OR_QUOTE)
-async def show_simulation(page: PageContext, job_id: str) -> Response[Any]:
+async def show_simulation(request: AnyRequest, page: PageContext, job_id: str) -> Response[Any]:
     """Show the progress. The page reloads once its response ends, and redirects to the quote."""
     job = await page.call_api(api_routes.GET_VALUATION, job_id=job_id)
     if job.quote is not None:
         return build_redirect(f"/quotes/{decode_document(job.quote, Quote).quote_id}")
     response = page.render_page("simulation.html", job=job)
-    if job.status != "pending":
+    # After a form, send a complete page. A browser keeps it while a proxy buffers the next one.
+    is_first_view = job_id not in request.headers.get("Referer", job_id)
+    if job.status != "pending" or is_first_view:
         return response
     return Stream(
         _stream_progress(page, job, response.content),
