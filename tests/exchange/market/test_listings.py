@@ -1,7 +1,7 @@
 """Appends, erasures, withdrawals and reissues, with the evidence and audits that they affect."""
 
 import asyncio
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import msgspec
 import pytest
@@ -10,6 +10,7 @@ from lattice_exchange.audit.encoding import encode_message
 from lattice_exchange.audit.erasure_proof.statement import decode_update
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.enrollment import listings
 from lattice_exchange.exchange.http import common_routes
 from lattice_exchange.exchange.market.evidence import CommitmentEntry
 from lattice_exchange.protocol.api_operator import AuditReview
@@ -89,6 +90,20 @@ async def test_audited_size_is_a_lower_bound_after_a_small_erasure(market):
 
     assert (await market.get_status(seller)).row_count <= row_count - erased_count
     assert market.nodes[0].evidence.get_row_count(commitment_id) == row_count
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its entry has no min_row_count")
+@run_with_market()
+async def test_audited_size_is_a_lower_bound_after_an_erasure_under_0_4_0(market):
+    seller = await market.add_listed_seller()
+    (enrolled,), erased_count = seller.segments, 120
+    row_count = (await market.get_status(seller)).row_count
+    seller.segments = [await asyncio.to_thread(enrolled.erase_rows, list(range(erased_count)))]
+
+    with patch.object(listings, "bound_remaining_rows", lambda x: x.credited_row_count):
+        await publish_erasure(seller)
+
+    assert (await market.get_status(seller)).row_count <= row_count - erased_count
 
 
 def test_catalogue_rounds_the_audited_size_down():
