@@ -7,6 +7,7 @@
 **Cause.** Where the validation rows are far from every seller's, real training fits the buyer's site better than the surrogate on Gaussian rows does.
 
 **Fix.** The gain of a recalibration, scaled by the buyer's influence, is a [new defect](../overfitting-terms.md) of the fast and the simulated interval. On six held-out markets, fast logistic coverage went from 92 to 99.5%.
+On a running cluster with the benchmark's `spectra`, which no fit read, 90% of 48 fast logistic intervals held, and 96% of the simulated ones. Their widths were 19 and 30 points.
 
 **Still open.** The bias stays. Nothing changed for a strong penalty: its six held-out markets held 96% of the time before and after, and the real set of that report is not in the corpus.
 
