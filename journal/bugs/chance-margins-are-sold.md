@@ -20,6 +20,8 @@ The threshold is where honest sellers' margins stop being real. These are 557 sa
 
 Among those markets' 420 quotes for random labels, the only sale had 0.2 nats. With the estimate's veto removed, such a seller of 32 features was sold for 8 to 19 of 100 validation sets before, and is for 0 to 2.
 
+The test is [waived](likelihood-ratio-refuses-useful-sellers.md) for some sellers on small validation sets.
+
 **What is open.** With 8 features and two classes, 7 of 600 quotes for random labels were sales, and 4 still are. Their models are 61 to 68% accurate, because a random direction in few dimensions is often useful.
 They add -0.2 to 0.8 points to the free ensemble on new rows, and 0.3 on average, for a mean priced gain of 0.25. The reserve raised one price to 7,000 cents. A threshold of 10 nats would stop them,
 but also most of the table's second row, whose gains are real.

@@ -1,5 +1,7 @@
 """A margin that a useless seller shows on the validation rows by chance is not sold."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -39,3 +41,23 @@ def test_chance_margins_are_not_sold_although_the_estimate_predicts_a_gain(monke
 
     # Over eight draws of the privacy noise, 0 to 2 were sold, and 8 to 19 on their margin alone.
     assert sold_count <= 6
+
+
+@pytest.mark.parametrize(
+    ("classes", "validation_row_count"), [([0, 1], 100), ([0] * 29 + [1], 300)], ids=["few", "rare"]
+)
+def test_useful_seller_is_sold_if_the_validation_set_has_few_minority_rows(
+    classes, validation_row_count
+):
+    draw_records = partial(GaussianClasses(2, 32, separation=0.25).draw_records, classes=classes)
+    market = InProcessMarket(draw_records(600, 1)).add_sellers(useful=draw_records(20_000, 2))
+    profile, underpowered_sale_count = market.snapshot.profiles["useful"], 0
+
+    for seed in range(30):
+        rows = *draw_records(100, 100 + seed), *draw_records(validation_row_count, 200 + seed)
+        valuator = market.create_valuator(TaskData(*rows, ModelSpec(), "auroc"))
+        is_underpowered = valuator.session.fusion.get_own_loss_reduction(profile) < 4
+        underpowered_sale_count += is_underpowered and bool(market.request_quote(valuator).lines)
+
+    # It is 12 and 10, and 0 if every sale needs the likelihood ratio.
+    assert underpowered_sale_count >= 3
