@@ -21,4 +21,6 @@ and `test_a_budget_of_the_best_mixs_price_buys_that_mix` takes its best mix from
 | 6 | 0.40 to 0.41, 0.33 to 0.36 | 0.006, 0.005 |
 | 48 | 0.28 to 0.30, 0.70 to 0.82 | 0.007, 0.04 |
 
+With the longer search of a later fix, it is [slower still, and bounded](budget-search-is-slow-for-large-tasks.md).
+
 The selected mix can have a lower `offered_gain`: by up to 3.4 points in one market of sellers with different classes. No format changes.

@@ -39,6 +39,8 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 ESTIMATOR_VERSION = load_constants().estimator_version
+# Validation rows times classes. At this size, the curve of 24 sellers takes about 10 CPU seconds.
+_MAX_CURVE_LOGIT_COUNT = 200_000
 
 
 class Valuator:
@@ -119,9 +121,16 @@ class Valuator:
 
     def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
         result = self._search_pages(builder, request)
-        if request.budget_cents is not None:
+        if request.budget_cents is not None and self._can_price_curve(builder, request):
             result = self._maximize_delivered_score(builder, request, request.budget_cents, result)
         return self.describe_search(builder, request, result)
+
+    def _can_price_curve(self, builder: OfferBuilder, request: ValuationRequest) -> bool:
+        """Return whether the curve's mixes can be priced well within a request's timeout."""
+        return (
+            builder.free_fusion.logits.size <= _MAX_CURVE_LOGIT_COUNT
+            or len(_find_eligible_ids(builder, request)) <= MAX_ENUMERATED_SELLER_COUNT
+        )
 
     def _maximize_delivered_score(
         self,
