@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import math
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from unittest.mock import Mock
 
 import pytest
@@ -15,6 +15,7 @@ from lattice_exchange.exchange.settlement.confirmations import Confirmations
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.ledger.recovery import archiver, daemon, store_calls
 from lattice_exchange.ledger.recovery.restore_marker import require_finished_restore
+from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive.commits import CommitConflictError
 from lattice_exchange.store.archive.locations import open_objects
@@ -294,6 +295,29 @@ async def test_restore_outlasts_a_timeout_of_each_write(store, tmp_path, monkeyp
     assert write_count >= 5
     for failing_index in range(write_count):
         assert await restore_with_timeout(failing_index) > write_count
+
+
+async def test_delayed_write_of_the_head_undoes_no_later_entry(
+    store, spare_store, tmp_path, monkeypatch
+):
+    await record_deposits(store, "first")
+    await write_backup(store, path := tmp_path / "archive")
+    write, operations = spare_store._writer.run_exclusively, []
+
+    async def record_write(operation):
+        operations.append(operation)
+        return await write(operation)
+
+    monkeypatch.setattr(spare_store._writer, "run_exclusively", record_write)
+    await restore_backup(spare_store, path)
+    write_head = operations[-2]  # The last one deletes the marker of the unfinished restore.
+    await record_deposits(spare_store, "second")
+
+    with suppress(LatticeError):
+        await write(write_head)
+
+    report = await verify_store(spare_store)
+    assert (report.entry_count, list(report.problems)) == (2, [])
 
 
 async def test_backup_saves_the_ledger_beside_an_absent_buyer_store(store, tmp_path):

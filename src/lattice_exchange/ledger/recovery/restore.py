@@ -157,7 +157,8 @@ async def _load_buyer_store(store: Store, saved: SavedStores, name: str) -> None
 
 async def _load_head(store: Store, saved: SavedStores) -> None:
     head = await asyncio.to_thread(find_saved_document, saved, "", keys.HEAD_KEY)
-    await retry_store_call(store.import_documents, {keys.HEAD_KEY: prefer_saved(None, head)})
+    # An unconditional write that has timed out could commit after the imports of later payments.
+    await _replace_head(store, _encode_placeholder(saved), None if head is None else head.value)
 
 
 async def _replace_head(store: Store, expected_value: bytes | None, value: bytes | None) -> None:
