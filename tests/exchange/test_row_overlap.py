@@ -122,6 +122,15 @@ def test_rows_that_are_repeated_after_the_split_are_accepted(
 
 
 @pytest.mark.xfail(
+    raises=LatticeError, strict=True, reason="distinct training rows hide how often rows are equal"
+)
+def test_binary_rows_are_accepted_after_the_training_rows_are_deduplicated():
+    rows = (ROWS[:, :10] > 0).astype(np.float32)
+
+    assert require_distinct_rows(np.unique(rows[:2_500], axis=0), rows[2_500:]) is None
+
+
+@pytest.mark.xfail(
     raises=pytest.fail.Exception, strict=True, reason="a population of 200 rows gives such a sample"
 )
 def test_random_oversampling_of_a_few_binary_features_is_refused():

@@ -267,8 +267,7 @@ async def test_divided_deposit_awaits_a_second_key(market, status):
     with suppress(LatticeError):
         await staff.call_route("alice", endpoint, data=second)
 
-    # The sweep may log a rejection as a failure.
-    assert (staff.get_approval(approval_id).status == "completed") == (status == "completed")
+    assert staff.get_approval(approval_id).status == status
     assert await staff.get_debit_cents() == (-THRESHOLD_CENTS if status == "completed" else 0)
     assert (await verify_store(staff.node.store)).problems == []
 
