@@ -11,7 +11,7 @@ from lattice_exchange.exchange.parties.approvals import OPERATOR_IDENTITY
 from lattice_exchange.exchange.parties.directory import LOG_PREFIX, Directory, LogEntry
 from lattice_exchange.protocol.api_access import ApiKeyRequest
 from lattice_exchange.protocol.api_operator import SettingsUpdate, TransferRequest
-from lattice_exchange.protocol.errors import ErrorCode, suppress_error
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.stores import anyio_backend
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS
@@ -132,3 +132,25 @@ async def test_only_a_revocation_waits_without_a_timeout(store, directory):
 
     assert (refusal.code, key.status) == ("unavailable", "revoked")
     assert "request_approval" not in await list_logged_actions(store)
+
+
+async def test_key_that_is_revoked_during_a_marker_deletion_changes_nothing(store, directory):
+    other_directory = Directory(store, hash_secret("operator"))
+    directory._batcher._own_marker = log_writer.Priority.REVOCATION  # A failed write leaves it.
+
+    def require_active_key():
+        directory.keys.require_active_identity(OPERATOR_IDENTITY, "stolen")
+
+    with hold_first_call(store, "delete_document") as (arrived, released):
+        update = SettingsUpdate(settlement_paused=True)
+        change = asyncio.create_task(
+            directory.update_settings(update, precondition=require_active_key)
+        )
+        await arrived.wait()
+        await CHANGES["revoke_api_key"](other_directory)
+        await directory.refresh_state()  # Any request to this node does so.
+        released.set()
+        with pytest.raises(LatticeError, match="stolen"):
+            await change
+
+    assert (await list_logged_actions(store))[-1] == "revoke_api_key"

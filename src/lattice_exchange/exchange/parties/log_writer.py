@@ -110,9 +110,10 @@ class LogWriter(Generic[EntryT]):
         _, max_priority = await asyncio.gather(self._refresh_state(), self._read_max_priority())
         selected = self._select_entries(requests, max_priority)
         priority = min((entry.priority for entry, _ in selected), default=None)
-        if priority != self._own_marker:
+        if self._own_marker not in (None, priority):
+            # The state can change during any await, so the next attempt builds the entries again.
             await self._delete_marker()
-        if priority is None:
+        elif priority is None:
             if not all(request.future.done() for request in requests):
                 await asyncio.sleep(_MARKER_POLL_INTERVAL_SECONDS)
         elif await self._write_entries([entry for entry, _ in selected]):
