@@ -14,9 +14,9 @@ OPTIME = {"t": 1, "ts": Timestamp(1, 1)}
 
 
 @pytest.mark.anyio
-@pytest.mark.parametrize("source_index", [1, 2])
-async def test_secondary_stops_connecting_only_to_a_silent_source(source_index):
-    """Replica 1 is the new primary, and replica 2 is silent."""
+@pytest.mark.parametrize(("source_index", "error"), [(1, None), (2, None), (2, PermissionError())])
+async def test_secondary_stops_connecting_only_to_a_silent_source(source_index, error):
+    """Replica 1 is the new primary, and replica 2 is silent. A forbidden call fails no step."""
     members = [
         {
             "_id": index,
@@ -40,6 +40,7 @@ async def test_secondary_stops_connecting_only_to_a_silent_source(source_index):
     }
     server = AsyncMock()
     server.run_command.return_value = reply
+    server.interrupt_requests.side_effect = error
     server.read_client_verdict.return_value = ClientVerdict()
     config = SimpleNamespace(index=0, exclusion_delay_seconds=30)
 

@@ -1,12 +1,13 @@
 """Faults that stop all writes for a time. No write is lost."""
 
 import asyncio
+import ctypes
 import errno
 import os
 import socket
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 
 import msgspec
 import pytest
@@ -16,13 +17,16 @@ from lattice_exchange.store.config import SqliteConfig, open_store
 from lattice_exchange.store.replication.socket_shutdown import shut_down_connections
 from testing.replica_set import REPLICA_INDEXES, ReplicaSet
 
-# Half of the 30 s for which a secondary waits on a silent source.
-STORE_TIMEOUT_SECONDS = 15.0
-AWAIT_REPLY = """
+SOURCE_TIMEOUT_SECONDS = 30.0  # MongoDB's, for a secondary's request to a silent source.
+STORE_TIMEOUT_SECONDS = SOURCE_TIMEOUT_SECONDS / 2
+PIDFD_OPEN_SYSCALL, PIDFD_GETFD_SYSCALL = 434, 438
+FORBIDDEN_CALL_PATTERN = rf"Errno ({errno.EPERM}|{errno.EACCES}|{errno.ENOSYS})]"
+REPORT_CONNECTIONS = """
 import select, socket, sys
-first, second, probe = (socket.create_connection(("127.0.0.1", int(x))) for x in sys.argv[1:])
+connections = [socket.create_connection(("127.0.0.1", int(x))) for x in sys.argv[1:]]
 print(flush=True)
-print(first.recv(1) or "ended", "ended" if select.select([second], [], [], 0)[0] else "open")
+sys.stdin.read()
+print(*("ended" if select.select([x], [], [], 0)[0] else "open" for x in connections))
 """
 PAUSE_IN_TRANSACTION = """
 import asyncio, os, signal, sys, threading
@@ -79,37 +83,52 @@ async def write_document(config):
 
 @pytest.fixture
 def connected_child():
-    """Yield a process that awaits a reply from the first of two servers, and their ports."""
+    """Yield a process with a connection to each of two servers, and their ports."""
     with ExitStack() as stack:
-        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
-        *ports, probe_port = [server.getsockname()[1] for server in servers]
-        command = [sys.executable, "-c", AWAIT_REPLY, *map(str, [*ports, probe_port])]
-        child = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2)]
+        ports = [server.getsockname()[1] for server in servers]
+        command = [sys.executable, "-c", REPORT_CONNECTIONS, *map(str, ports)]
+        child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        stack.enter_context(child)
         stack.callback(child.kill)
         child.stdout.readline()
-        try:
-            shut_down_connections(child.pid, "127.0.0.1", probe_port)
-        except OSError as error:
-            if error.errno not in (errno.EPERM, errno.ENOSYS):
-                raise
-            pytest.skip("the system forbids pidfd_getfd")
         yield child, ports
 
 
-def test_shutdown_ends_only_the_requests_to_one_peer(connected_child):
+def can_copy_descriptors(process_id):
+    """Return whether the system permits `pidfd_getfd`, without using the code under test."""
+    syscall = ctypes.CDLL(None).syscall
+    with ExitStack() as stack:
+        if (process_descriptor := syscall(PIDFD_OPEN_SYSCALL, process_id, 0)) < 0:
+            return False
+        stack.callback(os.close, process_descriptor)
+        if (descriptor := syscall(PIDFD_GETFD_SYSCALL, process_descriptor, 0, 0)) >= 0:
+            os.close(descriptor)
+        return descriptor >= 0
+
+
+def test_shutdown_ends_only_the_requests_to_one_peer(connected_child, monkeypatch):
+    """Where the system forbids the access, it raises `OSError` and ends none."""
     child, ports = connected_child
+    is_permitted = can_copy_descriptors(child.pid)
+    monkeypatch.delattr(os, "pidfd_open", raising=False)  # Python from conda-forge lacks it.
 
-    shut_down_connections(child.pid, "localhost", ports[0])
+    with nullcontext() if is_permitted else pytest.raises(OSError, match=FORBIDDEN_CALL_PATTERN):
+        shut_down_connections(child.pid, "localhost", ports[0])
 
-    assert child.communicate(timeout=300)[0].split() == [b"ended", b"open"]
+    states = child.communicate(timeout=300)[0].split()
+    assert states == [b"ended" if is_permitted else b"open", b"open"]
 
 
-@pytest.mark.usefixtures("connected_child")
-def test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen(tmp_path):
+def test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen(
+    tmp_path, connected_child
+):
+    """Where the system forbids `pidfd_getfd`, the write may first wait for MongoDB's timeout."""
+    stall_seconds = 0.0 if can_copy_descriptors(connected_child[0].pid) else SOURCE_TIMEOUT_SECONDS
     replica_set = ReplicaSet(tmp_path)
     replica_set.supervisor_arguments = ("-m", "testing.fail_point_supervisor")
     config = msgspec.structs.replace(
-        replica_set.store_config, timeout_seconds=STORE_TIMEOUT_SECONDS
+        replica_set.store_config, timeout_seconds=STORE_TIMEOUT_SECONDS + stall_seconds
     )
     with replica_set.run():
         leader = replica_set.wait_for_primary()

@@ -9,7 +9,8 @@ from contextlib import suppress
 
 import psutil
 
-# The number of `pidfd_getfd(2)`, which Linux 5.6 has added and the standard library lacks.
+# Linux 5.6 has both calls. The standard library lacks the second, and in some builds the first.
+_PIDFD_OPEN_SYSCALL = 434
 _PIDFD_GETFD_SYSCALL = 438
 
 
@@ -26,21 +27,23 @@ def shut_down_connections(process_id: int, host: str, port: int) -> None:
         connections = psutil.Process(process_id).net_connections("tcp")
     except psutil.Error as error:
         raise OSError(str(error)) from error
-    process_descriptor = os.pidfd_open(process_id)
+    process_descriptor = _run_syscall(_PIDFD_OPEN_SYSCALL, process_id, 0)
     try:
         for connection in connections:
             if tuple(connection.raddr) in addresses:
-                descriptor = _copy_descriptor(process_descriptor, connection.fd)
+                descriptor = _run_syscall(
+                    _PIDFD_GETFD_SYSCALL, process_descriptor, connection.fd, 0
+                )
                 _shut_down_socket(descriptor, addresses)
     finally:
         os.close(process_descriptor)
 
 
-def _copy_descriptor(process_descriptor: int, descriptor: int) -> int:
-    arguments = map(ctypes.c_long, (_PIDFD_GETFD_SYSCALL, process_descriptor, descriptor, 0))
-    if (copy := int(ctypes.CDLL(None, use_errno=True).syscall(*arguments))) < 0:
+def _run_syscall(number: int, *arguments: int) -> int:
+    syscall = ctypes.CDLL(None, use_errno=True).syscall
+    if (result := int(syscall(*map(ctypes.c_long, (number, *arguments))))) < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return copy
+    return result
 
 
 def _shut_down_socket(descriptor: int, addresses: Container[object]) -> None:
