@@ -253,8 +253,10 @@ class PilotRunner:
         context_file = await self.market_caches.get_context_file(plan.participants[0].commitment_id)
         supports_challenge = self.cluster_version.value >= _CHALLENGE_CLUSTER_VERSION
         seed = secrets.randbits(128) if job.kind == "outcome" and supports_challenge else None
+        heartbeat = self.presence.find_heartbeat(plan.participants[0].seller_id)
+        unit_count = heartbeat.budget.unit_count if heartbeat else 0
         return await self.workers.run_job(
-            initialize_pilot, context_file, plan, sketch, earlier_results, seed
+            initialize_pilot, context_file, plan, sketch, earlier_results, seed, unit_count
         )
 
     async def _run_under_lease(self, job: PilotJob, fence: Fence) -> None:

@@ -18,6 +18,7 @@ from lattice_exchange.valuation.pilots.coordinator import (
 )
 from lattice_exchange.valuation.pilots.start import draw_mapped_rows, estimate_moments
 from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.statistics.sketch import measure_saturation
 from lattice_exchange.valuation.types import ReleasedSketch
 
 # The deviation of each secret weight, and the longest path of the round's clipped steps. The steps
@@ -31,19 +32,29 @@ _HIDDEN_LAYER_FACTOR = 200 * _WEIGHT_DEVIATION
 # In deviations of the privacy noise: the least descent that passes, and the least that the sketch
 # must predict for each class. Their ratio allows for erasures, residuals and unsketched rows.
 _MIN_DESCENT, _MIN_PREDICTED_DESCENT = 4.0, 24.0
+# Above this `measure_saturation`, unclipped residuals may take any share of the clipping norm.
+_MAX_SATURATION = 0.5
 _DRAW_COUNT = 16
 _ROW_COUNT = 8_192
 
 
 def add_challenge(
-    context: MarketContext, plan: PilotPlan, sketch: ReleasedSketch, rng: np.random.Generator
+    context: MarketContext,
+    plan: PilotPlan,
+    sketch: ReleasedSketch,
+    rng: np.random.Generator,
+    unit_count: int = 0,
 ) -> PilotPlan:
     """Return the initialized outcome `plan` with a challenge, unless noise could hide its answer.
 
     Args:
         rng: The seller must not be able to predict it.
+        unit_count: The seller's reported divisor of a gradient sum, which includes erased units.
+            It raises the learning rate, and never lowers `Challenge.min_descent`.
     """
     architecture, (participant,) = plan.architecture, plan.participants
+    if architecture.residual_width and measure_saturation(sketch) > _MAX_SATURATION:
+        return plan
     moments = estimate_moments(context, sketch)
     moments = replace(moments, counts=np.sign(moments.counts))
     inputs, labels = draw_mapped_rows(moments, plan.decode_input_map(), _ROW_COUNT, rng)
@@ -65,6 +76,7 @@ def add_challenge(
     if descent < _MIN_PREDICTED_DESCENT * noise:
         return plan
     learning_rate = _WEIGHT_DEVIATION / (plan.steps_per_round * plan.clip_norm)
+    learning_rate = min(learning_rate * max(unit_count / participant.weight, 1), MAX_MAGNITUDE)
     challenge = Challenge(encode_parameters(parameters), learning_rate, _MIN_DESCENT * noise)
     return msgspec.structs.replace(plan, challenge=challenge)
 

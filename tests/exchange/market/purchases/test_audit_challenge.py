@@ -4,6 +4,7 @@ from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.exchange.cluster_version import LATEST_CLUSTER_VERSION, MigrationProgress
 from lattice_exchange.protocol.gateway.training_messages import (
@@ -14,11 +15,13 @@ from lattice_exchange.protocol.gateway.training_messages import (
 )
 from lattice_exchange.valuation.pilots import challenge_planning, shortfall
 from lattice_exchange.valuation.pilots.coordinator import PilotState
+from tests.exchange.market import harness
 from tests.exchange.market.harness import run_with_market
 from tests.exchange.market.purchases.test_audit_verdicts import (
     add_piloted_seller,
     count_offered_pilots,
 )
+from tests.exchange.market.purchases.test_delivery import wait_for_heartbeat
 from tests.exchange.market.test_listings import list_failures
 
 
@@ -106,3 +109,21 @@ async def test_audit_has_no_challenge_before_the_upgrade_is_finalized(market):
     payment = await market.pay_quote([seller], **quote_fields)
 
     assert (payment.status, len(list_audit_ids(seller))) == ("settled", 1)
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_challenge_has_longer_steps_if_its_seller_counts_erased_units(market, monkeypatch):
+    learning_rates = []
+    for factor in (1, 20):
+        seller, quote_fields = await add_challenged_seller(market)
+        row_count = market.nodes[0].evidence.get_row_count(seller.commitment_id)
+        budget = replace(harness.BUDGET, unit_count=factor * row_count)
+        monkeypatch.setattr(harness, "BUDGET", budget)
+        await wait_for_heartbeat(market, seller)
+        seller.overrides[TrainingRound] = answer_challenge
+        await market.pay_quote([seller], **quote_fields)
+        (pilot_id,) = list_audit_ids(seller)
+        request = next(x for x in seller.list_requests(TrainingRound) if x.pilot_id == pilot_id)
+        learning_rates.append(request.learning_rates[0])
+
+    assert learning_rates[1] == pytest.approx(20 * learning_rates[0])
