@@ -50,6 +50,24 @@ Final estimates over six metrics, method 9 and then 10. The new weights left out
 to two terms and was chosen on the fitted markets. The 12 of index 101 were scored only afterwards: their coverage went from 89 / 94 to 92 / 94, and their MAE from 4.17 / 3.54 to 3.86 / 3.43.
 Both now have committed true scores. On 30 of them, the simulated intervals' coverage went from 79 / 92 to 92 / 96, and their width from 14.0 / 17.8 to 18.5 / 20.1.
 
+## An independent check
+
+An independent model tester drew ten markets of each kind below, with two sellers, and compared logistic quotes for accuracy, balanced accuracy and AUROC with scikit-learn.
+These ran in one process. The Fashion-MNIST markets have new rows and layouts, but that image set is among the fitted sources. Figures are of method 9 and then 10.
+
+| Markets | Coverage | Width | MAE | Width of exact ranking entries |
+| --- | --- | --- | --- | --- |
+| Small Gaussian clinics, 4 to 8 classes, 384 to 768 features | 87, 99 | 11.4, 13.4 | 4.3, 2.7 | 11.6, 20.2 |
+| The same with 10 to 14 classes | 58, **74** | 13.5, 16.1 | 7.0, 5.9 | 13.3, 21.2 |
+| Fashion-MNIST, small clinics | 99, 99 | 11.3, 11.4 | 1.9, 1.9 | 12.0, 12.6 |
+| Fashion-MNIST, two or four cameras for each class | 94, 100 | 5.1, 8.0 | 1.3, 1.0 | 5.7, 9.9 |
+| Fashion-MNIST, other cameras than the buyer's | 100, 100 | 5.5, 7.1 | 0.7, 0.8 | 6.1, 8.0 |
+| The same with `l2_penalty=100` | 100, 100 | 4.0, 5.0 | 0.5, 0.5 | 4.4, 5.5 |
+| Fashion-MNIST, 10 to 40% of the labels shuffled | 100, 100 | 18.5, 18.7 | 1.5, 1.5 | 16.6, 20.6 |
+| Fashion-MNIST, no anomaly | 99, 99 | 4.6, 4.6 | 0.8, 0.8 | 5.2, 5.2 |
+
+Small clinics' quotes became more accurate. For cameras the change is mostly width, also where the intervals already held.
+
 ## Prices
 
 No price reads a new term. Over 6,718 screening estimates of accuracy, the sum of the positive cap gains rose by 0.2%, and 1.5% of them moved by over 0.05 points, because the ranges grew.

@@ -21,6 +21,14 @@ with its deviation. That found [a real bug](wide-student-loses-gain.md).
 **Cost.** The cluster test no longer pays for two mixes that each have a seller of their own.
 `test_each_segment_is_paid_for_once_and_delivered_only_if_paid` does.
 
+## Two tests of the estimator hold for only some draws of the noise
+
+`test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric` exceeded its mean error of 1.5 points for 3 of 12 seeds of the privacy noise. It now applies the same bounds to
+eight draws together, which takes about 30 s more. Three sets of draws gave 1.31 to 1.48 points, so a failure on another processor is less likely, but possible.
+
+`test_intervals_cover_sensitivity_at_a_specificity_that_allows_no_false_positive` needs 39 of 48 intervals, and has 43. Twelve seeds gave 34 to 43, with a mean of 80%, under methods 9 and 10 alike.
+More draws would not help, so it is unchanged. Over 16 such tables on running clusters, 87% of 384 intervals held.
+
 ## Two store tests raced with a busy machine
 
 One full run beside other work failed both in their setup, and not in what they assert.

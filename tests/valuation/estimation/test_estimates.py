@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import itertools
 
 import msgspec
 import numpy as np
@@ -26,6 +27,9 @@ WIDTH, CLASS_SHARES = 160, np.array([0.4, 0.25, 0.15, 0.12, 0.08])
 CLASS_COUNT = len(CLASS_SHARES)
 LOGISTIC, MLP = ModelSpec(l2_penalty=3.0), ModelSpec("mlp", hidden_units=32, l2_penalty=10.0)
 OPERATING_POINT = OperatingPoint(positive_class=1, specificity=0.9)
+# The mean error of one draw of the privacy noise has a standard deviation of 0.12 points, and other
+# BLAS kernels draw other noise. The bounds on error and width therefore apply to several draws.
+NOISE_DRAW_COUNT = 8
 TASKS = {
     "logistic": (LOGISTIC, None),
     "mlp": (MLP, None),
@@ -56,14 +60,18 @@ TABLES = {
 CONTEXT = build_context(fit_transform(*REFERENCE, max_dimension=32), *REFERENCE, CLASS_COUNT)
 
 
-@pytest.fixture(scope="module")
-def market():
-    rng = np.random.default_rng(0)
+def simulate_market(seed):
+    rng = np.random.default_rng(seed)
     evidence = {
         seller_id: simulate_evidence(CONTEXT, seller_id, build_table(CONTEXT.transform, *rows), rng)
         for seller_id, rows in TABLES.items()
     }
     return build_simulated_market(CONTEXT, evidence | {"unpiloted": (evidence["clean"][0], [])})
+
+
+@pytest.fixture(scope="module")
+def market():
+    return simulate_market(0)
 
 
 def map_labels(rows, class_groups):
@@ -101,9 +109,9 @@ def get_half_width(estimate):
     return np.ptp(estimate.gain_interval) / 2
 
 
-def measure_estimates(market, metrics):
+def measure_estimates(markets, metrics):
     errors, misses, half_widths, is_large = [], [], [], []
-    for name in TASKS:
+    for market, name in itertools.product(markets, TASKS):
         for seller_id in TABLES:
             for metric in metrics:
                 estimate = estimate_seller(get_task(name), market.profiles[seller_id], metric)
@@ -117,7 +125,8 @@ def measure_estimates(market, metrics):
 
 @pytest.fixture(scope="module")
 def results(market):
-    return {metrics: measure_estimates(market, metrics) for metrics in (METRICS, SPARSE_METRICS)}
+    markets = [market, *map(simulate_market, range(1, NOISE_DRAW_COUNT))]
+    return {metrics: measure_estimates(markets, metrics) for metrics in (METRICS, SPARSE_METRICS)}
 
 
 @pytest.mark.parametrize(("metrics", "max_width"), [(METRICS, 9), (SPARSE_METRICS, 12)])
