@@ -54,3 +54,14 @@ The median of the saturated throughput is 19% lower, and each pair 5 to 34%.
 | p99 at about 170,000 an hour, ms | 265; 258; 215 | 270; 262; 233 |
 
 The median of the saturated throughput is 7% lower. Its periods last 15 s, so these are no sustained rates. The time of a settlement was not compared.
+
+`5758b571` adds the estimator's new terms, a second check of the buyer's key, the audit's challenge and further fixes. The commands are the same, with the default upload budget:
+
+| Three runs each | `c56b0176` | `5758b571` |
+| --- | --- | --- |
+| Thousands of quotes an hour, saturated | 1,651; 1,745; 1,705 | 1,594; 1,530; 1,514 |
+| Core-ms a quote then: workers | 52.2; 52.0; 51.1 | 55.6; 57.7; 56.7 |
+| Storing a quote at about 170,000 an hour, ms | 27; 29; 28 | 38; 39; 41 |
+| p99 then, ms | 273; 260; 288 | 258; 274; 333 |
+
+The median is 10% lower again. The storing stage now includes the key's check. The share of each fix was not isolated, and the two tables are from separate runs, so their columns do not compare.
