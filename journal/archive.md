@@ -54,7 +54,7 @@ wait and release a receipt for a lost payment. A receipt that was not archived i
   into two runs, that archive passed `verify-backup` in 1,259 s and 363 MB on one core. It was generated without a store.
 - **The restore of 20 GB of tasks ended at one timeout of the replicas.** Its cause was not established; their files were in
   memory, beside another benchmark. Copies now repeat each batch through an outage. A restore of 2 GB then outlasted a pause of
-  all three servers. The restore of 20 GB was not repeated.
+  all three servers. A [later restore of 20 GB](bugs/restore-ends-at-timeout.md) ended.
 - **A resume token seemed enough to detect a rolled-back store.** A restored store and a trimmed log lack the token too, and are
   healthy. Hence the marker row, which is archived like any other and so travels with a restore.
 - **An idle archiver could lower that marker** after another process had continued the archive. It now looks for the next commit

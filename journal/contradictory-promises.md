@@ -6,6 +6,7 @@ An independent model reviewer listed 17 places where the documents of 0.4.0 disa
 
 - A simulation keeps its quote's sellers and price.
 - No node holds a root key, also after an upgrade.
+- A target and a minimum gain hold for the unrounded score.
 - A payment or transfer that a slow archiver lacks has a copy on the node's disk, or is not confirmed.
 
 ## The stronger one is still broken
@@ -16,7 +17,6 @@ Each has a row in the README's known issues.
 - An image with new IDs and a new embedding gets a second budget.
 - A restore of a clinic's whole machine can undo an offline erasure.
 - Unproven label counts reach the price cap after a large erasure.
-- A minimum gain is compared after rounding, as a target is.
 
 ## The weaker one is the design, and the other page now says so
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each step after the first look at the stores is repeated, also for one buyer store and in `force-recovery`. Each write of the head row is conditional and idempotent: an independent model tester noted that a timed-out one could otherwise commit after later entries. A wrong address still fails after one timeout.
 
-**Test.** `test_restore_outlasts_a_timeout_of_each_write` fails each write in turn, before and after it has committed. `test_delayed_write_of_the_head_undoes_no_later_entry`. The restore of 20 GB was not repeated.
+**Test.** `test_restore_outlasts_a_timeout_of_each_write` fails each write in turn, before and after it has committed. `test_delayed_write_of_the_head_undoes_no_later_entry`. On `e1573311`, one restore of 20 GB ended in 297 s, with the replicas' files in memory. That run does not show whether it met a timeout.
 
 **Cost.** A store that dies during a restore is reported after 30 timeouts, as it already was during the copy.
