@@ -8,6 +8,8 @@
 
 **Fix.** The result has `lost_data`, which `import-receipts` shows and `restore` prints as a warning. The exit code stays 0, because the store has all that its sources have, and a task is not among the writes that wait for the archive.
 
-**Test.** `test_restore_names_what_an_imported_payment_has_lost`.
+A reviewer then noticed that only the attempt that committed the payment reported it, so the repeat of an interrupted restore was silent. The result is now read from the stores, also for a payment that is `already_present`.
+
+**Test.** `test_restore_names_what_an_imported_payment_has_lost` and `test_repeat_of_an_interrupted_restore_names_the_lost_data`.
 
 **Cost.** One more field in the output of `import-receipts`.

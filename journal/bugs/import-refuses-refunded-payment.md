@@ -1,13 +1,16 @@
-# An import refuses a refunded payment whose refund another node has spent
+# An import refused a refunded payment whose refund another node had spent
 
-**Found by** an independent model reviewer of imports, with nodes in one process. It is open.
+**Found by** an independent model reviewer of imports, with nodes in one process.
 
-**How it shows.** Without the archive, one node confirms a payment and its refund, and another a write that spends the refund. `restore` on the second node's machine imports that write first,
-and so does that node's own start. `import-receipts` then refuses the payment for its funds, and exits with 1. The sellers lack what was not refunded until the operator deposits the difference.
+**How it showed.** Without the archive, one node confirmed a payment and its refund, and another a write that spent the refund. `restore` on the second node's machine imported that write first,
+and so did that node's own start. `import-receipts` then refused the payment for its funds, and exited with 1.
 
-**Cause.** The ledger holds the whole price before it refunds any, and no entry may overdraw an account.
+**Cause.** The ledger held the whole price before it refunded any, and no entry may overdraw an account.
 
-**Why it is open.** No fix was built. Holding only the net price needs journal entries whose sums differ from the receipt's, which the verification and nodes of 0.4.0 would have to accept.
-If `restore` imported nothing, a single node's market would depend on its operator again.
+**Fix.** A payment whose delivery is known is held, settled, refunded and released in one transaction, and needs only its net price. The hold takes the rest from the external account, and the release returns it.
+The amounts of the hold, the settlement and the refund remain the receipt's. Holding only the net price was rejected, because the verification of 0.4.0 compares those amounts.
 
-**Test.** `test_refunded_payment_is_imported_after_another_node_has_spent_its_refund` is an expected failure.
+**Test.** `test_refunded_payment_is_imported_after_another_node_has_spent_its_refund` and `test_refunded_receipt_needs_only_its_net_price`.
+
+**Cost.** In that case the hold and the release have a posting of the external account. A node of 0.4.0 adds it to the amount of the event `delivery.finished`.
+A refund that no node has confirmed is in no copy, so its payment still needs the whole price.

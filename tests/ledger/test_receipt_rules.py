@@ -1,11 +1,13 @@
 """A receipt gives its payment its final state once, whatever the restored ledger made of it."""
 
 import itertools
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
 from lattice_exchange.exchange.recovery.receipt_import import ReceiptImporter, find_lost_receipts
+from lattice_exchange.exchange.settlement.event_feed import EventFeed
 from lattice_exchange.ledger.committer import Committer
 from lattice_exchange.ledger.payment_rules import HoldPayment
 from lattice_exchange.ledger.receipt_rules import ImportReceipt
@@ -35,9 +37,9 @@ ledger = test_service.ledger
 POSITION = JournalPosition(99, "lost", 3, 2)
 
 
-async def import_receipt(store, status, task_id=None):
+async def import_receipt(store, status, task_id=None, refunds=None):
     hold = HoldPayment("b", "key", "quote", 0.0, 100, LINES, 0.0, task_id)
-    command = ImportReceipt(hold, PaymentStatus(status), POSITION)
+    command = ImportReceipt(hold, PaymentStatus(status), POSITION, refunds=refunds)
     return await Committer(store, lambda: 50.0).submit_command(command)
 
 
@@ -96,6 +98,33 @@ async def test_receipt_waits_for_a_lost_deposit(ledger, store):
 
     assert await import_receipt(store, "settled")
     assert (await verify_store(store)).problems == []
+
+
+@pytest.mark.parametrize("is_voided", [False, True])
+async def test_refunded_receipt_needs_only_its_net_price(ledger, store, is_voided):
+    if is_voided:
+        await hold_payment(ledger)
+        await ledger.void_payment(PAYMENT_ID, "hold_expired")
+    await ledger.record_withdrawal(BUYER, 941, idempotency_key="withdrawal")
+    import_refunded = partial(import_receipt, store, "settled", "task", {"x": 10, "y": 30})
+
+    await assert_refused(import_refunded(), ErrorCode.INSUFFICIENT_FUNDS)
+    await ledger.record_deposit(BUYER, 1, idempotency_key="repeated")
+    assert [await import_refunded() for _ in range(2)] == [True, False]
+
+    payment = await ledger.get_payment(PAYMENT_ID)
+    assert (payment.amount_cents, payment.refunded_cents, payment.is_released) == (100, 40, True)
+    assert await ledger.get_account(BUYER) == Account(BUYER, 0)
+    assert (await ledger.get_credit("b")).cents_by_seller == {"x": 20, "y": 40}
+    assert (await verify_store(store)).problems == []
+    feed = EventFeed(store, ledger, SimpleNamespace(is_required=False))
+    page = await feed.list_events(SimpleNamespace(role="buyer", party_id="b"), None, 100)
+    assert [(event.kind, event.amount_cents) for event in page.items[-4:]] == [
+        ("payment.held", 100),
+        ("payment.settled", 100),
+        ("payment.refunded", 40),
+        ("delivery.finished", 60),
+    ]
 
 
 def build_hold(quote_id, credit_cents, list_cents, task_id=None):

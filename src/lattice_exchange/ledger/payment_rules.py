@@ -25,6 +25,7 @@ from lattice_exchange.ledger.spending_rules import (
 )
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import (
+    EXTERNAL_ACCOUNT_ID,
     EntryKind,
     JournalPosition,
     Payment,
@@ -128,7 +129,11 @@ class HoldPayment(msgspec.Struct, frozen=True):
         require_available_funds(buyer_account, self.amount_cents)
 
     def create_payment(
-        self, state: LedgerState, escrow_cents: int, month_index: int | None = None
+        self,
+        state: LedgerState,
+        escrow_cents: int,
+        month_index: int | None = None,
+        advance_cents: int = 0,
     ) -> Payment:
         """Hold `escrow_cents` unconditionally. `month_index` defaults to the current month."""
         payment_id, key_names = derive_payment_id(self.quote_id), tuple(self.monthly_limits)
@@ -136,7 +141,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
             month_index = read_monthly_spending(state, self.buyer_id)[0]
         key_charge = KeyCharge(self.key_name, key_names, month_index) if self.key_name else None
         details = {} if self.key_name is None else {"key_name": self.key_name}
-        receipt = append_hold(state, self, escrow_cents, details)
+        receipt = append_hold(state, self, escrow_cents, details, advance_cents)
         payment = Payment(
             payment_id=payment_id,
             quote_id=self.quote_id,
@@ -244,9 +249,14 @@ class VoidPayment(_PaymentCommand, frozen=True):
 
 
 class ReleaseCredits(_PaymentCommand, frozen=True):
-    """Refund the undelivered part of a settled payment, and unlock the rest for the sellers."""
+    """Refund the undelivered part of a settled payment, and unlock the rest for the sellers.
+
+    Attributes:
+        advance_cents: That of an `append_hold` in the same transaction. The refund repays it.
+    """
 
     refunds: dict[str, int]
+    advance_cents: int = 0
 
     def apply_to_state(self, state: LedgerState) -> Payment:
         payment = self._get_payment(state)
@@ -260,9 +270,14 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
             earned_cents = line.amount_cents - refunds.get(line.seller_id, 0)
             account_id = build_seller_account_id(line.seller_id)
             postings.append(Posting(account_id, earned_cents, pending_cents=-earned_cents))
-        position = state.append_entry(
-            EntryKind.RELEASE, self.payment_id, postings, {"buyer_id": payment.buyer_id}
-        )
+        details = {"buyer_id": payment.buyer_id}
+        if self.advance_cents:
+            details = {}  # The buyer's statement lists this entry, so its event index must not.
+            postings += [
+                Posting(build_buyer_account_id(payment.buyer_id), -self.advance_cents),
+                Posting(EXTERNAL_ACCOUNT_ID, self.advance_cents),
+            ]
+        position = state.append_entry(EntryKind.RELEASE, self.payment_id, postings, details)
         state.delete_row(keys.UNDELIVERED_PREFIX + self.payment_id)
         payment = replace(payment, release_sequence=position.journal_sequence)
         return _store_payment(state, replace(payment, is_released=True, refunds=refunds))
@@ -273,26 +288,37 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
                 ErrorCode.INVALID_REQUEST,
                 f"payment {self.payment_id} is {payment.status}, expected settled",
             )
-        credits = {line.seller_id: line.amount_cents for line in payment.lines}
-        for seller_id, refund_cents in self.refunds.items():
-            validate_integer(f"refunds[{seller_id!r}]", refund_cents, 0, credits.get(seller_id, 0))
+        validate_refunds(payment.lines, self.refunds)
         return {seller_id: cents for seller_id, cents in self.refunds.items() if cents}
 
 
+def validate_refunds(lines: Sequence[PaymentLine], refunds: Mapping[str, int]) -> None:
+    """Refuse a refund that is negative, or exceeds its seller's amount in `lines`."""
+    credits = {line.seller_id: line.amount_cents for line in lines}
+    for seller_id, refund_cents in refunds.items():
+        validate_integer(f"refunds[{seller_id!r}]", refund_cents, 0, credits.get(seller_id, 0))
+
+
 def append_hold(
-    state: LedgerState, hold: HoldPayment, escrow_cents: int, details: dict[str, str]
+    state: LedgerState,
+    hold: HoldPayment,
+    escrow_cents: int,
+    details: dict[str, str],
+    advance_cents: int = 0,
 ) -> JournalPosition:
-    """Move `escrow_cents` into escrow for `hold`, in an entry that also has `details`."""
-    posting = Posting(
-        build_buyer_account_id(hold.buyer_id),
-        available_cents=-escrow_cents,
-        held_cents=escrow_cents,
-    )
+    """Move `escrow_cents` into escrow for `hold`, in an entry that also has `details`.
+
+    `advance_cents` of them come from the external account, and the rest from the buyer's.
+    """
+    account_id = build_buyer_account_id(hold.buyer_id)
+    postings = [Posting(account_id, advance_cents - escrow_cents, held_cents=escrow_cents)]
+    if advance_cents:
+        postings.append(Posting(EXTERNAL_ACCOUNT_ID, -advance_cents))
     state.head.held_count += 1
     details = {"quote_id": hold.quote_id} | details
     if escrow_cents != hold.amount_cents:
         details["amount_cents"] = str(hold.amount_cents)
-    return state.append_entry(EntryKind.HOLD, derive_payment_id(hold.quote_id), [posting], details)
+    return state.append_entry(EntryKind.HOLD, derive_payment_id(hold.quote_id), postings, details)
 
 
 def credit_sellers(state: LedgerState, payment: Payment, details: dict[str, str]) -> Payment:

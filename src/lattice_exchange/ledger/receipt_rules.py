@@ -14,6 +14,7 @@ from lattice_exchange.ledger.payment_rules import (
     append_hold,
     credit_sellers,
     return_escrow,
+    validate_refunds,
 )
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import (
@@ -36,6 +37,11 @@ class ImportReceipt(msgspec.Struct, frozen=True):
     A lost void holds none, because its buyer may have spent them since.
     Without `hold.task_id` no delivery can follow, and a settlement is released at once.
     The release refunds what the buyer has paid the same sellers again since the loss.
+
+    Attributes:
+        refunds: Those of its finished delivery, if known. The buyer may have spent them too, so
+            it needs only the net price: the hold advances the rest, and the release repays that
+            in the same transaction.
     """
 
     hold: HoldPayment
@@ -43,6 +49,10 @@ class ImportReceipt(msgspec.Struct, frozen=True):
     position: JournalPosition
     is_credit_signed: bool = True
     key_charge: KeyCharge | None = None
+    refunds: dict[str, int] | None = None
+
+    def __post_init__(self) -> None:
+        validate_refunds(self.hold.lines, self.refunds or {})
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return self.hold.list_required_keys(rows)
@@ -56,8 +66,10 @@ class ImportReceipt(msgspec.Struct, frozen=True):
         details = {IMPORT_DETAIL: f"{self.position.journal_sequence} {self.position.journal_hash}"}
         is_lost_void = payment is None and self.status is PaymentStatus.VOIDED
         escrow_cents = 0 if is_lost_void else self.hold.amount_cents
+        advance_cents = 0
         if payment is None or payment.status is PaymentStatus.VOIDED:
-            payment = self._hold_funds(state, payment, escrow_cents, details)
+            advance_cents = self._compute_advance(state, escrow_cents)
+            payment = self._hold_funds(state, payment, escrow_cents, advance_cents, details)
         payment = replace(
             payment,
             task_id=self.hold.task_id,
@@ -70,25 +82,36 @@ class ImportReceipt(msgspec.Struct, frozen=True):
             return_escrow(state, payment, escrow_cents, IMPORT_VOID_REASON, None)
             return True
         credit_sellers(state, payment, details)
-        if payment.task_id is None:
-            ReleaseCredits(payment.payment_id, {}).apply_to_state(state)
+        if payment.task_id is None or self.refunds is not None:
+            release = ReleaseCredits(payment.payment_id, self.refunds or {}, advance_cents)
+            release.apply_to_state(state)
         return True
 
+    def _compute_advance(self, state: LedgerState, escrow_cents: int) -> int:
+        """Return what the buyer lacks of `escrow_cents`, or refuse if `refunds` are less."""
+        account = state.get_account(build_buyer_account_id(self.hold.buyer_id))
+        require_available_funds(account, escrow_cents - sum((self.refunds or {}).values()))
+        return max(escrow_cents - account.available_cents, 0)
+
     def _hold_funds(
-        self, state: LedgerState, voided: Payment | None, escrow_cents: int, details: dict[str, str]
+        self,
+        state: LedgerState,
+        voided: Payment | None,
+        escrow_cents: int,
+        advance_cents: int,
+        details: dict[str, str],
     ) -> Payment:
         """`voided` is a hold that was restored without its settlement, and has since ended."""
-        hold, account_id = self.hold, build_buyer_account_id(self.hold.buyer_id)
-        require_available_funds(state.get_account(account_id), escrow_cents)
+        hold = self.hold
         if voided is not None:
-            append_hold(state, hold, escrow_cents, details)
+            append_hold(state, hold, escrow_cents, details, advance_cents)
             return replace(voided, void_reason=None, void_seller_id=None)
         state.put_row(keys.build_idempotency_key("import", hold.quote_id), Outcome(hold.quote_id))
         if (charge := self.key_charge) is None:
-            return hold.create_payment(state, escrow_cents)
+            return hold.create_payment(state, escrow_cents, advance_cents=advance_cents)
         limits: dict[str, int | None] = dict.fromkeys(charge.charged_key_names)
         hold = replace(hold, key_name=charge.key_name, monthly_limits=limits)
-        return hold.create_payment(state, escrow_cents, charge.month_index)
+        return hold.create_payment(state, escrow_cents, charge.month_index, advance_cents)
 
 
 class AbandonDelivery(msgspec.Struct, frozen=True):

@@ -283,10 +283,11 @@ class JournalEntry(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def amount_cents(self) -> int:
-        """The cents that it moves, which is the sum of its credits."""
+        """The cents that it moves, which is the sum of its credits without a repaid advance."""
         return sum(
             max(change_cents, 0)
             for posting in self.postings
+            if posting.account_id != EXTERNAL_ACCOUNT_ID or self.kind is not EntryKind.RELEASE
             for change_cents in (posting.available_cents, posting.held_cents, posting.pending_cents)
         )
 

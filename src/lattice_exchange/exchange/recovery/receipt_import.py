@@ -34,6 +34,7 @@ from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store.base import Store
 
 _Outcome = Literal["imported", "already_present", "refused"]
+_LostData = Literal["task", "model"]
 
 
 class ImportResult(msgspec.Struct, frozen=True):
@@ -49,7 +50,7 @@ class ImportResult(msgspec.Struct, frozen=True):
     amount_cents: int
     outcome: _Outcome
     message: str | None = None
-    lost_data: Literal["task", "model"] | None = None
+    lost_data: _LostData | None = None
 
 
 def iterate_receipts(paths: Iterable[Path], verifier: DocumentVerifier) -> Iterator[Receipt]:
@@ -84,9 +85,14 @@ async def _iterate_payments(
             yield receipt, None if document is None else document.decode(Payment)
 
 
-def _build_result(receipt: Receipt, outcome: _Outcome, message: str | None = None) -> ImportResult:
+def _build_result(
+    receipt: Receipt,
+    outcome: _Outcome,
+    message: str | None = None,
+    lost_data: _LostData | None = None,
+) -> ImportResult:
     fields = (receipt.payment_id, receipt.buyer_id, receipt.status, receipt.amount_cents)
-    return ImportResult(*fields, outcome, message)
+    return ImportResult(*fields, outcome, message, lost_data)
 
 
 def _select_signed_documents(content: object) -> list[SignedDocument]:
@@ -106,7 +112,6 @@ class ReceiptImporter:
     def __init__(self, stores: Mapping[str, Store], node_directories: Sequence[Path] = ()) -> None:
         self.problems: list[str] = []
         self._node_directories = node_directories
-        self._lost_task_ids: set[str] = set()
         self._store = store = stores[""]
         self._committer = Committer(store, store.read_time)
         self._reader = LedgerReader(store)
@@ -124,7 +129,8 @@ class ReceiptImporter:
             elif payment is None or not payment.status == receipt.status == "voided":
                 results.append(await self._import_receipt(receipt))
                 continue
-            results.append(_build_result(receipt, "already_present"))
+            lost_data = await self._find_lost_data(payment)
+            results.append(_build_result(receipt, "already_present", lost_data=lost_data))
         return results
 
     async def _import_receipt(self, receipt: Receipt) -> ImportResult:
@@ -134,7 +140,8 @@ class ReceiptImporter:
         copy = await self._import_purchase(receipt) if needs_release else None
         needs_delivery = needs_release and not is_settled
         task_id = await self._prepare_delivery(receipt, copy) if needs_delivery else None
-        command = _build_command(receipt, task_id, await self._get_quoted_credits(receipt))
+        refunds = compute_final_refunds(copy) if copy is not None and copy.is_final else None
+        command = _build_command(receipt, task_id, await self._get_quoted_credits(receipt), refunds)
         try:
             is_new = await self._committer.submit_command(command)
         except LatticeError as error:
@@ -145,15 +152,24 @@ class ReceiptImporter:
                 "original key, or deposit the difference if none was lost"
             )
             return _build_result(receipt, "refused", f"{error.message}; {remedy}")
-        if copy is not None and copy.is_final:  # Later receipts and withdrawals may spend this.
-            release = ReleaseCredits(receipt.payment_id, compute_final_refunds(copy))
-            await self._committer.submit_command(release)
+        if refunds is not None:  # The store may have had the settlement without its release.
+            await self._committer.submit_command(ReleaseCredits(receipt.payment_id, refunds))
             is_new = True
-        result = _build_result(receipt, "imported" if is_new else "already_present")
-        if needs_delivery and (task_id is None or task_id in self._lost_task_ids):
-            is_final = copy is not None and copy.is_final  # No model is built without its task.
-            return msgspec.structs.replace(result, lost_data="task" if is_final else "model")
-        return result
+        lost_data = await self._find_lost_data(await self._reader.get_payment(receipt.payment_id))
+        outcome: _Outcome = "imported" if is_new else "already_present"
+        return _build_result(receipt, outcome, lost_data=lost_data)
+
+    async def _find_lost_data(self, payment: Payment | None) -> _LostData | None:
+        """Read it from the stores, so that the repeat of an interrupted import reports it too."""
+        if not (payment and payment.imported_receipt and payment.status is PaymentStatus.SETTLED):
+            return None
+        if payment.task_id is None:
+            return "model"
+        task_key = build_task_key(payment.buyer_id, payment.task_id)
+        buyer_store = await self._get_buyer_store(payment.buyer_id)
+        if await buyer_store.get_document(task_key) is not None:
+            return None
+        return "task" if payment.is_released else "model"  # No model is built without its task.
 
     async def _import_purchase(self, receipt: Receipt) -> Purchase | None:
         """Return the stored purchase if a node has a copy of it. A final one is never replaced."""
@@ -223,14 +239,15 @@ class ReceiptImporter:
                 return None
             task_key = build_task_key(quote.buyer_id, quote.task_id)
             await buyer_store.put_document(LOST_PREFIX + task_key, b"")
-            self._lost_task_ids.add(quote.task_id)
         await buyer_store.put_object(quote_key, purchase.signed_quote)
         await self._purchases.create_purchase(receipt.payment_id, purchase, quote)
         await self._purchases.confirm_purchase(receipt.payment_id, audit_ids={})
         return quote.task_id
 
 
-def _build_command(receipt: Receipt, task_id: str | None, credits: dict[str, int]) -> ImportReceipt:
+def _build_command(
+    receipt: Receipt, task_id: str | None, credits: dict[str, int], refunds: dict[str, int] | None
+) -> ImportReceipt:
     hold = HoldPayment(
         buyer_id=receipt.buyer_id,
         idempotency_key=receipt.payment_id,
@@ -253,5 +270,10 @@ def _build_command(receipt: Receipt, task_id: str | None, credits: dict[str, int
     )
     is_credit_signed = receipt.credits is not msgspec.UNSET
     return ImportReceipt(
-        hold, PaymentStatus(receipt.status), position, is_credit_signed, receipt.key_charge or None
+        hold,
+        PaymentStatus(receipt.status),
+        position,
+        is_credit_signed,
+        receipt.key_charge or None,
+        refunds,
     )

@@ -4,10 +4,12 @@ import asyncio
 import shutil
 from contextlib import asynccontextmanager
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
+from lattice_exchange.exchange.recovery import node_import
 from lattice_exchange.exchange.settlement import purchases
 from lattice_exchange.exchange.settlement.issued_documents import build_receipt
 from lattice_exchange.exchange.settlement.purchase_copies import read_final_purchase
@@ -117,7 +119,6 @@ async def test_import_restores_transfers_refunds_and_models(
         assert await read_state(store, payment) == expected_state
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its hold needs the whole price")
 @run_with_market()
 async def test_refunded_payment_is_imported_after_another_node_has_spent_its_refund(
     market, build_errors
@@ -134,6 +135,7 @@ async def test_refunded_payment_is_imported_after_another_node_has_spent_its_ref
     result = await invoke_command("import-receipts", other_directory, *config)
 
     assert result.exit_code == 0, result.output
+    assert (await invoke_command("verify", *config)).exit_code == 0
     async with open_restored_store(market) as store:
         assert await read_state(store, payment) == await read_state(market.nodes[0].store, payment)
 
@@ -149,6 +151,26 @@ async def test_restore_names_what_an_imported_payment_has_lost(market, lost_data
     restore = await invoke_command("restore", market.directory / "backup", *config)
 
     assert f"the {lost_data} of payment {payment.payment_id} is lost" in restore.stderr
+
+
+@pytest.mark.parametrize("lost_data", ["task", "model"])
+@run_with_market()
+async def test_repeat_of_an_interrupted_restore_names_the_lost_data(market, monkeypatch, lost_data):
+    payment = await purchase_after_backup(market)
+    directory, config = get_receipt_directory(market), write_restore_config(market)
+    if lost_data == "model":
+        (directory / f"{payment.payment_id}.delivery").unlink()
+    with monkeypatch.context() as patch:  # The payment's import precedes that of withdrawals.
+        failure = AsyncMock(side_effect=[[], OSError("interrupted")])
+        patch.setattr(node_import, "import_transfers", failure)
+        interrupted = await invoke_command("restore", market.directory / "backup", *config)
+
+    restore = await invoke_command("restore", market.directory / "backup", *config)
+    repeat = await invoke_command("import-receipts", directory, *config, "--json")
+
+    assert (interrupted.exit_code, restore.exit_code) == (1, 0)
+    assert f"the {lost_data} of payment {payment.payment_id} is lost" in restore.stderr
+    assert [item["lost_data"] for item in msgspec.json.decode(repeat.stdout)] == [lost_data]
 
 
 @run_with_market()
