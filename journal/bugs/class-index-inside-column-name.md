@@ -12,4 +12,4 @@ The other label is also found in camel case and after such a word, and a complem
 
 **Test.** `test_negative_class_is_found_in_any_part_of_a_column_name`, the two tests after it, and `test_index_in_a_column_name_must_agree_with_the_class_list`.
 
-**Cost.** A name such as `xgb_pred_0` must be changed, even if its number is a fold's. `output_0` is still read as the positive label's: it is the usual name of a model's only output.
+**Cost.** A name such as `xgb_pred_0` must be changed, even if its number is a fold's. `output_0` is the usual name of a model's only output, so [its values decide](synonym-column-is-inverted.md).

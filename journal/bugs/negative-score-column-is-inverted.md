@@ -11,4 +11,4 @@ Accepting only known neutral names was rejected, because it refuses a model's ow
 
 **Test.** `test_column_with_a_negative_name_is_not_read_as_the_positive_label` and the two tests after it.
 
-**Cost.** A name such as `risk_no_age` must be changed. A synonym of the negative label, such as `healthy` for `benign`, is still read as documented: as the positive label's.
+**Cost.** A name such as `risk_no_age` must be changed. A synonym of the negative label, such as `healthy` for `benign`, is [found by its values](synonym-column-is-inverted.md).

@@ -211,6 +211,21 @@ def test_column_with_a_negative_name_is_not_read_as_the_positive_label(name):
         decode_scores({name: 1 - RISKS}, **GROUPS, **SENSITIVITY)
 
 
+@pytest.mark.parametrize("name", ["healthy", "output_0", "p_normal", "malignant_free", 0])
+@pytest.mark.parametrize("is_indicator", [False, True])
+def test_column_that_is_lower_for_the_positive_label_needs_its_label(name, is_indicator):
+    risks = (RISKS + 0.3 * (np.resize(NAMES, ROW_COUNT) == "melanoma")) / 1.3
+    risks = 1.0 * (risks > 0.4) if is_indicator else risks
+    expected, options = np.stack([1 - risks, risks], axis=1), GROUPS | SENSITIVITY
+
+    with pytest.raises(LatticeError, match="is lower for the validation rows of 'malignant'"):
+        decode_scores(pd.Series(1 - risks, name=name), **options)
+
+    assert_scores_match(pd.Series(risks, name=name), expected, **options)
+    assert_scores_match({"benign": 1 - risks}, expected, **options)
+    assert_scores_match({"malignant": 1 - risks}, expected[:, ::-1], **options)
+
+
 def test_second_column_is_not_read_as_a_positive_label_that_sorts_first():
     with pytest.raises(LatticeError, match="name the column by its label"):
         decode_scores({"proba_1": RISKS}, **GROUPS, **SENSITIVITY | {"positive_label": "benign"})

@@ -23,6 +23,8 @@ from lattice_exchange.protocol.specs import RANKING_METRICS
 
 # The mean rounding error of a row's sum, if the probabilities have two decimal places.
 _SUM_TOLERANCE = 0.02
+# Random scores are this far below an AUROC of 0.5 in about 2% of draws.
+_MAX_INVERSION_DEVIATIONS = 2
 
 
 class CurrentScoreEncoder:
@@ -170,7 +172,11 @@ class CurrentScoreEncoder:
             or (is_indicator and is_ranked and not {"0", "1"} & labels.names_by_key.keys())
         ):
             key = self._find_scored_label(column_name, is_indicator, may_be_default)
-            return self._encode_binary_scores(_convert_numbers(values), key)
+            scores = _convert_numbers(values)
+            encoded = self._encode_binary_scores(scores, key)
+            if column_name and not labels.is_label(column_name):
+                self._require_plausible_ranking(column_name, scores, key)
+            return encoded
         if is_ranked:
             raise _build_error(
                 f"metric={self._metric!r} needs a probability or a logit for each label, "
@@ -233,6 +239,24 @@ class CurrentScoreEncoder:
                 "column by its label, as in {label: scores}"
             )
         return key
+
+    def _require_plausible_ranking(self, column_name: str, scores: NDArray[Any], key: str) -> None:
+        """Refuse `scores` that are clearly lower for the validation rows of the label `key`.
+
+        No list of words covers each name of the other label, such as "healthy" for "benign".
+        """
+        labels = self._labels
+        is_positive = np.array([labels.groups.get(x) == key for x in labels.validation_keys])
+        _, inverse, counts = np.unique(scores, return_inverse=True, return_counts=True)
+        ranks = (counts.cumsum() - counts / 2 - len(scores) / 2)[inverse]
+        # Mann-Whitney's statistic, with its variance under a random order of the rows.
+        variance = is_positive.sum() * (~is_positive).sum() * ranks.var() / max(len(scores) - 1, 1)
+        if ranks[is_positive].sum() < -_MAX_INVERSION_DEVIATIONS * np.sqrt(variance):
+            raise _build_error(
+                f"the column {column_name!r} is lower for the validation rows of "
+                f"{labels.names_by_key[key]!r}, so it may belong to either of {labels.names}: "
+                "name the column by its label, as in {label: scores}"
+            )
 
     def _encode_binary_scores(self, scores: NDArray[Any], key: str) -> CurrentScores:
         if scores.min() >= 0 and scores.max() > 1:
