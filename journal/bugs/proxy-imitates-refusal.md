@@ -13,5 +13,5 @@ A signature was rejected: a proxy that sets out to forge the field has the API k
 
 **Test.** `tests/client/test_proxy_faults.py`: `test_proxy_with_a_code_and_status_of_the_exchange_cannot_refuse`, the two tests before it, and two new `FAULTS`.
 
-**Cost.** An optional header and an optional field, which earlier releases ignore. A refusal by an exchange of 0.4.0 takes two more requests, and a proxy that imitates
-it twice is believed. Not timed.
+**Cost.** An optional header and an optional field, which earlier releases ignore. A refusal by an exchange of 0.4.0 takes two more requests, and
+[up to two reads](proxy-imitates-earlier-refusal.md). Not timed.

@@ -17,6 +17,7 @@ import aiohttp
 from yarl import URL
 
 from lattice_exchange.client.errors import InputError, classify_errors
+from lattice_exchange.client.network.earlier_refusals import confirm_refusal
 from lattice_exchange.client.network.event_loop import get_loop_time
 from lattice_exchange.client.network.messages import (
     Failure,
@@ -307,7 +308,8 @@ async def _send_change(
 ) -> Response | Failure:
     """Mark a refusal as foreign unless it repeats the attempt's ID.
 
-    A release before 0.5.0 repeats no ID. Its refusal counts if a second attempt gets it too.
+    A release before 0.5.0 repeats no ID. Its refusal counts if a second attempt gets it too, and
+    `confirm_refusal` finds no contradiction.
     """
     attempt_id = secrets.token_hex(16)
     result = await fetch(request, attempt_id)
@@ -320,7 +322,9 @@ async def _send_change(
                 health = await fetch(Request(GET_HEALTH, GET_HEALTH.path))
             if predates_attempt_ids(health):
                 repeated = await fetch(request, attempt_id)
-                if isinstance(repeated, Response) or repeated.code == result.code:
+                if isinstance(repeated, Response) or (
+                    repeated.code == result.code and await confirm_refusal(fetch, request, result)
+                ):
                     return repeated
     return result if result.is_ambiguous else replace(result, is_foreign=True)
 
