@@ -14,6 +14,7 @@ from tests.seller.harness import (
     LABELS,
     add_new_records,
     add_selection,
+    list_stored_indices,
     read_stored_bytes,
     write_records,
     write_selection,
@@ -120,6 +121,40 @@ def test_every_file_of_an_erasure_is_erased(state, config_file, tmp_path):
     report = run_lattice_json("seller", *arguments, "--offline")
     assert dry_run | {"is_erasure_pending": True} == report
     assert (dry_run["erased_count"], state.get_settings().erasure_count) == (20, 1)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_code"),
+    [
+        ("--patient A --patient C", "invalid_request"),
+        ("--patient A --record-id 2", "invalid_request"),
+        ("--patient A --batch 3", "invalid_request"),
+        ("--patient C", "not_found"),
+    ],
+)
+def test_erasure_with_an_unmatched_name_changes_nothing(
+    state, config_file, arguments, expected_code
+):
+    add_selection(state, [0, 1], patients=["A", "B"])
+    version = state.get_store_version()
+
+    error = run_failing_command(config_file, "erase", "--offline", *arguments.split())
+
+    assert (error["code"], "nothing was erased" in error["message"]) == (expected_code, True)
+    assert (state.get_store_version(), list_stored_indices(state)) == (version, [0, 1])
+    assert not state.get_settings().is_erasure_pending
+    assert add_selection(state, [2], patients=["C"]).record_count == 1
+
+
+def test_allowed_unmatched_name_is_counted_and_blocked(state, config_file):
+    add_selection(state, [0, 1], patients=["A", "B"])
+    arguments = "erase --patient A --patient C --allow-unmatched --offline"
+
+    report = run_lattice_json("seller", *arguments.split(), "--config", config_file)
+
+    assert (report["erased_count"], report["unmatched_count"]) == (1, 1)
+    add_selection(state, [2, 3], patients=["C", "D"])
+    assert list_stored_indices(state) == [1, 3]
 
 
 @pytest.mark.parametrize(

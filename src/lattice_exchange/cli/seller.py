@@ -476,6 +476,13 @@ def erase_selected_records(
     patient_column: PatientOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    allows_unmatched: Annotated[
+        bool,
+        typer.Option(
+            "--allow-unmatched",
+            help="Erase although some names match nothing, and keep those from being added later.",
+        ),
+    ] = False,
     is_offline: Annotated[
         bool,
         typer.Option(
@@ -504,10 +511,15 @@ def erase_selected_records(
         with show_progress("Erasing") as update_progress:
             sources = [SourceFile(file, columns, update_progress) for file in files or ()]
             request = ErasureRequest(
-                patient_ids or (), record_ids or (), sources, batch_ids or (), withdraws_evidence
+                patient_ids or (),
+                record_ids or (),
+                sources,
+                batch_ids or (),
+                withdraws_evidence,
+                requires_matches=not allows_unmatched,
             )
             report = erase_records(clinic.state, request, is_dry_run=is_dry_run)
-        if not (is_dry_run or report.unmatched_count):
+        if not is_dry_run:
             _wait_for_erasure(clinic, timeout_seconds)
         offline_cause = None if is_dry_run or is_offline else _store_decisions(clinic)
         if not is_dry_run and clinic.acknowledge_restore():
@@ -516,16 +528,6 @@ def erase_selected_records(
             _print_warnings([_UNSTORED_ERASURE_WARNING])
         commitment_id = find_quotable_id(clinic.state)
         is_pending = clinic.state.get_settings().is_erasure_pending
-    if report.unmatched_count:
-        outcome = "would erase" if is_dry_run else "erased"
-        problem = (
-            f"{outcome} {report.erased_count} records, but {report.unmatched_count} of the named "
-            "patients, records and batches match nothing that was added: spell each ID exactly as "
-            "its file did. An erasure also keeps those patients and records from being added later"
-        )
-        similar = (f"{record.reference} is {record.origin}" for record in report.similar_records)
-        warnings = [*report.warnings, *([_UNSTORED_ERASURE_WARNING] if offline_cause else [])]
-        raise LatticeError(ErrorCode.NOT_FOUND, "; ".join([problem, *warnings, *similar]))
     if offline_cause:
         similar = (f"{record.reference} is {record.origin}" for record in report.similar_records)
         problem = (

@@ -56,6 +56,7 @@ class ErasureRequest:
         sources: Files whose rows name records by ID or, without one, by their exact features.
         withdraws_evidence: End every segment that covers one of `batch_ids`, although other
             batches have paid for its sketch and pilots.
+        requires_matches: Refuse the whole request if one of its names matches nothing.
     """
 
     patient_ids: Sequence[str] = ()
@@ -63,6 +64,7 @@ class ErasureRequest:
     sources: Sequence[SourceFile] = ()
     batch_ids: Sequence[int] = ()
     withdraws_evidence: bool = False
+    requires_matches: bool = False
 
 
 class SimilarRecord(msgspec.Struct, frozen=True):
@@ -105,7 +107,8 @@ def erase_records(
     tell whether the node held a patient. It needs no connection.
 
     Raises:
-        LatticeError: The request names only unknown batches, or a file is invalid. Nothing changes.
+        LatticeError: The request names only unknown batches, a required match is missing, or a file
+            is invalid. Nothing changes.
     """
     with open_store_for_writing(state) as store:
         index, all_batches = store.map_index(), state.get_all(Batch)
@@ -119,6 +122,14 @@ def erase_records(
         selection.add_request(request, batches)
         selection.erase_rows()
         similar_rows = selection.find_similar_rows()
+        unmatched_count = selection.unmatched_count + len(unknown_ids)
+        if unmatched_count and request.requires_matches:
+            raise _build_unmatched_error(
+                unmatched_count,
+                record_count - int(index.is_stored.sum()),
+                _list_similar_records(index, all_batches, similar_rows),
+                _list_warnings(index, request, set(), 0),
+            )
         released_ids = Accountant(state).list_released_batch_ids()
         removed_ids = {batch.batch_id for batch in batches} - released_ids
         withdrawn_ids = _select_withdrawn_ids(all_batches, request) - removed_ids
@@ -136,16 +147,12 @@ def erase_records(
                     # An `erasure_count` would keep an empty node from adding `initial_data_file`.
                     settings.decision_count += not all_batches
     remaining_count, delisting = int(index.is_stored.sum()), reporter.build_report()
-    listed_rows = similar_rows[:_MAX_LISTED_RECORD_COUNT]
-    references = map(format_reference, index.identities["record"][listed_rows].tolist())
     return ErasureReport(
         erased_count=record_count - remaining_count,
-        unmatched_count=selection.unmatched_count + len(unknown_ids),
+        unmatched_count=unmatched_count,
         remaining_count=remaining_count,
         similar_count=len(similar_rows),
-        similar_records=tuple(
-            map(SimilarRecord, references, describe_rows(index, all_batches, listed_rows))
-        ),
+        similar_records=_list_similar_records(index, all_batches, similar_rows),
         ended_segments=delisting.ended_segments,
         delisted_count=delisting.delisted_count,
         relistable_count=delisting.relistable_count,
@@ -154,6 +161,34 @@ def erase_records(
             *_list_warnings(index, request, withdrawn_ids, len(similar_rows)),
         ),
     )
+
+
+def _list_similar_records(
+    index: RecordIndex, batches: list[Batch], rows: IntArray
+) -> tuple[SimilarRecord, ...]:
+    rows = rows[:_MAX_LISTED_RECORD_COUNT]
+    references = map(format_reference, index.identities["record"][rows].tolist())
+    return tuple(map(SimilarRecord, references, describe_rows(index, batches, rows)))
+
+
+def _build_unmatched_error(
+    unmatched_count: int,
+    matched_count: int,
+    similar_records: Sequence[SimilarRecord],
+    warnings: Sequence[str],
+) -> LatticeError:
+    """Before 0.5.0, `not_found` meant that every matching record was erased, so it needs none."""
+    problem = (
+        f"nothing was erased: {unmatched_count} of the named patients, records and batches match "
+        "nothing that was added. Spell each ID exactly as its file did, or pass --allow-unmatched "
+        f"to erase the {matched_count} matching records and to keep the unknown IDs from being "
+        "added later"
+    )
+    similar = [f"{record.reference} is {record.origin}" for record in similar_records]
+    if similar:
+        similar.insert(0, "--record-id takes the reference of each record that resembles a name")
+    code = ErrorCode.INVALID_REQUEST if matched_count else ErrorCode.NOT_FOUND
+    return LatticeError(code, "; ".join([problem, *warnings, *similar]))
 
 
 class _Selection:
