@@ -1,20 +1,23 @@
 """Work that has ended leaves no lease, job or state, even if its node failed to delete them."""
 
 import asyncio
+import time
 from unittest.mock import patch
 
 import pytest
 
-from lattice_exchange.exchange.training import runner
+from lattice_exchange.exchange import wiring
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store import leases
 from lattice_exchange.store.base import LeaseLostError, StoreError
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.store.sqlite import SqliteStore
-from tests.exchange.market.harness import run_with_market, wait_until
+from tests.exchange.market.harness import run_with_market
 from tests.exchange.market.purchases.test_training import build_job
 
 OUTAGE = StoreError(ErrorCode.UNAVAILABLE, "outage")
+# Three rounds suffice, but the node's own sweep can restart the observation of a lease.
+MAINTENANCE_ROUND_COUNT = 8
 
 
 def test_only_a_lease_that_stays_unrenewed_on_a_working_store_is_deleted(tmp_path):
@@ -48,8 +51,6 @@ def test_only_a_lease_that_stays_unrenewed_on_a_working_store_is_deleted(tmp_pat
     asyncio.run(run_on_new_store())
 
 
-@patch.object(runner, "SWEEP_INTERVAL_SECONDS", 0.1)
-@patch.object(leases, "SWEEP_INTERVAL_SECONDS", 0.1)
 @run_with_market()
 async def test_maintenance_deletes_what_ended_work_has_left(market):
     node, seller = market.nodes[0], await market.add_listed_seller()
@@ -61,14 +62,22 @@ async def test_maintenance_deletes_what_ended_work_has_left(market):
             raise OUTAGE
         return await write_documents(puts, deletes, **options)
 
-    async def is_clean():
-        keys = [job.key, "pilot/state/p", "lease/pilot/p", "lease/delivery/finished"]
-        return not await store.get_many(keys)
+    async def call_once(function, _):
+        await function()
 
     await LeaseManager(store, "dead").try_acquire("delivery/finished", 1.0)
     with patch.object(store, "write_documents", refuse_deletion):
         await node.runner.run_job(await node.runner.submit_job(job))
         assert await store.get_document(job.key)
 
-    with patch.object(leases, "ABANDONMENT_SECONDS", 0.0):
-        await wait_until(is_clean)
+    start_time = time.monotonic()
+    for round_index in range(MAINTENANCE_ROUND_COUNT):
+        now = start_time + round_index * 2 * leases.ABANDONMENT_SECONDS
+        with (
+            patch.object(wiring, "run_periodically", call_once),
+            patch.object(node.leases, "_clock", return_value=now),
+        ):
+            await node.run_maintenance(None)
+
+    keys = [job.key, "pilot/state/p", "lease/pilot/p", "lease/delivery/finished"]
+    assert list(await store.get_many(keys)) == []
