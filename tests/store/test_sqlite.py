@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import os
 import sqlite3
 import stat
 import subprocess
@@ -25,6 +26,18 @@ async def main():
     os.kill(os.getpid(), signal.SIGKILL)
 
 asyncio.run(main())
+"""
+REPLACE_LARGE_DOCUMENT = """
+import asyncio, os, sys
+from lattice_exchange.store.sqlite import SqliteStore
+
+async def replace_document():
+    store = await SqliteStore.open(sys.argv[1])
+    for _ in range(2):
+        await store.put_document("key", os.urandom(2**20))
+    await store.close()
+
+asyncio.run(replace_document())
 """
 
 
@@ -95,3 +108,28 @@ async def test_newer_format_is_refused(tmp_path):
         connection.execute("PRAGMA user_version = 2")
     with pytest.raises(LatticeError, match="format version 2"):
         await SqliteStore.open(tmp_path / "store.sqlite3")
+
+
+async def test_existing_store_opens_and_reads_while_another_process_holds_its_lock(tmp_path):
+    path = tmp_path / "store.sqlite3"
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((writer := await SqliteStore.open(path)).close)
+        await writer.put_object("count", 7)
+        stack.enter_context(FileLock(f"{path}.lock"))
+        stack.enter_context(contextlib.closing(sqlite3.connect(path))).execute("BEGIN EXCLUSIVE")
+
+        store = await SqliteStore.open(path, timeout_seconds=0.05)
+
+        stack.push_async_callback(store.close)
+        assert await store.get_object("count", int) == 7
+
+
+def test_large_write_creates_no_temporary_file(tmp_path):
+    """SQLite unlinks such a file at once, which still changes its directory's modification time."""
+    (temporary_directory := tmp_path / "temporary").mkdir()
+    os.utime(temporary_directory, (0, 0))
+    command = [sys.executable, "-c", REPLACE_LARGE_DOCUMENT, tmp_path / "store.sqlite3"]
+
+    subprocess.run(command, env=os.environ | {"SQLITE_TMPDIR": temporary_directory}, check=True)
+
+    assert temporary_directory.stat().st_mtime == 0

@@ -144,7 +144,8 @@ class SqliteStore(Store):
         store = cls(str(path), timeout_seconds)
         try:
             await store._writer.run_operation(_configure_connection)
-            await store._writer.run_exclusively(partial(_create_schema, path=str(path)))
+            if not await store._writer.run_operation(partial(_is_schema_current, path=str(path))):
+                await store._writer.run_exclusively(partial(_create_schema, path=str(path)))
             reading = await store._writer.run_operation(_select_reading)
             store._purge_clock = PurgeClock(store.read_time, reading)
         except BaseException:
@@ -357,6 +358,22 @@ def _configure_connection(connection: sqlite3.Connection) -> None:
     connection.execute("PRAGMA fullfsync = ON")
     connection.execute("PRAGMA cache_size = -32768")
     connection.execute("PRAGMA wal_autocheckpoint = 8192")
+    # A statement that changes over 64 KiB would otherwise need a writable temporary directory.
+    connection.execute("PRAGMA temp_store = MEMORY")
+
+
+def _is_schema_current(connection: sqlite3.Connection, path: str) -> bool:
+    """Return whether `_create_schema` would write nothing. This needs no write lock."""
+    connection.execute("PRAGMA query_only = ON")
+    try:
+        _create_schema(connection, path)
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode != sqlite3.SQLITE_READONLY:
+            raise
+        return False
+    finally:
+        connection.execute("PRAGMA query_only = OFF")
+    return True
 
 
 def _create_schema(connection: sqlite3.Connection, path: str) -> None:

@@ -22,9 +22,8 @@ def create_change_log(connection: sqlite3.Connection) -> None:
         "CREATE TABLE IF NOT EXISTS changes "
         "(number INTEGER PRIMARY KEY, nonce INTEGER NOT NULL, key TEXT NOT NULL)"
     )
-    connection.execute(
-        "INSERT INTO changes SELECT 0, random(), '' WHERE NOT EXISTS (SELECT 1 FROM changes)"
-    )
+    if connection.execute("SELECT 1 FROM changes LIMIT 1").fetchone() is None:
+        connection.execute("INSERT INTO changes VALUES (0, random(), '')")
     definitions = {
         "log_insertion": _define_logging_trigger("INSERT", "new"),
         "log_update": _define_logging_trigger("UPDATE OF revision", "new"),
