@@ -23,6 +23,7 @@ ZIPF_EXPONENT = 1.0
 SEARCH_SHARE = 0.25
 MAX_SEARCH_LIMIT = 8
 MAX_MIX_SIZE = 36
+MAX_ATTEMPT_COUNT = 100
 BURST_PERIOD_SECONDS = 30.0
 BURST_SECONDS = 2.0
 BURST_FACTOR = 2.0
@@ -158,16 +159,28 @@ class RequestGenerator:
         """Return a search of the market, or a named mix whose size is log-uniform.
 
         A repeated search excludes a few sellers, and a repeated mix is drawn again one larger.
+        A small market runs out of mixes, and then gets more searches.
+
+        Raises:
+            ValueError: The task has used almost all distinct requests.
         """
-        is_search = self._random.random() < SEARCH_SHARE
-        limit = int(self._random.integers(1, MAX_SEARCH_LIMIT + 1)) if is_search else None
-        size = 0 if is_search else int((MAX_MIX_SIZE + 1) ** self._random.random())
-        while (key := (limit, self._draw_sellers(size))) in slot.used_request_keys:
-            size += 1
+        key = next((x for x in self._iterate_keys() if x not in slot.used_request_keys), None)
+        if key is None:
+            seller_count, request_count = len(self._seller_ids), len(slot.used_request_keys)
+            raise ValueError(f"{seller_count=} allows no new request after {request_count=}")
         slot.used_request_keys.add(key)
-        if is_search:
-            return QuoteRequest(slot.task_id, max_seller_count=limit, excluded_seller_ids=key[1])
-        return QuoteRequest(slot.task_id, sorted(key[1]))
+        limit, seller_ids = key
+        if limit is None:
+            return QuoteRequest(slot.task_id, sorted(seller_ids))
+        return QuoteRequest(slot.task_id, max_seller_count=limit, excluded_seller_ids=seller_ids)
+
+    def _iterate_keys(self) -> Iterator[tuple[int | None, frozenset[str]]]:
+        for _ in range(MAX_ATTEMPT_COUNT):
+            is_search = self._random.random() < SEARCH_SHARE
+            limit = int(self._random.integers(1, MAX_SEARCH_LIMIT + 1)) if is_search else None
+            min_size = 0 if is_search else int((MAX_MIX_SIZE + 1) ** self._random.random())
+            for size in range(min_size, MAX_MIX_SIZE + 1):
+                yield limit, self._draw_sellers(size)
 
     def _draw_sellers(self, count: int) -> frozenset[str]:
         indices = set()
