@@ -1,5 +1,6 @@
 """The systemd units and the Prometheus files pass their own tools."""
 
+import json
 import re
 import shlex
 import subprocess
@@ -9,6 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from lattice_exchange.exchange.tasks.store_space import MAX_HEADROOM_BYTES
 from testing.cli import call_lattice
 from testing.guides import REPOSITORY_DIRECTORY
 from testing.prometheus import (
@@ -60,6 +62,31 @@ def test_promtool_accepts_the_configuration_and_every_rule(tmp_path):
 
     assert exit_code == 0, output
     assert f"SUCCESS: {len(list_alert_names())} rules found" in output
+
+
+def test_low_store_space_fires_an_alert_until_it_is_enlarged(tmp_path):
+    """It fires before any buyer is refused for the headroom."""
+    series = {
+        "series": 'lattice_store_spare_bytes{job="lattice", store="main"}',
+        "values": f"{2**34}x4 {MAX_HEADROOM_BYTES + 2**29}x4 {2**34}x4",
+    }
+    alert = {
+        "exp_labels": {"job": "lattice", "store": "main", "severity": "warning"},
+        "exp_annotations": {"summary": "The store main has 4.5GiB left for uploads."},
+    }
+    checks = [
+        {"eval_time": time, "alertname": "LatticeStoreSpaceLow", "exp_alerts": alerts}
+        for time, alerts in [("4m", []), ("8m", [alert]), ("12m", [])]
+    ]
+    rule_test = {
+        "rule_files": [str(DEPLOY_DIRECTORY / "prometheus/alerts.yml")],
+        "tests": [{"interval": "1m", "input_series": [series], "alert_rule_test": checks}],
+    }
+    (path := tmp_path / "test.yml").write_text(json.dumps(rule_test))
+
+    exit_code, output = run_program("promtool", "test", "rules", path)
+
+    assert exit_code == 0, output
 
 
 def test_guide_explains_every_alert():

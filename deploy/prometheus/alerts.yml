@@ -26,6 +26,15 @@ groups:
         annotations:
           summary: "A replica of the store {{ $labels.store }} is unavailable."
 
+      - alert: LatticeStoreSpaceLow
+        # Below 4 GiB, the buyers that have uploaded the most are refused.
+        expr: min by (job, store) (lattice_store_spare_bytes) < 5 * 2^30
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The store {{ $labels.store }} has {{ $value | humanize1024 }}B left for uploads."
+
       - alert: LatticeArchiveLagging
         expr: min by (job) (lattice_archive_lag_seconds) > 60
         for: 1m

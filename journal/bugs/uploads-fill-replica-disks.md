@@ -15,4 +15,16 @@ A sale still copies its chunks. The tester's case now accepts two tasks, refuses
 **Tests.** `test_uploads_are_refused_while_the_store_lacks_disk_space`, and `tests/store/test_disk_space.py`.
 
 **Cost.** The reserve, and `dbStats` on two replicas twice a second for each node that receives uploads. Not timed.
-One buyer can still use all the spare space, which refuses the others' new tasks. No alert rule reads `lattice_store_spare_bytes`.
+
+## One buyer could still take all the spare space
+
+**How it showed.** The other buyers' uploads then got HTTP 429, and no alert rule read `lattice_store_spare_bytes`.
+
+**Fix.** A buyer must leave as many bytes as it has uploaded, as in a switch's dynamic buffer thresholds, so alone it takes half of a small disk. The holders' later copies obey the same rule,
+or a burst beyond the budget would fill the store afterwards. The headroom ends at 4 GiB, two of the largest tasks, so that a large disk is used almost fully.
+Equal shares were rejected, because idle buyers would keep most of a disk empty. `LatticeStoreSpaceLow` fires below 5 GiB.
+
+**Tests.** `test_one_buyer_leaves_store_space_to_the_others`, `test_buyer_leaves_at_most_a_fixed_headroom` and `test_low_store_space_fires_an_alert_until_it_is_enlarged`.
+
+**Cost.** A buyer's uploads end up to 4 GiB earlier. Below that figure, each chunk needs one more read. The count is the quota's, so it includes up to 32 MiB for each further node that the buyer has used.
+Several buyers together can still fill the store.

@@ -27,6 +27,8 @@ from testing.waiting import wait_until
 IS_ACCELERATED = True
 CERTIFICATE_LIFETIME_DAYS = 20
 PENDING_VALUATION_COUNT = 8
+# It depends on this machine's disk, so `tests/test_deploy_files.py` gives it a series instead.
+DISK_ALERT = "LatticeStoreSpaceLow"
 TIMEOUT_SECONDS = 300 if IS_ACCELERATED else 1_200
 
 
@@ -63,7 +65,7 @@ def get_firing_alerts(cluster, operator, tmp_path_factory):
     key = operator.create_api_key("prometheus", ["monitor"], expires_at=time.time() + 86_400)
     write_configuration(directory, cluster.state, key.api_key, is_accelerated=IS_ACCELERATED)
     with run_prometheus(directory) as get_firing_alerts:
-        yield get_firing_alerts
+        yield lambda: {name: x for name, x in get_firing_alerts().items() if name != DISK_ALERT}
 
 
 @contextmanager
@@ -185,7 +187,7 @@ def test_each_alert_fires_and_ends_and_a_follower_misses_no_event(
         thread.join(TIMEOUT_SECONDS)
 
     assert received == references
-    assert sorted(fired_alerts) == sorted(list_alert_names())
+    assert sorted([*fired_alerts, DISK_ALERT]) == sorted(list_alert_names())
     assert (
         round(float(fired_alerts["LatticeCertificateExpiring"]["value"]))
         == CERTIFICATE_LIFETIME_DAYS

@@ -22,6 +22,7 @@ from lattice_exchange.exchange.tasks import (
 from lattice_exchange.exchange.tasks.chunk_directory import ChunkDirectory, ChunkId
 from lattice_exchange.exchange.tasks.chunk_store import LOCATION_PREFIX, TASK_CHUNK_PREFIX
 from lattice_exchange.exchange.tasks.task_store import TaskStore
+from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.chunks import hash_chunk
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from tests.exchange.market.harness import BUYER_ID, run_with_market, wait_until
@@ -406,3 +407,38 @@ async def test_uploads_are_refused_while_the_store_lacks_disk_space(market, monk
     await upload_chunk(node)
 
     assert await read_chunk(node) == CONTENT
+
+
+@run_with_market()
+async def test_one_buyer_leaves_store_space_to_the_others(market, monkeypatch):
+    monkeypatch.setattr(store_space, "_MAX_READING_AGE_SECONDS", 0.0)
+    await market.start_node()
+    node, disk_bytes, task_bytes, used_bytes = market.nodes[1], 2**31, 2**27, 0
+    quota, budget = node.tasks._storage_quota, node.chunk_replicator.budget
+    monkeypatch.setattr(
+        node.store, "read_spare_bytes", AsyncMock(side_effect=lambda: disk_bytes - used_bytes)
+    )
+    with suppress_error(ErrorCode.RATE_LIMITED):
+        while True:
+            async with quota.reserve_bytes(BUYER_ID, "content", task_bytes):
+                used_bytes += task_bytes
+
+    assert used_bytes == disk_bytes // 2
+    with pytest.raises(RateLimitError, match="is kept for other buyers"):
+        await budget.take_spare_bytes(BUYER_ID, task_bytes)
+    await node.directory.admit_party(AdmissionRequest("other", "buyer"))
+    await node.tasks.chunks.receive_chunk("other", CONTENT, write_behind=False)
+
+
+@run_with_market()
+async def test_buyer_leaves_at_most_a_fixed_headroom(market, monkeypatch):
+    await market.start_node()
+    node, byte_count = market.nodes[1], len(CONTENT)
+    await node.tasks._storage_quota.charge_bytes(BUYER_ID, 3 * store_space.MAX_HEADROOM_BYTES)
+    spare_bytes = store_space.MAX_HEADROOM_BYTES + byte_count
+    monkeypatch.setattr(node.store, "read_spare_bytes", AsyncMock(return_value=spare_bytes))
+
+    await upload_chunk(node)
+
+    with pytest.raises(RateLimitError, match="is kept for other buyers"):
+        await upload_chunk(node, CONTENT + b"0")

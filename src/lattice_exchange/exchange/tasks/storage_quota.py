@@ -14,7 +14,7 @@ from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.store_space import StoreSpace
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import MarketClock
+from lattice_exchange.store.base import MarketClock, Store
 
 BYTES_PER_DAILY_TASK = 2**30
 MIN_LIMIT_BYTES = 2**32
@@ -29,6 +29,15 @@ class _StorageUsage(msgspec.Struct, frozen=True):
 
     bytes_by_expiry: dict[float, int] = {}
     format_version: int = 1
+
+    def get_unexpired_bytes(self, now: float) -> Counter[float]:
+        return Counter({expiry: x for expiry, x in self.bytes_by_expiry.items() if expiry > now})
+
+
+async def read_uploaded_bytes(clock: MarketClock, store: Store, buyer_id: str) -> int:
+    """Return the buyer's unexpired charges, less what one node charges ahead."""
+    usage = await store.get_object(_build_key(buyer_id), _StorageUsage, allow_stale=True)
+    return max((usage or _StorageUsage()).get_unexpired_bytes(clock()).total() - _PREPAID_BYTES, 0)
 
 
 class StorageQuota:
@@ -45,7 +54,7 @@ class StorageQuota:
         self._directory = directory
         self._retention_seconds = retention_seconds
         self._clock = clock
-        self._space = StoreSpace(get_store)
+        self._space = StoreSpace(get_store, partial(read_uploaded_bytes, clock))
         self._prepaid_bytes: Counter[str] = Counter()
         self._undecided_writes = LRUCache[tuple[str, str, int], bool](_MAX_UNDECIDED_WRITE_COUNT)
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
@@ -81,7 +90,7 @@ class StorageQuota:
             if self._prepaid_bytes[buyer_id] < byte_count:
                 store, charged_bytes = await self._get_store(buyer_id), byte_count + _PREPAID_BYTES
                 add_bytes = partial(self._add_bytes, buyer_id, charged_bytes)
-                await store.update_object(f"task-storage/{buyer_id}", _StorageUsage, add_bytes)
+                await store.update_object(_build_key(buyer_id), _StorageUsage, add_bytes)
                 self._prepaid_bytes[buyer_id] += charged_bytes
             self._prepaid_bytes[buyer_id] -= byte_count
 
@@ -89,8 +98,7 @@ class StorageQuota:
         self, buyer_id: str, byte_count: int, usage: _StorageUsage | None
     ) -> _StorageUsage:
         now, period_seconds = self._clock(), self._retention_seconds / _PERIOD_COUNT
-        stored = (usage or _StorageUsage()).bytes_by_expiry
-        counts = Counter({expiry: count for expiry, count in stored.items() if expiry > now})
+        counts = (usage or _StorageUsage()).get_unexpired_bytes(now)
         counts[(math.ceil(now / period_seconds) + _PERIOD_COUNT) * period_seconds] += byte_count
         tasks_per_day = self._directory.get_quota(buyer_id).tasks_per_day
         if counts.total() > (limit := max(MIN_LIMIT_BYTES, BYTES_PER_DAILY_TASK * tasks_per_day)):
@@ -100,3 +108,7 @@ class StorageQuota:
                 f"{tasks_per_day=} allows; an upload counts until it expires",
             )
         return _StorageUsage(dict(counts))
+
+
+def _build_key(buyer_id: str) -> str:
+    return f"task-storage/{buyer_id}"

@@ -3,10 +3,12 @@
 import asyncio
 import math
 from collections import defaultdict
+from functools import partial
 
 import msgspec
 
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
+from lattice_exchange.exchange.tasks.storage_quota import read_uploaded_bytes
 from lattice_exchange.exchange.tasks.store_space import StoreSpace
 from lattice_exchange.store.base import MarketClock, Store
 
@@ -33,7 +35,7 @@ class StoreBudget:
         self._get_store = get_store
         self._bytes_per_second = bytes_per_second
         self._clock = clock
-        self._space = StoreSpace(get_store)
+        self._space = StoreSpace(get_store, partial(read_uploaded_bytes, clock))
         self._known_full_at = defaultdict[Store, float](lambda: -math.inf)
         self._locks = defaultdict[Store, asyncio.Lock](asyncio.Lock)
 

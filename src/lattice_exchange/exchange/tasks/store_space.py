@@ -2,12 +2,16 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 
 from cachetools import TTLCache
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.store.base import Store
+
+# Room for two of the largest tasks. `deploy/prometheus/alerts.yml` warns above this figure.
+MAX_HEADROOM_BYTES = 2**32
 
 # The stores' reserves cover what all nodes write within this time.
 _MAX_READING_AGE_SECONDS = 0.5
@@ -16,10 +20,16 @@ _MAX_STORE_COUNT = 1_024
 
 
 class StoreSpace:
-    """Reads each store's `read_spare_bytes` while uploads arrive."""
+    """Reads each store's `read_spare_bytes` while uploads arrive.
 
-    def __init__(self, get_store: StoreLookup) -> None:
+    A buyer must leave the others as many bytes as it has uploaded, up to `MAX_HEADROOM_BYTES`.
+    """
+
+    def __init__(
+        self, get_store: StoreLookup, read_uploaded_bytes: Callable[[Store, str], Awaitable[int]]
+    ) -> None:
         self._get_store = get_store
+        self._read_uploaded_bytes = read_uploaded_bytes
         self._spare_bytes: TTLCache[Store, int] = TTLCache(
             _MAX_STORE_COUNT, _MAX_READING_AGE_SECONDS
         )
@@ -34,3 +44,11 @@ class StoreSpace:
         if spare_bytes < byte_count:
             message = "the store has no disk space for uploads; ask the operator to enlarge it"
             raise RateLimitError(message, _RETRY_AFTER_SECONDS)
+        if (headroom_bytes := spare_bytes - byte_count) < MAX_HEADROOM_BYTES:
+            uploaded_bytes = await self._read_uploaded_bytes(store, buyer_id)
+            if headroom_bytes < uploaded_bytes:
+                raise RateLimitError(
+                    f"the store's remaining disk space is kept for other buyers, since {buyer_id=} "
+                    f"has {uploaded_bytes=:,}; ask the operator to enlarge it",
+                    _RETRY_AFTER_SECONDS,
+                )
