@@ -3,6 +3,7 @@
 Import this module where it is used, because Arrow would add 40 MiB to every process of a node.
 """
 
+import re
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -22,6 +23,7 @@ from lattice_exchange.datasets.columns import (
 from lattice_exchange.datasets.limits import MAX_ROW_COUNT, require_at_most
 from lattice_exchange.datasets.sources.csv_files import CsvText
 from lattice_exchange.datasets.sources.csv_layout import (
+    DATE_PATTERN,
     DELIMITERS,
     Rows,
     build_sheet_layout,
@@ -88,10 +90,12 @@ class Sheet:
             indices, cells = _select_indices(header, columns), header.rows[0]
             if len(header.rows) == 1:
                 raise build_file_error("it has no data rows")
+            _require_no_rows_above(text.sample, header, names, columns)
             layout = build_sheet_layout(
                 header.delimiter, header.line_count, header.rows, indices.values()
             )
             values = text.read_columns(layout, indices.values(), MAX_ROW_COUNT)
+            _require_one_column_order(cells, values)
             self.row_count = max(map(len, values.values()))
             require_at_most("the row count", self.row_count, MAX_ROW_COUNT)
             if not self.row_count:
@@ -183,6 +187,53 @@ def _find_header(
             if indices.keys() - {"label"}:
                 headers.append(_Header(line_counts[index], delimiter, rows[index:], indices))
     return max(headers, key=_rank_header, default=None)
+
+
+def _require_no_rows_above(
+    sample: str, header: _Header, names: Collection[str], columns: ColumnNames
+) -> None:
+    """Refuse a row above `header` that may be data, as after sorting or concatenating sheets."""
+    id_indices = [indices[0] for name, indices in header.indices.items() if name != "label"]
+    ids = {x for row in header.rows[1:] for i, x in enumerate(row) if x and i in id_indices}
+    forms = {_classify_id(x) for x in ids} | {(True, False)}
+    patterns, has_earlier_header = {re.sub(r"\d+", "0", x) for x in ids}, False
+    for line_count, cells in zip(*parse_rows(sample, header.delimiter), strict=True):
+        if line_count >= header.line_count:
+            return
+        is_comment = cells[0].startswith("#") and not any(x.startswith("#") for x in ids)
+        if is_comment or cells[0].startswith(("# ", "sep=")):
+            continue
+        has_width = len(cells) == len(header.rows[0])
+        may_be_data = any(
+            cell and _classify_id(cell) in forms and not re.fullmatch(DATE_PATTERN, cell)
+            for index, cell in enumerate(cells)
+            if has_earlier_header or (has_width and index in id_indices)
+        )
+        if may_be_data or re.sub(r"\d+", "0", cells[0]) in patterns:
+            raise build_file_error(
+                f"line {line_count} may be a data row, but the header is in line "
+                f"{header.line_count}: put one header above all rows, and start a title with '# '"
+            )
+        keys = list(map(normalize_name, cells))
+        has_earlier_header |= any(
+            _match_column(keys, name, columns) for name in names if name != "label"
+        )
+
+
+def _classify_id(text: str) -> tuple[bool, bool]:
+    """Return whether `text` has a digit, and whether it has a space. Most titles differ in one."""
+    return re.search(r"\d", text) is not None, " " in text
+
+
+def _require_one_column_order(header_cells: list[str], values: Mapping[int, list[str]]) -> None:
+    """Refuse the header of a concatenated sheet whose columns have another order."""
+    for index, cells in values.items():
+        other_names = {header_cells[other] for other in values if other != index}
+        if not other_names.isdisjoint(map(str.strip, cells)):
+            raise build_file_error(
+                f"the column {header_cells[index]!r} contains another column's name, so the file "
+                "may have a second header with another order: put one header above all rows"
+            )
 
 
 def _rank_header(header: _Header) -> tuple[int, bool, int, int]:

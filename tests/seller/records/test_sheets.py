@@ -4,6 +4,7 @@ import gzip
 
 import pytest
 
+from lattice_exchange.datasets.sheets import Sheet
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.records.changes.corrections import correct_records
@@ -88,3 +89,34 @@ def test_features_of_a_csv_export_are_still_compared(state, features):
 
     with pytest.raises(LatticeError, match="other features"):
         erase_selection(state, sources=[source])
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "IMG-4\nIMG-5\nrecord_id\nscan-23\n",
+        "alpha\nrecord_id\nzeta\n",
+        "a 1.png\nrecord_id\nz 2.png\n",
+        "P1,IMG-4\npatient_id,record_id\nq2,scan-23\n",
+        "IMG-4\nrecord_id,patient_id\nIMG-5,P2\n",
+        "record_id\nIMG-7\nrecord_id,patient_id\nscan-25,P25\n",
+        "record_id,patient_id\nIMG-9,Q1\nrecord_id,patient_id,label\nscan-26,Q3,\n",
+        "record_id,patient_id\n1,2\npatient_id,record_id\n3,4\n",
+    ],
+)
+def test_sorted_or_concatenated_sheet_is_refused(tmp_path, text):
+    (path := tmp_path / "sheet.csv").write_text(text)
+
+    with pytest.raises(LatticeError, match="put one header above all rows"):
+        Sheet(path, ("record_id", "patient_id", "label"))
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["Withdrawals", "Patients\nof March 2026", "2026-03-01", "Exported,2026-03-01", "# IMG-1"],
+)
+@pytest.mark.parametrize("rows", ["record_id\nIMG-4\n", "record_id,patient_id\nIMG-4,P1\n"])
+def test_title_above_the_header_of_a_sheet_is_skipped(tmp_path, title, rows):
+    (path := tmp_path / "sheet.csv").write_text(f"{title}\n{rows}")
+
+    assert Sheet(path, ("record_id", "patient_id")).get_cells("record_id") == ["IMG-4"]
