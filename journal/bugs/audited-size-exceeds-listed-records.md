@@ -13,4 +13,5 @@ catalogue rounds down. An exact count is no option, since it would reveal the cl
 **Tests.** `test_audited_size_is_a_lower_bound_after_a_small_erasure`, `test_catalogue_rounds_the_audited_size_down`.
 
 **Cost.** The first erasure lowers the shown size by 5%, or by about 130 rows a class, which is half of a table with 300 rows a class. Prices, pilots and
-audits read the credited size, as before, and a seller's status now has both. A commitment's entry has an optional field, which 0.4.0 ignores. One that 0.4.0 wrote shows the old size until the next change.
+audits read the credited size, as before, and a seller's status now has both. A commitment's entry has an optional field, which 0.4.0 ignores. For one that 0.4.0 wrote, a node reads the segments' versions once, when it first shows the size
+(`test_audited_size_is_a_lower_bound_after_an_erasure_under_0_4_0`).

@@ -19,4 +19,5 @@ that is stored.
 `test_plain_id_resembles_an_invisibly_different_one_of_an_earlier_release`.
 
 **Cost.** No format change. The variants take 122 microseconds for each new patient ID of 8 characters, and 464 for a UUID, in a clinic that has others. An ID that an earlier release
-stored with several invisible characters inside it, or a rarer one, is not found: a keyed hash cannot be inverted, and the variants grow exponentially.
+stored with several invisible characters inside it, or a rarer one, is not found by `add`: a keyed hash cannot be inverted, and the variants grow exponentially. `erase --patient` has few IDs, so it
+also hashes any one invisible character and two usual ones, which must be equal in an ID of over 16 characters. That took 17 ms for an ID of 8 characters.

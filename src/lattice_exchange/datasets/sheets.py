@@ -197,13 +197,15 @@ def _require_no_rows_above(
     ids = {x for row in header.rows[1:] for i, x in enumerate(row) if x and i in id_indices}
     forms = {_classify_id(x) for x in ids} | {(True, False)}
     patterns, has_earlier_header = {re.sub(r"\d+", "0", x) for x in ids}, False
+    data_rows = [cells for cells in header.rows[1:] if not cells[0].startswith("# ")]
+    min_cell_count = min((sum(map(bool, cells)) for cells in data_rows), default=0)
     for line_count, cells in zip(*parse_rows(sample, header.delimiter), strict=True):
         if line_count >= header.line_count:
             return
         is_comment = cells[0].startswith("#") and not any(x.startswith("#") for x in ids)
         if is_comment or cells[0].startswith(("# ", "sep=")):
             continue
-        has_width = len(cells) == len(header.rows[0])
+        has_width = len(cells) == len(header.rows[0]) and sum(map(bool, cells)) >= min_cell_count
         may_be_data = any(
             cell and _classify_id(cell) in forms and not re.fullmatch(DATE_PATTERN, cell)
             for index, cell in enumerate(cells)

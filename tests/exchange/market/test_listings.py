@@ -92,7 +92,6 @@ async def test_audited_size_is_a_lower_bound_after_a_small_erasure(market):
     assert market.nodes[0].evidence.get_row_count(commitment_id) == row_count
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its entry has no min_row_count")
 @run_with_market()
 async def test_audited_size_is_a_lower_bound_after_an_erasure_under_0_4_0(market):
     seller = await market.add_listed_seller()

@@ -113,7 +113,7 @@ def test_sorted_or_concatenated_sheet_is_refused(tmp_path, text):
 
 @pytest.mark.parametrize(
     "title",
-    ["Withdrawals", "Patients\nof March 2026", "2026-03-01", "Exported,2026-03-01", "# IMG-1"],
+    ["Withdrawals", "Erasures\nof March 2026", "2026-03-01", "Exported,2026-03-01", "# IMG-1"],
 )
 @pytest.mark.parametrize("rows", ["record_id\nIMG-4\n", "record_id,patient_id\nIMG-4,P1\n"])
 def test_title_above_the_header_of_a_sheet_is_skipped(tmp_path, title, rows):

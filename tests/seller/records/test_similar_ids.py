@@ -55,7 +55,11 @@ def test_id_that_is_known_only_in_its_former_normalized_form_keeps_its_key():
     assert identifiers.find_keys(index, "patient_id", ids).tolist() == [42]
 
 
-@pytest.mark.parametrize("spelling", ["P-1\u200b", '="P-1"', "P\xad-1"], ids=ascii)
+@pytest.mark.parametrize(
+    "spelling",
+    ["P-1\u200b", '="P-1"', "P\xad-1", "P\xad-\u200b1", "P-\u20631", "P-1\ufe0f"],
+    ids=ascii,
+)
 def test_erasure_names_a_patient_that_an_earlier_release_split(state, monkeypatch, spelling):
     with monkeypatch.context() as patch:
         patch.setattr(identifiers, "_extract_visible_text", str)
@@ -157,3 +161,36 @@ def test_plain_id_resembles_an_invisibly_different_one_of_an_earlier_release(
 
     with pytest.raises(LatticeError, match="invisible characters"):
         add_selection(state, [1], patients=["P-1"])
+
+
+def add_csv_row(state, index, patient_id, encoding):
+    header = ["record_id", "patient_id", "label", *(f"f{i}" for i in range(FEATURES.shape[1]))]
+    rows = header, [index, patient_id, 0, *FEATURES[index]]
+    path = state.directory.parent / "export.csv"
+    path.write_text("".join(",".join(map(str, x)) + "\r\n" for x in rows), encoding)
+    return ingest_file(state, SourceFile(path), IngestionOptions())
+
+
+GARBLED_IDS = [("Kučera", "cp1250"), ("\u0418-17", "cp1251"), ("Şen", "cp1254"), ("Bērs", "cp1257")]
+
+
+@pytest.mark.parametrize(("patient_id", "code_page"), GARBLED_IDS)
+@pytest.mark.parametrize("is_garbled_first", [False, True])
+def test_patient_in_another_code_page_gets_no_second_id(
+    state, patient_id, code_page, is_garbled_first
+):
+    first, second = (code_page, "utf-8") if is_garbled_first else ("utf-8", code_page)
+    add_csv_row(state, 0, patient_id, first)
+
+    with pytest.raises(LatticeError, match="code page"):
+        add_csv_row(state, 1, patient_id, second)
+
+    assert add_csv_row(state, 1, patient_id, first).record_count == 1
+
+
+@pytest.mark.parametrize(("patient_id", "code_page"), GARBLED_IDS)
+def test_erasure_names_the_records_of_a_patient_in_another_code_page(state, patient_id, code_page):
+    add_csv_row(state, 0, patient_id, code_page)
+
+    with pytest.raises(LatticeError, match=r"nothing was erased.*data row 1 of export\.csv"):
+        erase_selection(state, patient_ids=[patient_id], requires_matches=True)

@@ -49,6 +49,9 @@ class SellerStatusReader:
                 listing := await self.ledger.get_listing(seller_id)
             ):
                 listings[seller_id] = listing
+        await self.evidence.load_audited_row_counts(
+            listings[key].commitment_id for key in seller_ids if key in listings
+        )
         if not self.presence.unstored_consent_ids.isdisjoint(seller_ids):
             await self._store_heartbeats()
         return [

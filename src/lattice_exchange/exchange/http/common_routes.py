@@ -89,6 +89,9 @@ async def list_sellers(
     await call.services.evidence.refresh_index()
     page = slice_page(sorted(listings), str, cursor, limit)
     await call.services.selector.prepare_reasons(page.items)
+    await call.services.evidence.load_audited_row_counts(
+        listings[key].commitment_id for key in page.items
+    )
     buyer_id = call.identity.party_id if call.identity.role == "buyer" else None
     entries = [_describe_listing(call.services, listings[key], buyer_id) for key in page.items]
     return Page(entries, page.next_cursor)

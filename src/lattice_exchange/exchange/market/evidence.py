@@ -18,6 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lattice_exchange.audit.encoding import encode_message
+from lattice_exchange.audit.erasure_proof.counts import bound_remaining_rows
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.audit.segment import SegmentVersion, build_enrolled_version, decode_version
@@ -494,6 +495,17 @@ class EvidenceStore:
         if len(versions) < len(segments):
             raise LatticeError(ErrorCode.NOT_FOUND, f"a version of {commitment_id=} is not stored")
         return versions
+
+    async def load_audited_row_counts(self, commitment_ids: Iterable[str]) -> None:
+        """Compute the `min_row_count` that releases before 0.5.0 did not store, once for each."""
+        for entry in filter(None, map(self.find_commitment, commitment_ids)):
+            segments = [x for x in entry.segments if x.segment_id not in entry.copied_segment_ids]
+            has_update = any(x.version_id != x.segment_id for x in segments)
+            if has_update and entry.min_row_count is msgspec.UNSET:
+                versions = filter(None, await asyncio.gather(*map(self.find_version, segments)))
+                self._commitments[entry.commitment_id] = replace(
+                    entry, min_row_count=sum(map(bound_remaining_rows, versions))
+                )
 
     async def get_pilot_results(self, pilot_ids: Sequence[str]) -> list[PilotResult]:
         """Return the results of ended pilots."""

@@ -4,10 +4,13 @@ The node stores no ID as text. It names a stored record or patient by a referenc
 every command accepts instead of an ID.
 """
 
+import functools
+import itertools
 import re
 import secrets
 import unicodedata
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -41,6 +44,15 @@ _FORMER_SPELLINGS = (
 )
 # The variants of an ID take time in the square of its length. This covers a SHA-256 digest.
 _MAX_VARIED_LENGTH = 64
+_MAX_MIXED_MARK_LENGTH = 16
+# A CSV file that is not UTF-8 is decoded as Windows-1252, although it may have one of these.
+_OTHER_CODE_PAGES = (
+    "cp874",
+    "cp1250",
+    "cp1251",
+    *(f"cp{x}" for x in range(1253, 1259)),
+    "macroman",
+)
 
 
 def hash_ids(identifiers: NDArray[Any], hash_key: bytes) -> Entries:
@@ -109,13 +121,52 @@ def hash_role_ids(
 
 
 def hash_former_spellings(text: str, hash_key: bytes) -> Keys:
-    """Return the normalized hashes that releases before 0.5.0 gave to usual variants of `text`."""
+    """Return the normalized hashes that a known ID may have if it is a usual variant of `text`.
+
+    That is its reading in another code page, or a form that releases before 0.5.0 took for new.
+    """
+    variants = list(map(normalize_label, _list_code_page_readings(text)))
     # Each variant has the normal form of its text between quotes, which is never a number.
     text = normalize_label(f'"{text}"')[1:-1]
-    variants = [template.format(text) for template in _FORMER_SPELLINGS]
+    variants += [template.format(text) for template in _FORMER_SPELLINGS]
     for index in range(1, min(len(text), _MAX_VARIED_LENGTH)):
         variants += [text[:index] + mark + text[index:] for mark in _PASTED_CHARACTERS]
     return fingerprint_texts(variants, hash_key)
+
+
+def hash_rare_spellings(text: str, hash_key: bytes) -> Keys:
+    """Like `hash_former_spellings`, for any one invisible character or several usual ones.
+
+    It has about 50 times as many variants, which is too slow for each patient of a file.
+    """
+    text = normalize_label(f'"{text}"')[1:-1]
+    indices = range(min(len(text), _MAX_VARIED_LENGTH) + 1)
+    variants = [text[:i] + mark + text[i:] for i in indices for mark in _list_invisible_marks()]
+    variants += [mark.join(text) for mark in _PASTED_CHARACTERS]
+    pairs = itertools.product(_PASTED_CHARACTERS, repeat=2)
+    marks = [(x, y) for x, y in pairs if x == y or len(text) <= _MAX_MIXED_MARK_LENGTH]
+    variants += [
+        text[:start] + first + text[start:stop] + second + text[stop:]
+        for start, stop in itertools.combinations_with_replacement(indices, 2)
+        for first, second in marks
+    ]
+    return fingerprint_texts(variants, hash_key)
+
+
+@functools.cache
+def _list_invisible_marks() -> list[str]:
+    codes = itertools.chain(range(0x2_0000), range(0xE_0000, 0xE_1000))  # No other plane has any.
+    return list(filter(_is_invisible, map(chr, codes)))
+
+
+def _list_code_page_readings(text: str) -> set[str]:
+    """Return `text` as Windows-1252 garbles it, and each text that Windows-1252 garbles to it."""
+    readings = set()
+    for code_page in () if text.isascii() else _OTHER_CODE_PAGES:
+        for source, target in ((code_page, "cp1252"), ("cp1252", code_page)):
+            with suppress(UnicodeError):
+                readings.add(unicodedata.normalize("NFC", text).encode(source).decode(target))
+    return readings - {text}
 
 
 def find_former_spellings(texts: Iterable[str], hash_key: bytes, known_hashes: Keys) -> Keys:
@@ -128,13 +179,14 @@ def find_former_spellings(texts: Iterable[str], hash_key: bytes, known_hashes: K
 def _extract_visible_text(text: str) -> str:
     if text.isascii() and text.isprintable() and text[:1] not in "=\"'":
         return text
-    text = "".join(
-        character
-        for character in _FILLER_PATTERN.sub("", text)
-        if character.isspace() or unicodedata.category(character) not in ("Cc", "Cf")
-    )
+    text = "".join(itertools.filterfalse(_is_invisible, text))
     match = _WRAPPER_PATTERN.fullmatch(text)
     return match[1] if match and text.lstrip().startswith(("=", '"', "'")) else text
+
+
+def _is_invisible(character: str) -> bool:
+    is_control = unicodedata.category(character) in ("Cc", "Cf") and not character.isspace()
+    return is_control or _FILLER_PATTERN.match(character) is not None
 
 
 def generate_keys(count: int) -> Keys:

@@ -85,7 +85,7 @@ def find_similar_spellings(match: FileMatch, role: IdRole, is_checked: BoolArray
     other_keys = np.zeros(len(is_checked), np.uint64)
     other_keys[indices] = keys * (keys != ids["key"])
     cause = "differ from another ID only in letter case, spacing or number format, or in invisible "
-    cause += "characters or a spreadsheet's quotes"
+    cause += "characters, a spreadsheet's quotes or the file's code page"
     return Conflicts(role, other_keys, cause)
 
 

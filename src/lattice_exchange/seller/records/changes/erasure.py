@@ -1,5 +1,6 @@
 """Destroys exactly the records that the clinic names. `recovery` has the order of the steps."""
 
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -16,6 +17,7 @@ from lattice_exchange.seller.records.identifiers import (
     find_keys,
     format_reference,
     hash_former_spellings,
+    hash_rare_spellings,
     hash_visible_ids,
 )
 from lattice_exchange.seller.records.keys import (
@@ -246,11 +248,13 @@ class _Selection:
         return np.flatnonzero(is_similar & index.is_stored)
 
     def _mark_former_spellings(self, patient_ids: Sequence[str]) -> None:
-        """Mark the rows that an earlier release stored under a look-alike of `patient_ids`."""
+        """Mark the rows that are stored under a garbled or earlier form of `patient_ids`."""
         hash_key, known = self._store.state.get_settings().fingerprint_key, self._index.patient_ids
         known_hashes, hashes = set(known["normalized"].tolist()), set[int]()
-        for text in map(str.strip, patient_ids):
-            hashes |= known_hashes.intersection(hash_former_spellings(text, hash_key).tolist())
+        for text, hash_spellings in itertools.product(
+            map(str.strip, patient_ids), (hash_former_spellings, hash_rare_spellings)
+        ):
+            hashes |= known_hashes.intersection(hash_spellings(text, hash_key).tolist())
         keys = known["key"][find_members(known["normalized"], np.array([*hashes], np.uint64))]
         self._has_other_spelling |= find_members(self._index.metadata["patient"], keys)
 
