@@ -121,13 +121,32 @@ def test_rows_that_are_repeated_after_the_split_are_accepted(
     assert require_distinct_rows(train, np.tile(rows[2_500:], (validation_copies, 1))) is None
 
 
-@pytest.mark.xfail(
-    raises=LatticeError, strict=True, reason="distinct training rows hide how often rows are equal"
+@pytest.mark.parametrize(
+    "width",
+    [
+        *(6, 10, 12),
+        pytest.param(
+            15,
+            marks=pytest.mark.xfail(
+                raises=LatticeError, strict=True, reason="too few validation rows are equal"
+            ),
+        ),
+    ],
 )
-def test_binary_rows_are_accepted_after_the_training_rows_are_deduplicated():
-    rows = (ROWS[:, :10] > 0).astype(np.float32)
+def test_binary_rows_are_accepted_after_the_training_rows_are_deduplicated(width):
+    rows = (ROWS[:, :width] > 0).astype(np.float32)
 
     assert require_distinct_rows(np.unique(rows[:2_500], axis=0), rows[2_500:]) is None
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("width", [10, 12, 16])
+def test_draws_from_deduplicated_training_rows_are_refused(width, is_replaced):
+    train = np.unique(ROWS[:2_500, :width] > 0, axis=0).astype(np.float32)
+    validation = np.random.default_rng(0).choice(train, 800, replace=is_replaced)
+
+    with pytest.raises(LatticeError, match="800 of the 800 validation rows"):
+        require_distinct_rows(train, validation)
 
 
 @pytest.mark.xfail(
