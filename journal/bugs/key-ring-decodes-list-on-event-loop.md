@@ -7,7 +7,7 @@
 **Cause.** The node read and decoded the list for each request, to compare its revoked keys with the ring's.
 
 **Fix.** It decodes the list in a thread, and keeps it until the blob's manifest changes. The response is still encoded
-on the event loop, and a list of over 4 million payments still exceeds the default upload.
+on the event loop.
 
 **Tests.** `test_accepted_documents_are_decoded_once_and_off_the_event_loop`.
 

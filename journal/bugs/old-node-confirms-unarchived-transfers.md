@@ -6,6 +6,11 @@
 
 **Cause.** It is the bug that 0.5.0 fixes, in the released code: that node keeps no copy of a transfer, and does not refuse one. The upgrade restarts the archiver, which makes a stall likelier.
 
-**Fix.** None is possible in that node, and no other process learns of the transfer. The upgrade's steps now send transfers only to upgraded nodes, for which the tester's control passes.
+**Fix.** None is possible in that node, but the journal has the transfer. Until `finalize-upgrade`, and while the archive lags by 2 s, each upgraded node reads the journal's end every 0.1 s and copies its transfers to `receipts/`.
+With a real node of 0.4.0 and a dead archiver, the copy followed the confirmation by 0.09 s, and the restore had the deposit and the withdrawal.
 
-**Cost.** None.
+**Test.** `test_restore_keeps_the_transfers_of_an_earlier_node`, in which a direct call of the ledger stands in for the old node.
+
+**Cost.** Ten scans a second for each node, only in that state. A withdrawal whose outcome was unknown is copied too.
+
+**Open.** The transfer is lost if no upgraded node runs, or the store is lost before the copy. The test's second case is an expected failure, and the upgrade's steps still send transfers only to upgraded nodes.

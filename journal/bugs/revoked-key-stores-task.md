@@ -14,5 +14,15 @@ or cancels one. A ranking, a price curve and a waiting simulation are checked be
 **Cost.** One more read of the directory for each such request, and for each poll of a waiting simulation. Not timed. Two keys that upload one task at once each prepare it.
 The calls between nodes have one more field; only nodes with the same code exchange them.
 
-**Open.** A node that pauses between that check and its write still writes. A conditional write was rejected: a quote is stored without a primary, so it can have no condition,
-and a row in each buyer store would make a revocation wait for that store. `test_task_is_not_stored_if_its_node_pauses_after_the_last_check` is an expected failure.
+## A pause between the check and the write
+
+**Fix.** Each change of a party or its keys also writes the row `directory/party-change/PARTY`. The write of a task or a job is conditional on that row's revision from before the check.
+A quote is stored without a primary, so it can have no condition. Its node checks the key again after the write, and deletes the quote instead of returning it.
+
+**Test.** `test_write_that_reaches_the_store_after_the_revocation_leaves_nothing`.
+
+**Cost.** One more read of the directory for each quote, two more reads for each task, and one for each job. Not timed. A revocation at a node of 0.4.0 does not write the row.
+If the node ends or loses the store between a quote's write and its deletion, the buyer's other keys see that quote until it is purged.
+
+**Open.** A separate buyer store lacks the row, because a revocation would then wait for that store. A task cannot be deleted afterwards either, since another key's upload may have returned it.
+`test_task_is_not_stored_in_a_buyer_store_after_the_revocation` is an expected failure.

@@ -11,7 +11,10 @@ key ring alone would not have been enough.
 **Fix.** The SDK fetches the key ring when the root key fails. A node signs a stored quote again, with the same payload,
 if it is under a former root and the list lacks it. That also covers the quote of a finished job.
 
-**Tests.** `test_payments_and_quotes_outlast_the_replacement_of_the_root_key`.
+The SDK of 0.4.0 never fetches the key ring, so it still could not read a listed quote. A node therefore signs those
+again too, unless the request has `has_key_ring=true`, as the new SDK's do.
 
-**Cost.** An unlisted quote's signature changes with the root. The SDK of 0.4.0 still cannot read a listed quote of a
-former root. Not timed.
+**Tests.** `test_payments_and_quotes_outlast_the_replacement_of_the_root_key` and
+`test_sold_document_verifies_without_a_key_ring_after_a_root_replacement`.
+
+**Cost.** A quote's signature changes with the root, unless it is listed and its reader has the key ring. Not timed.

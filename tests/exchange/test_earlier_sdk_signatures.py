@@ -2,11 +2,8 @@
 
 import asyncio
 
-import pytest
-
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.protocol.api_payments import Receipt
-from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation, KeyRing
 from lattice_exchange.protocol.signatures import hash_payload, verify_document
 from lattice_exchange.store.administration import open_stores
@@ -14,9 +11,6 @@ from lattice_exchange.store.config import SqliteConfig
 from tests.exchange.test_document_verifier import provision_key, sign_receipt
 
 
-@pytest.mark.xfail(
-    raises=LatticeError, strict=True, reason="a listed document keeps its former root's signature"
-)
 def test_sold_document_verifies_without_a_key_ring_after_a_root_replacement(tmp_path):
     # The SDK of 0.4.0 verifies a quote with the current public key alone.
     former_keys, former_files = provision_key(tmp_path)

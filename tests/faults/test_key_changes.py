@@ -14,6 +14,7 @@ from lattice_exchange import LatticeError
 from lattice_exchange.client import verify_provenance, verify_quote, verify_receipt
 from lattice_exchange.client.network import transport
 from lattice_exchange.exchange.market_keys import MarketKeys
+from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.signatures import decode_document
@@ -222,6 +223,14 @@ def test_payments_and_quotes_outlast_the_replacement_of_the_root_key(cluster, hi
     require_earlier_documents()
 
     assert client.get_quote(sold_quote.quote_id) == sold_quote
+    assert sold_quote in client.iterate_quotes()
+    # The SDK of 0.4.0 sends these requests, and verifies their answers without a key ring.
+    signed_quotes = [
+        *client._transport.iterate_items(api_routes.LIST_QUOTES),
+        client._transport.call_route(api_routes.GET_QUOTE, quote_id=sold_quote.quote_id),
+    ]
+    quote_ids = [verify_quote(x, client.get_public_key(), None).quote_id for x in signed_quotes]
+    assert quote_ids.count(sold_quote.quote_id) == 2
 
 
 def test_quote_that_is_paid_after_the_revocation_of_its_key_verifies(cluster, history, buyer):

@@ -65,6 +65,7 @@ DOCUMENT_TYPES = {
     "feed/*": base._Feed,
     "directory/logged/*": None,
     "directory/operator-revocation": None,
+    "directory/party-change/*": None,
     "directory/transfer-cursor": transfer_log._TransferCursor,
     "enrollment/*": Enrollment,
     "evidence/log/*": list[evidence._Entry],

@@ -6,7 +6,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lattice_exchange.client import verify_provenance, verify_quote, verify_receipt
-from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.key_ring import (
@@ -112,12 +111,3 @@ def test_revoked_key_is_not_accepted_by_default():
     for verify in (verify_receipt, verify_quote, verify_provenance):
         with pytest.raises(TypeError, match="key_ring"):
             verify(forged, ROOT.public_key)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the list is one request's body")
-def test_accepted_documents_of_five_million_payments_fit_the_default_upload():
-    digests = 3 * 5_000 * hash_payload(Offer, EARLIER.payload)
-    signed = ROOT.sign_document(AcceptedDocuments([STOLEN.key_id], digests))
-    defaults = {field.name: field.default for field in msgspec.structs.fields(ExchangeConfig)}
-
-    assert 1_000 * len(signed.payload) <= defaults["max_upload_bytes"]

@@ -63,6 +63,8 @@ from lattice_exchange.protocol.specs import EstimateKind, Metric, ModelSpec, Wei
 
 LONG_POLL_SECONDS = 10
 
+_KEY_RING_QUERY = {"has_key_ring": "true"}
+
 
 class Client(AccountHolderClient):
     """A buyer's connection. Methods that take a task, quote, job or payment also take its ID."""
@@ -266,12 +268,15 @@ class Client(AccountHolderClient):
     def get_quote(self, quote_id: str) -> Quote:
         """Return a stored quote. Unsold quotes are purged some time after they expire."""
         return self._verify_quote(
-            self._transport.call_route(api_routes.GET_QUOTE, quote_id=quote_id)
+            self._transport.call_route(
+                api_routes.GET_QUOTE, query=_KEY_RING_QUERY, quote_id=quote_id
+            )
         )
 
     def iterate_quotes(self) -> Iterator[Quote]:
         """Yield the buyer's stored quotes."""
-        return map(self._verify_quote, self._transport.iterate_items(api_routes.LIST_QUOTES))
+        quotes = self._transport.iterate_items(api_routes.LIST_QUOTES, query=_KEY_RING_QUERY)
+        return map(self._verify_quote, quotes)
 
     def rank_sellers(
         self,

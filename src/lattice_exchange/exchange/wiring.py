@@ -64,7 +64,7 @@ from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.quotes.simulated_quotes import SimulatedQuoteService
 from lattice_exchange.exchange.quotes.valuation_jobs import PENDING_PREFIX, ValuationJobService
 from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
-from lattice_exchange.exchange.settlement import suspensions
+from lattice_exchange.exchange.settlement import earlier_transfers, suspensions
 from lattice_exchange.exchange.settlement.archive_end import ArchiveEndRecorder
 from lattice_exchange.exchange.settlement.confirmations import Confirmations
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
@@ -651,6 +651,12 @@ async def open_node(
             run_periodically(
                 ArchiveEndRecorder(node.archive, config.data_directory).save_end,
                 archive_monitor.REFRESH_INTERVAL_SECONDS,
+            ),
+            run_periodically(
+                earlier_transfers.EarlierTransferCopier(
+                    store, node.archive, node.cluster_version, node.confirmations
+                ).copy_transfers,
+                earlier_transfers.COPY_INTERVAL_SECONDS,
             ),
             run_periodically(
                 node.nodes.log_certificate_warning, node_registry.CERTIFICATE_CHECK_INTERVAL_SECONDS

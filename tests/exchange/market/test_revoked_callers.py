@@ -39,6 +39,8 @@ from lattice_exchange.protocol.api_signing import KeyActivation, RootStatement
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation
 from lattice_exchange.protocol.signatures import decode_document
+from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.config import SqliteConfig
 from tests.audit.harness import generate_records
 from tests.exchange.market.access_harness import (
     call_route,
@@ -271,9 +273,6 @@ async def test_quote_is_stored_only_with_a_valid_key(market, revoked_name):
     assert bool((await owner.quotes.list_quotes(BUYER_ID, None, 1)).items) != is_refused
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a buyer's store cannot check the key at its commit"
-)
 @run_with_market(node_count=2)
 async def test_task_is_not_stored_if_its_node_pauses_after_the_last_check(market):
     hold = hold_first_call(market.nodes[0].tasks._task_store, "commit_task")
@@ -281,6 +280,49 @@ async def test_task_is_not_stored_if_its_node_pauses_after_the_last_check(market
     assert await call_during_revocation(
         market, hold, buyer_routes.create_task, build_task_request()
     )
+
+
+def hold_write(store, prefix):
+    return hold_first_call(
+        store, "write_documents", lambda puts=(), *_: any(x.key.startswith(prefix) for x in puts)
+    )
+
+
+@pytest.mark.parametrize("revoked_name", ["clerk", "other"])
+@pytest.mark.parametrize("prefix", ["task/", "quote/", _JOB_PREFIX])
+@run_with_market(node_count=2)
+async def test_write_that_reaches_the_store_after_the_revocation_leaves_nothing(
+    market, prefix, revoked_name
+):
+    node, endpoint, data = market.nodes[0], buyer_routes.create_task, build_task_request()
+    if prefix != "task/":
+        await market.add_listed_seller()
+        task = await node.tasks.create_task(BUYER_ID, data)
+        await node.market_caches.get_cache().refresh_snapshot()
+        endpoint, data = buyer_routes.create_quote, QuoteRequest(task.task_id, max_seller_count=1)
+    if prefix == _JOB_PREFIX:
+        endpoint, data = buyer_routes.submit_valuation, ValuationJobRequest("job", data)
+
+    hold = hold_write(node.store, prefix)
+    is_refused = await call_during_revocation(market, hold, endpoint, data, revoked_name)
+
+    assert is_refused == (revoked_name == "clerk")
+    assert bool(await node.store.scan_documents(prefix)) != is_refused
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a buyer store cannot check the key at its commit"
+)
+@run_with_market(node_count=2)
+async def test_task_is_not_stored_in_a_buyer_store_after_the_revocation(market):
+    async with open_stores(
+        {"": SqliteConfig(str(market.directory / "east.db"))}, may_create=True
+    ) as stores:
+        store = stores[""]
+        market.nodes[0].tasks._task_store._get_store = AsyncMock(return_value=store)
+        hold, data = hold_write(store, "task/"), build_task_request()
+
+        assert await call_during_revocation(market, hold, buyer_routes.create_task, data)
 
 
 @run_with_market()

@@ -107,9 +107,11 @@ class Transport:
             with suppress_error(ErrorCode.NOT_FOUND):  # The exchange has not been upgraded yet.
                 self.call_route(PLACE_TASK, PlacementRequest(task_id, training_key, urls))
 
-    def iterate_items(self, route: Route[Page[ItemT]], **path_parameters: str) -> Iterator[ItemT]:
+    def iterate_items(
+        self, route: Route[Page[ItemT]], *, query: Query | None = None, **path_parameters: str
+    ) -> Iterator[ItemT]:
         """Yield the items of a paged route, requesting each page when it is reached."""
-        query: dict[str, str | float] = {"limit": PAGE_SIZE}
+        query = {**(query or {}), "limit": PAGE_SIZE}
         while True:
             page = self.call_route(route, None, query=query, **path_parameters)
             yield from page.items

@@ -42,12 +42,13 @@ from lattice_exchange.exchange.http.requests import (
     MAX_JSON_BODY_BYTES,
     TypedRequest,
     authorize_request,
+    compute_max_list_bytes,
     get_max_body_bytes,
 )
 from lattice_exchange.exchange.http.responses import build_error_response
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.protocol.api import ErrorResponse, Identity
-from lattice_exchange.protocol.api_routes import CREATE_PAYMENT
+from lattice_exchange.protocol.api_routes import CREATE_PAYMENT, PUBLISH_ACCEPTED_DOCUMENTS
 
 ENDPOINTS: list[Endpoint] = [
     *common_routes.ENDPOINTS,
@@ -122,6 +123,10 @@ def _build_handler(
         if route is CREATE_PAYMENT:
             request = cast(TypedRequest, connection)
             record_refusal = partial(payment_routes.record_forbidden_payment, request, services)
+        elif route is PUBLISH_ACCEPTED_DOCUMENTS:
+            connection.state.get_max_body_bytes = partial(
+                compute_max_list_bytes, services.ledger, services.config.max_upload_bytes
+            )
         await authorize_request(connection, services.directory, route.access, record_refusal)
 
     return HTTPRouteHandler(

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
     Cursor,
+    HasKeyRing,
     PageSize,
     Upload,
     implement_route,
@@ -123,18 +124,23 @@ async def create_quote(call: ApiCall, data: QuoteRequest) -> SignedDocument:
 
 @implement_route(api_routes.LIST_QUOTES)
 async def list_quotes(
-    call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
+    call: ApiCall, cursor: Cursor = None, limit: PageSize = 100, has_key_ring: HasKeyRing = False
 ) -> Page[SignedDocument]:
     """List the caller's sold quotes and those not yet purged, newest first."""
     page = await call.services.quotes.list_quotes(call.identity.party_id, cursor, limit)
-    return Page(await call.services.signer.renew_signatures(page.items, Quote), page.next_cursor)
+    signer = call.services.signer
+    quotes = await signer.renew_signatures(page.items, Quote, has_key_ring=has_key_ring)
+    return Page(quotes, page.next_cursor)
 
 
 @implement_route(api_routes.GET_QUOTE)
-async def get_quote(call: ApiCall, quote_id: str) -> SignedDocument:
+async def get_quote(
+    call: ApiCall, quote_id: str, has_key_ring: HasKeyRing = False
+) -> SignedDocument:
     """Return one of the caller's quotes."""
     signed = await call.services.quotes.get_quote(call.identity.party_id, quote_id)
-    return (await call.services.signer.renew_signatures([signed], Quote))[0]
+    signer = call.services.signer
+    return (await signer.renew_signatures([signed], Quote, has_key_ring=has_key_ring))[0]
 
 
 @implement_route(api_routes.RANK_SELLERS)

@@ -31,6 +31,10 @@ RequestId = Annotated[
         description="Random for each call. A repeat with the same body returns the first result.",
     ),
 ]
+HasKeyRing = Annotated[
+    bool,
+    Parameter(description="Keep a replaced root's signature, if the key ring accepts the quote."),
+]
 WaitSeconds = Annotated[
     float, Parameter(ge=0, le=30, description="How long to wait for a final state.")
 ]

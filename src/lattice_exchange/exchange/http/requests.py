@@ -8,16 +8,19 @@ from typing import Any, TypeVar
 import msgspec
 from litestar import Request
 from litestar.connection import ASGIConnection
+from litestar.exceptions.http_exceptions import RequestEntityTooLarge
 from litestar.types import Scope
 
 from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_routes import (
     CREATE_PAYMENT,
     CREATE_PRICE_CURVE,
     CREATE_QUOTE,
     GET_METRICS,
+    PUBLISH_ACCEPTED_DOCUMENTS,
     RANK_SELLERS,
     Access,
     Route,
@@ -31,6 +34,9 @@ BodyT = TypeVar("BodyT")
 MAX_JSON_BODY_BYTES = 2**20
 # A payment contains its signed quote in base64, which can list 10,000 omitted sellers.
 MAX_PAYMENT_BODY_BYTES = 4 * 2**20
+_MAX_MESSAGEPACK_VALUE_BYTES = 2**32 - 1
+# Five digests in base64: a quote, and two encodings each of a receipt and a provenance.
+_MAX_LIST_BYTES_PER_PAYMENT = 108
 _MONITOR_TIMEOUT_SECONDS = 1.0
 _VALUATION_ROUTES = {
     (route.method, route.path) for route in (CREATE_PRICE_CURVE, CREATE_QUOTE, RANK_SELLERS)
@@ -58,14 +64,32 @@ class TypedRequest(Request[Any, Any, Any]):
 
     async def _read_authorized_body(self) -> bytes:
         """A key can be replaced, suspended or revoked while the body is in transit."""
-        body = await self.body()
+        get_limit = self.state.get("get_max_body_bytes")
+        body = await (self.body() if get_limit is None else self._read_body(await get_limit()))
         if (authorize_caller := self.state.get("authorize_caller")) is not None:
             await authorize_caller()
         return body
 
+    async def _read_body(self, max_bytes: int) -> bytes:
+        chunks, byte_count = [], 0
+        async for chunk in self.stream():
+            if (byte_count := byte_count + len(chunk)) > max_bytes:
+                raise RequestEntityTooLarge
+            chunks.append(chunk)
+        return b"".join(chunks)
+
+
+async def compute_max_list_bytes(ledger: Ledger, max_upload_bytes: int) -> int:
+    """Return the size limit of a list of accepted documents, which grows with the `ledger`."""
+    head = await ledger.get_head()
+    payment_count = head.held_count + head.settled_count + head.voided_count
+    return max_upload_bytes + payment_count * _MAX_LIST_BYTES_PER_PAYMENT
+
 
 def get_max_body_bytes(route: Route[Any], max_upload_bytes: int) -> int:
-    """Return the size limit of the body of a request for `route`."""
+    """Return the size limit of the body of a request for `route`, whatever the market's state."""
+    if route is PUBLISH_ACCEPTED_DOCUMENTS:
+        return _MAX_MESSAGEPACK_VALUE_BYTES
     if route.is_upload:
         return max_upload_bytes
     return MAX_PAYMENT_BODY_BYTES if route is CREATE_PAYMENT else MAX_JSON_BODY_BYTES

@@ -1,4 +1,4 @@
-"""Checks a buyer's API key again before a task, a quote or a job is stored.
+"""Checks a buyer's API key again when a task, a quote or a job is stored.
 
 Their computation can take minutes, and can move to another node. The key's hash follows it.
 """
@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.store.base import Store
 
 _key_hash: ContextVar[str | None] = ContextVar("requesting_key_hash", default=None)
 
@@ -31,3 +32,17 @@ async def require_requesting_key(directory: Directory) -> None:
     """Raise `unauthenticated` or `forbidden` if the bound key has lost its access."""
     if (key_hash := _key_hash.get()) is not None:
         await directory.authenticate_key_hash(key_hash)
+
+
+async def read_key_condition(
+    directory: Directory, store: Store, buyer_id: str
+) -> dict[str, str | None]:
+    """Like `require_requesting_key`, and return the `expected_revisions` of a write to `store`.
+
+    They fail the write of a node that pauses until the key is revoked. Then call this again.
+    """
+    if _key_hash.get() is None:
+        return {}
+    condition = await directory.read_party_condition(store, buyer_id)
+    await require_requesting_key(directory)
+    return condition

@@ -40,7 +40,7 @@ from lattice_exchange.protocol.api_quotes import (
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.store.base import MarketClock
+from lattice_exchange.store.base import MarketClock, StoreError
 from lattice_exchange.valuation.pricing.requirements import Requirements
 from lattice_exchange.valuation.pricing.screening import MAX_EXHAUSTIVE_COUNT
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
@@ -162,6 +162,12 @@ class QuoteService:
         with self.metrics.time_quote_stage("storage"):
             await require_requesting_key(self.directory)
             await self.quote_store.save_quote(quote, signed)
+            try:  # A write without a primary has no condition, and the node may have paused.
+                await require_requesting_key(self.directory)
+            except LatticeError as error:
+                if not isinstance(error, StoreError):
+                    await self.quote_store.delete_unsold_quote(quote)
+                raise
         self.metrics.quotes.labels(quote.status).inc()
         return signed
 

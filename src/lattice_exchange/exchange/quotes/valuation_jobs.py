@@ -15,6 +15,7 @@ from lattice_exchange.exchange.failure_backoff import MAX_OUTAGE_SECONDS, Failur
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.parties.requesting_key import (
     bind_requesting_key,
+    read_key_condition,
     require_requesting_key,
 )
 from lattice_exchange.exchange.quotes.quote_service import (
@@ -116,9 +117,9 @@ class ValuationJobService:
             ]
             async with self._submission_locks[buyer_id, request.is_simulated]:
                 await self._check_pending_counts(buyer_id, request)
-                await require_requesting_key(self._quotes.directory)
+                condition = await read_key_condition(self._quotes.directory, self._store, buyer_id)
                 if await self._store.write_documents(
-                    puts, expected_revisions={_JOB_PREFIX + name: None}
+                    puts, expected_revisions={_JOB_PREFIX + name: None, **condition}
                 ):
                     is_simulated = request.is_simulated
                     with bind_requesting_key(None):  # An accepted job belongs to the buyer.
@@ -141,7 +142,6 @@ class ValuationJobService:
         """End the job if it is pending, and return its final state."""
         name, job = f"{buyer_id}/{job_id}", await self.get_job(buyer_id, job_id)
         error = ErrorResponse(ErrorCode.CANCELLED, f"job {job_id} was cancelled")
-        await require_requesting_key(self._quotes.directory)
         job = await self._update_job(name, replace(job, status="cancelled", error=error))
         self._running_jobs.cancel_task(name)
         return job
@@ -271,6 +271,8 @@ class ValuationJobService:
         key, is_final = _JOB_PREFIX + name, job.status != "pending"
         while document := await self._store.get_document(key):
             record = document.decode(_JobRecord)
+            directory = self._quotes.directory
+            condition = await read_key_condition(directory, self._store, record.buyer_id)
             updated = replace(record, job=job, outage=outage)
             if record.job.status != "pending" or record == updated:
                 return record.job
@@ -278,7 +280,7 @@ class ValuationJobService:
             if await self._store.write_documents(
                 [Put(key, msgspec.msgpack.encode(updated), purge_at)],
                 [PENDING_PREFIX + name] if is_final else [],
-                expected_revisions={key: document.revision},
+                expected_revisions={key: document.revision, **condition},
                 fence=fence,
             ):
                 return job

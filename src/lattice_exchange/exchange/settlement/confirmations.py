@@ -53,6 +53,10 @@ class Confirmations:
             return
         if entry.kind is EntryKind.WITHDRAWAL and self.archive.is_required:
             raise _build_stall_error(f"the confirmation of withdrawal {entry.reference!r}")
+        await self.copy_transfer(entry)
+
+    async def copy_transfer(self, entry: JournalEntry) -> None:
+        """Keep a deposit or withdrawal on this node's disk, or raise `unavailable`."""
         with self._convert_disk_error():
             await self._write_origin_proof()
             await self._transfer_copies.save_transfer(entry)

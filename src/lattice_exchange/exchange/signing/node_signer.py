@@ -83,14 +83,23 @@ class NodeSigner:
         return self.verifier.verify_stored(signed, document_type)
 
     async def renew_signatures(
-        self, stored: Sequence[SignedDocument], document_type: type[msgspec.Struct]
+        self,
+        stored: Sequence[SignedDocument],
+        document_type: type[msgspec.Struct],
+        *,
+        has_key_ring: bool = False,
     ) -> list[SignedDocument]:
-        """Return the store's documents. Sign those again that a replaced root leaves unlisted."""
+        """Return the store's documents, and sign those of a replaced root again.
+
+        For a caller that `has_key_ring`, those that the ring accepts keep their signatures.
+        """
         if not any(map(self._is_under_former_root, stored)):
             return list(stored)
         await self.refresh_ring()
         verifier = self.verifier
-        if accepted_documents := await self.ring_store.find_accepted_documents(verifier.key_ring):
+        if has_key_ring and (
+            accepted_documents := await self.ring_store.find_accepted_documents(verifier.key_ring)
+        ):
             verifier = replace(verifier, accepted_lists=(accepted_documents,))
         self.require_valid_key()
         signer = self._signer

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import MutableMapping
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.parties.requesting_key import (
     bind_requesting_key,
     get_requesting_key_hash,
+    read_key_condition,
     require_requesting_key,
 )
 from lattice_exchange.exchange.placement.owners import TaskOwners
@@ -103,7 +105,10 @@ class TaskService:
     ) -> None:
         self._config = config
         self._task_store = TaskStore(
-            get_store, config.market.hold_seconds, chunk_replicator.retain_chunks
+            get_store,
+            config.market.hold_seconds,
+            chunk_replicator.retain_chunks,
+            partial(read_key_condition, directory),
         )
         self._clock = clock
         self._quota = quota
@@ -150,7 +155,6 @@ class TaskService:
         task = await asyncio.shield(creation)
         if task.get_spelling() == spelling:
             return task
-        await require_requesting_key(self._directory)
         return await self._task_store.update_spelling(buyer_id, task.task_id, spelling)
 
     async def find_task(self, buyer_id: str, task_id: str) -> Task | None:

@@ -1,7 +1,7 @@
 """Durable storage of tasks. A task expires and is purged, unless one of its quotes is sold."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -35,6 +35,7 @@ class TaskStore:
     An expired task stays readable for `purge_delay_seconds`. No quote outlives its task, so a delay
     as long as a hold lets every held payment retain its task. `retain_chunks` then copies the
     chunks to the store. Without it, as in an offline command, their holders do so later.
+    `read_condition` returns further `expected_revisions` for a buyer's task, or refuses its write.
     """
 
     def __init__(
@@ -42,8 +43,10 @@ class TaskStore:
         get_store: StoreLookup,
         purge_delay_seconds: float,
         retain_chunks: Callable[[str, Sequence[str]], Awaitable[None]] | None = None,
+        read_condition: Callable[[Store, str], Awaitable[Mapping[str, str | None]]] | None = None,
     ) -> None:
         self._retain_chunks = retain_chunks
+        self._read_condition = read_condition
         self._get_store = get_store
         self._chunks = ChunkStore(get_store)
         self._purge_delay_seconds = purge_delay_seconds
@@ -116,7 +119,7 @@ class TaskStore:
         while not await store.write_documents(
             _build_puts(task, chunk_hashes, purge_at),
             list({_build_history_key(stored or task)} - {_build_history_key(task)}),
-            expected_revisions={key: document.revision if document else None},
+            expected_revisions=await self._build_condition(store, task, document),
         ):
             document = await store.get_document(key)
             stored = None if document is None else document.decode(Task)
@@ -134,7 +137,8 @@ class TaskStore:
         while (document := await store.get_document(key)) is not None:
             task = msgspec.structs.replace(document.decode(Task), **spelling._asdict())
             puts = _build_puts(task, document.decode(StoredTask).chunk_hashes, document.expires_at)
-            if await store.write_documents(puts, [], expected_revisions={key: document.revision}):
+            condition = await self._build_condition(store, task, document)
+            if await store.write_documents(puts, [], expected_revisions=condition):
                 break
         return await self.get_task(buyer_id, task_id)
 
@@ -163,6 +167,13 @@ class TaskStore:
                 if error.code is not ErrorCode.NOT_FOUND:
                     raise
                 await store.write_documents(deletes=[document.key, _build_history_key(task)])
+
+    async def _build_condition(
+        self, store: Store, task: Task, document: Document | None
+    ) -> dict[str, str | None]:
+        condition = await self._read_condition(store, task.buyer_id) if self._read_condition else {}
+        key = build_task_key(task.buyer_id, task.task_id)
+        return {key: document.revision if document else None, **condition}
 
     def _compute_purge_time(self, task: Task) -> float | None:
         return task.expires_at and task.expires_at + self._purge_delay_seconds
