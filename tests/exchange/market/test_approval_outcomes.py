@@ -86,6 +86,28 @@ async def test_withdrawal_is_completed_after_a_crash_that_follows_its_debit(mark
 
 
 @run_with_market()
+async def test_repeat_that_overlaps_the_approval_keeps_its_approver(market):
+    staff = await Staff(market).set_threshold()
+    approval_id = await staff.request_withdrawal()
+
+    with hold_ledger_command(staff.node) as (repeat_arrived, repeat_released):
+        repeat = asyncio.create_task(
+            staff.call_route("alice", operator_routes.record_withdrawal, data=TRANSFER)
+        )
+        await repeat_arrived.wait()
+        with hold_first_call(market.ledger, "get_entries") as (arrived, released):
+            decision = asyncio.create_task(staff.approve_request(approval_id))
+            await arrived.wait()  # The approver has debited, and the repeat logs the completion.
+            repeat_released.set()
+            await repeat
+            released.set()
+            await decision
+
+    approval = staff.get_approval(approval_id)
+    assert (approval.status, approval.decided_by) == ("completed", "bob")
+
+
+@run_with_market()
 async def test_completion_is_logged_once_beside_a_node_of_the_previous_release(market):
     staff = await Staff(market).set_threshold()
     approval_id, directory = await staff.request_withdrawal(), staff.node.directory

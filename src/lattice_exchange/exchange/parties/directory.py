@@ -554,7 +554,10 @@ class Directory:
             if not self.approvals.is_open(ended.approval_id, expected_status):
                 raise build_ended_error(ended)
             key_name = ended.decided_by if ended.status == "rejected" else ended.requested_by
-            return self.build_approval_entry(_ENDING_ACTIONS[ended.status], ended, key_name or "")
+            # `ended` may be derived from a state that preceded the approval.
+            stored = self.approvals.require_approval(ended.approval_id)
+            final = replace(ended, decided_by=ended.decided_by or stored.decided_by)
+            return self.build_approval_entry(_ENDING_ACTIONS[ended.status], final, key_name or "")
 
         # A node of release 0.4.0 recognizes a logged completion only by its `request_hash`.
         request_hash = hash_request(ended.approval_id, _ENDING_ACTIONS[ended.status])
