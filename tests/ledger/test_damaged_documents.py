@@ -331,11 +331,11 @@ async def test_upgrade_of_a_malformed_table_names_the_file_and_changes_nothing(t
     assert path.read_bytes() == expected_content
 
 
-@pytest.mark.xfail(raises=StoreError, strict=True, reason="CREATE INDEX reads the malformed page")
-async def test_upgrade_keeps_the_ledger_despite_a_malformed_page_of_unsold_quotes(tmp_path):
-    store = await SqliteStore.open(path := tmp_path / "store.sqlite3")
+async def create_store_with_a_malformed_page(path, prefix="quote/", expires_at=2e9):
+    store = await SqliteStore.open(path)
     await store.run_transaction(RawChanges(RowChanges(inserts={"ledger/a": b"balance"})))
-    await store.put_many([Put(f"quote/{i}", b"unsold-%d;" % i * 100, 2e9) for i in range(20)])
+    puts = [Put(f"{prefix}{i}", b"unsold-%d;" % i * 100, expires_at) for i in range(20)]
+    await store.put_many(puts)
     await store.close()
     execute_sql(path, "DROP INDEX redundant_keys")
     content = bytearray(path.read_bytes())
@@ -343,13 +343,33 @@ async def test_upgrade_keeps_the_ledger_despite_a_malformed_page_of_unsold_quote
     # The page type of a leaf that has only quotes becomes invalid.
     content[content.index(b"unsold-10;") // page_size * page_size] ^= 1
     path.write_bytes(content)
+    start = content.index(b"unsold-10;") // page_size * page_size
+    return {put.key for put in puts if put.value not in content[start : start + page_size]}
+
+
+async def test_upgrade_keeps_the_ledger_despite_a_malformed_page_of_unsold_quotes(tmp_path):
+    intact_keys = await create_store_with_a_malformed_page(path := tmp_path / "store.sqlite3")
 
     store = await SqliteStore.open(path)
     await store.run_transaction(RawChanges(RowChanges(inserts={"ledger/b": b"deposit"})))
     documents = await store.scan_documents("ledger/")
+    quotes = await store.scan_documents("quote/")
+    await store.check_integrity()
     await store.close()
 
     assert [document.value for document in documents] == [b"balance", b"deposit"]
+    assert {quote.key for quote in quotes} == intact_keys
+
+
+@pytest.mark.parametrize(("prefix", "expires_at"), [("quote/", None), ("task/", 2e9)])
+async def test_upgrade_omits_no_sold_quote_and_no_task(tmp_path, prefix, expires_at):
+    await create_store_with_a_malformed_page(path := tmp_path / "store.sqlite3", prefix, expires_at)
+    expected_content = path.read_bytes()
+
+    with pytest.raises(StoreError, match="has a malformed page"):
+        await SqliteStore.open(path)
+
+    assert path.read_bytes() == expected_content
 
 
 async def test_restore_of_a_buyer_store_treats_damaged_documents_as_lost(tmp_path):

@@ -46,6 +46,7 @@ from lattice_exchange.store.sqlite_changes import (
     select_changed_keys,
     select_last_position,
 )
+from lattice_exchange.store.sqlite_salvage import is_corruption, rebuild_documents
 
 T = TypeVar("T")
 
@@ -104,6 +105,31 @@ class _ConnectionThread:
 
         return await self.run_operation(run_in_transaction)
 
+    async def upgrade_schema(self, path: str) -> None:
+        def create_schema(connection: sqlite3.Connection) -> bool:
+            try:
+                connection.execute("BEGIN IMMEDIATE")
+                with connection:
+                    _create_schema(connection, path)
+            except sqlite3.DatabaseError as error:
+                if not is_corruption(error):
+                    raise
+                return False
+            return True
+
+        def create_or_rebuild(connection: sqlite3.Connection) -> bool:
+            with self._write_lock:
+                return create_schema(connection) or (
+                    rebuild_documents(connection, Path(path)) and create_schema(connection)
+                )
+
+        if not await self.run_operation(create_or_rebuild):
+            raise StoreError(
+                ErrorCode.INVALID_FILE,
+                f"{path} has a malformed page and cannot be upgraded; "
+                "restore a backup into an empty store",
+            )
+
     async def close(self) -> None:
         await asyncio.to_thread(self._executor.shutdown)
         self._connection.close()
@@ -145,7 +171,7 @@ class SqliteStore(Store):
         try:
             await store._writer.run_operation(_configure_connection)
             if not await store._writer.run_operation(partial(_is_schema_current, path=str(path))):
-                await store._writer.run_exclusively(partial(_create_schema, path=str(path)))
+                await store._writer.upgrade_schema(str(path))
             reading = await store._writer.run_operation(_select_reading)
             store._purge_clock = PurgeClock(store.read_time, reading)
         except BaseException:
@@ -389,16 +415,7 @@ def _create_schema(connection: sqlite3.Connection, path: str) -> None:
         connection.execute(f"PRAGMA user_version = {STORE_FORMAT_VERSION}")
     else:
         require_format_version("the store", version, STORE_FORMAT_VERSION)
-    try:
-        connection.execute("CREATE INDEX IF NOT EXISTS redundant_keys ON documents (key)")
-    except sqlite3.DatabaseError as error:
-        if error.sqlite_errorcode != sqlite3.SQLITE_CORRUPT:
-            raise
-        raise StoreError(
-            ErrorCode.INVALID_FILE,
-            f"{path} has a malformed page and cannot be upgraded; "
-            "restore a backup into an empty store",
-        ) from error
+    connection.execute("CREATE INDEX IF NOT EXISTS redundant_keys ON documents (key)")
     create_change_log(connection)
     connection.execute(
         "CREATE TABLE IF NOT EXISTS events (position INTEGER PRIMARY KEY, batch BLOB NOT NULL)"
