@@ -16,6 +16,7 @@ from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster, pr
 
 REPORT_INTERVAL_SECONDS = 120.0
 SAMPLE_INTERVAL_SECONDS = 1.0
+READY_PERCENTS = (10, 50, 90, 100)
 # With these, the store of a 30-minute soak reaches its steady size after 17 minutes.
 SOAK_QUOTE_LIFETIME_SECONDS = 60.0
 SOAK_SETTINGS = {
@@ -35,12 +36,17 @@ class EnrollmentMonitor:
         self._largest_id = max(sellers, key=lambda seller_id: sellers[seller_id].row_count)
         self._largest_row_count = sellers[self._largest_id].row_count
         self._ready_count = 0
+        self._seconds_by_ready_percent: dict[int, int] = {}
         self._peak_bytes = 0
         self.is_started = threading.Event()
 
-    def record_progress(self, ready_count: int, _seller_count: int) -> None:
+    def record_progress(self, ready_count: int, seller_count: int) -> None:
         """Implement the progress callback of `LocalCluster.start`."""
         self._ready_count = ready_count
+        seconds = round(time.monotonic() - self._started_at)
+        for percent in READY_PERCENTS:
+            if 100 * ready_count >= percent * seller_count:
+                self._seconds_by_ready_percent.setdefault(percent, seconds)
         self.is_started.set()
 
     def monitor_cluster(self) -> None:
@@ -65,6 +71,7 @@ class EnrollmentMonitor:
         report = {
             "seconds": seconds,
             "ready": self._ready_count,
+            "seconds_by_ready_percent": self._seconds_by_ready_percent,
             "cpu_seconds": {role: round(total) for role, total in usage.cpu_seconds.items()},
             "largest_seller_rows_peak_mib": [self._largest_row_count, self._peak_bytes >> 20],
         }
