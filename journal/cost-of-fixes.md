@@ -65,3 +65,16 @@ The median of the saturated throughput is 7% lower. Its periods last 15 s, so th
 | p99 then, ms | 273; 260; 288 | 258; 274; 333 |
 
 The median is 10% lower again. The storing stage now includes the key's check. The share of each fix was not isolated, and the two tables are from separate runs, so their columns do not compare.
+
+### Settlement
+
+`python -m benchmarks.settlement --seller-count 8 --max-seller-rows 20000 --client-counts 1 8 --worker-count 4` ran alternately on an idle 32-core AMD EPYC machine, with three replicas.
+
+| Three runs each | `4a562861` | `e1573311` |
+| --- | --- | --- |
+| One client, 30 payments: median, s | 0.59; 0.58; 0.63 | 0.67; 0.65; 0.60 |
+| p99, s | 0.87; 0.94; 1.03 | 5.01; 0.99; 0.95 |
+| Eight clients, 48 payments: median, s | 0.83; 0.76; 0.78 | 0.80; 0.98; 0.84 |
+| p99, s | 1.51; 2.02; 1.24 | 1.38; 1.56; 1.27 |
+
+The median of the medians rose by 0.06 s in both cases, and the ranges overlap. The cause of the one p99 of 5 s was not examined.
