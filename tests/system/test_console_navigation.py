@@ -2,6 +2,7 @@
 
 import signal
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 
 import psutil
 import pytest
@@ -47,8 +48,8 @@ def task_page(cluster, page, task):
     return page
 
 
-def submit_twice(cluster, page, button_name):
-    """Send one form twice, as a double click does on a slow link. Return both redirects."""
+def capture_form(cluster, page, button_name):
+    """Return a function that sends the form as it is now, and returns its redirect."""
     url, body = page.get_by_role("button", name=button_name).evaluate(
         "x => [x.form.action, new URLSearchParams(new FormData(x.form, x)).toString()]"
     )
@@ -56,10 +57,14 @@ def submit_twice(cluster, page, button_name):
         "Origin": cluster.state.api_urls[0],
         "Content-Type": "application/x-www-form-urlencoded",
     }
-    return [
-        page.request.post(url, data=body, headers=headers, max_redirects=0).headers["location"]
-        for _ in range(2)
-    ]
+    send_form = partial(page.request.post, url, data=body, headers=headers, max_redirects=0)
+    return lambda: send_form().headers["location"]
+
+
+def submit_twice(cluster, page, button_name):
+    """Send one form twice, as a double click does on a slow link. Return both redirects."""
+    submit_form = capture_form(cluster, page, button_name)
+    return [submit_form(), submit_form()]
 
 
 def test_double_click_starts_one_simulation(cluster, client, task_page):
@@ -83,6 +88,20 @@ def test_double_click_issues_one_fast_quote(cluster, client, task_page):
     assert first == second
     quotes = [x for x in client.iterate_quotes() if x.quote_id not in earlier_ids]
     assert [x.quote_id for x in quotes if x.estimate == "fast"] == [first.rpartition("/")[2]]
+
+
+@pytest.mark.parametrize("estimate", ["fast", "simulated"])
+def test_form_that_the_back_button_restores_starts_a_new_job(cluster, client, task_page, estimate):
+    task_page.get_by_label("Estimate").select_option(estimate)
+    submit_form, paths = capture_form(cluster, task_page, "Quote the selected sellers"), []
+
+    for _ in range(2):
+        paths.append(submit_form())
+        if estimate == "simulated":
+            client.cancel_job(paths[-1].rpartition("/")[2])
+        task_page.goto(paths[-1])
+
+    assert paths[0] != paths[1]
 
 
 @pytest.mark.parametrize(

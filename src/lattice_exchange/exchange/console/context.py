@@ -32,6 +32,9 @@ AnyRequest = Request[Any, Any, Any]
 CONSOLE_PATH = "/console"
 # Browsers accept a cookie with this prefix only over TLS, and only for the host that set it.
 SESSION_COOKIE_NAME = "__Host-lattice-session"
+# A random value that changes once the browser has received the result of a form.
+RESULT_COOKIE_NAME = "__Host-lattice-result"
+_RESULT_TEMPLATE_NAMES = ("quote.html", "simulation.html")
 PAGE_SIZE = 25
 # The quote form has one field for each selected seller.
 _MAX_FIELD_COUNT = MAX_CANDIDATE_COUNT + 100
@@ -102,7 +105,7 @@ class PageContext:
         self, template_name: str, status_code: int = HTTPStatus.OK, **values: object
     ) -> Response[str]:
         """Return a page with the navigation of the signed-in role."""
-        return render_template(
+        response = render_template(
             template_name,
             status_code,
             identity=self.call.identity,
@@ -116,6 +119,20 @@ class PageContext:
             is_settlement_paused=self.call.services.directory.settings.settlement_paused,
             **values,
         )
+        if template_name in _RESULT_TEMPLATE_NAMES or self._request.method == "POST":
+            response.set_cookie(
+                RESULT_COOKIE_NAME,
+                secrets.token_hex(16),
+                secure=True,
+                httponly=True,
+                samesite="lax",
+            )
+        return response
+
+    def get_submission_id(self) -> str:
+        """Return an ID that a double click repeats, but not a form that Back has restored."""
+        page_id = self.form.get("page_id") or secrets.token_hex(16)
+        return f"{page_id}/{self._request.cookies.get(RESULT_COOKIE_NAME, '')}"
 
     def render_form(
         self, template_name: str, error: LatticeError | None, **values: object

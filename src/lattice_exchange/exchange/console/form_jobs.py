@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import uuid
 from contextlib import suppress
 
 import msgspec
@@ -19,9 +18,9 @@ _POLL_INTERVAL_SECONDS = 0.1
 async def submit_form_job(
     page: PageContext, request: QuoteRequest, *, is_exact_mix: bool = False
 ) -> ValuationJob:
-    """Return the job of `request`. The same form of the same page finds its earlier job."""
-    page_id = str(page.form.get("page_id") or uuid.uuid4().hex)
-    digest = hashlib.sha256(msgspec.json.encode((page_id, request), order="deterministic"))
+    """Return the job of `request`. Until a result is shown, the same form finds its job."""
+    submission = page.get_submission_id(), request
+    digest = hashlib.sha256(msgspec.json.encode(submission, order="deterministic"))
     job_request = ValuationJobRequest(f"console-{digest.hexdigest()}", quote=request)
     return await page.call_api(
         api_routes.SUBMIT_VALUATION, data=job_request, is_exact_mix=is_exact_mix

@@ -21,6 +21,7 @@ from lattice_exchange.exchange.console import (
 )
 from lattice_exchange.exchange.console.context import (
     CONSOLE_PATH,
+    RESULT_COOKIE_NAME,
     SESSION_COOKIE_NAME,
     AnyRequest,
     PageContext,
@@ -134,7 +135,9 @@ async def sign_out(request: AnyRequest, call: ApiCall) -> Redirect:
         await sessions.delete_session(call.services.store, token)
     else:
         require_same_origin(request)
-    return _redirect_with_cookie("/sign-in", "", 0)
+    response = _redirect_with_cookie("/sign-in", "", 0)
+    response.set_cookie(RESULT_COOKIE_NAME, "", 0, secure=True, httponly=True, samesite="lax")
+    return response
 
 
 @get("/", access=api_routes.ANY_KEY)
