@@ -226,6 +226,24 @@ def test_column_that_is_lower_for_the_positive_label_needs_its_label(name, is_in
     assert_scores_match({"malignant": 1 - risks}, expected[:, ::-1], **options)
 
 
+@pytest.mark.parametrize("separator", [".", ","])
+@pytest.mark.parametrize("title", ["", "Scores of our model\n\n", "Scores, March\nModel 2\n"])
+def test_single_column_may_have_a_title_and_decimal_commas(tmp_path, title, separator):
+    cells = (repr(x).replace(".", separator) for x in RISKS.tolist())
+    (path := tmp_path / "scores.csv").write_text("\n".join([f"{title}malignant", *cells]))
+
+    assert_scores_match(path, BINARY, **GROUPS, **SENSITIVITY)
+
+
+@pytest.mark.parametrize("first_cells", [["NA"], ["NA", "0.5"], []])
+def test_missing_first_score_is_not_taken_for_a_header(tmp_path, first_cells):
+    cells = [*first_cells, *map(repr, RISKS.tolist())][: ROW_COUNT - (not first_cells)]
+    (path := tmp_path / "scores.csv").write_text("\n".join(["malignant", *cells]))
+
+    with pytest.raises(LatticeError, match="one row for each"):
+        decode_scores(path, **GROUPS, **SENSITIVITY)
+
+
 def test_second_column_is_not_read_as_a_positive_label_that_sorts_first():
     with pytest.raises(LatticeError, match="name the column by its label"):
         decode_scores({"proba_1": RISKS}, **GROUPS, **SENSITIVITY | {"positive_label": "benign"})

@@ -1,5 +1,6 @@
 """Reads a file of a model's predictions. Unlike a feature file, it needs no label column."""
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,7 @@ NamedColumns = list[tuple[str, NDArray[Any]]]
 _MAX_COLUMN_COUNT = 2 * MAX_CLASS_COUNT
 _MAX_ROW_BYTES = 32 * _MAX_COLUMN_COUNT
 _MAX_TITLE_ROW_COUNT = 100
+_NUMBER_PATTERN = re.compile(r"[+-]?\d+([.,]\d+)?([eE][+-]?\d+)?")
 _FORMAT_MESSAGE = "expected a CSV file, or an NPY file without Python objects"
 
 
@@ -45,9 +47,15 @@ def _read_csv(path: Path, row_count: int) -> NamedColumns:
     # The sample can end inside its last line.
     delimiter = next((x for x in "\t;|" if lines and all(x in y for y in lines[-2:])), ",")
     line_counts, rows = parse_rows(text.sample, delimiter)
+    if delimiter == "," and _has_one_decimal_column(rows):
+        delimiter = ";"
+        line_counts, rows = parse_rows(text.sample, delimiter)
     is_wide = [sum(map(bool, cells)) > 1 and not cells[0].startswith("#") for cells in rows]
     # Titles have one cell.
-    start = next(i for i, cells in enumerate(rows) if any(cells[1:])) if any(is_wide[-2:]) else 0
+    if any(is_wide[-2:]):
+        start = next(i for i, cells in enumerate(rows) if any(cells[1:]))
+    else:
+        start = _find_single_header(rows)
     names, columns = rows[start] if rows else [], dict[int, list[str]]()
     require_at_most("the column count", len(names), _MAX_COLUMN_COUNT)
     if not all(character.isprintable() or character.isspace() for character in "".join(names)):
@@ -69,3 +77,23 @@ def _read_csv(path: Path, row_count: int) -> NamedColumns:
         (names[index], np.strings.lstrip(np.array(cells, np.dtypes.StringDType())))
         for index, cells in columns.items()
     ]
+
+
+def _has_one_decimal_column(rows: list[list[str]]) -> bool:
+    """Return whether the commas below a header of one cell separate decimal places."""
+    start = next((i for i, x in enumerate(rows) if _NUMBER_PATTERN.fullmatch(",".join(x))), 0)
+    return (
+        start > 0
+        and len(rows[start - 1]) == 1
+        and all(_NUMBER_PATTERN.fullmatch(",".join(cells)) for cells in rows[start:-1])
+        and any(len(cells) == 2 for cells in rows[start:])
+    )
+
+
+def _find_single_header(rows: list[list[str]]) -> int:
+    """Return the index of the last text above a single column of numbers, or else 0."""
+    rows = rows[:-1]  # The sample can end inside its last line.
+    is_text = [not _NUMBER_PATTERN.fullmatch(cells[0]) for cells in rows]
+    text_count = sum(is_text)
+    has_titles = text_count < len(rows) and all(is_text[:text_count])
+    return max(text_count - 1, 0) if has_titles else 0
