@@ -10,7 +10,6 @@ import pytest
 
 from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.privacy.accounting import get_rho
-from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.seller_messages import Welcome, derive_table_id
 from lattice_exchange.protocol.gateway.training_messages import TrainingOpened, TrainingUpdate
 from lattice_exchange.seller.records.changes.new_features import FeatureOptions
