@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.protocol.api_access import ApiKey
 from lattice_exchange.protocol.api_events import Event, EventPage
-from lattice_exchange.protocol.api_operator import AuditReport
+from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus, SellerStatus
 from lattice_exchange.protocol.api_payments import AuditedSeller, Provenance
 from lattice_exchange.protocol.api_quotes import OmittedSeller, QuoteLine, Task
 from lattice_exchange.protocol.key_ring import KeyRevocation, KeyRing
@@ -199,6 +199,37 @@ def test_second_schema_sells_only_a_moved_table(move_time, commitment_id, versio
     tasks = [replace(TASK, task_id="second", schema_version=2)]
 
     assert list_broken_promises(calls, tasks=tasks) == expected
+
+
+def build_status_call(start, state, **fields):
+    status = ClusterStatus([], [], [SellerStatus(seller_id="s", state=state, **fields)], 0)
+    return build_call("get_cluster_status", start, cluster_status=status)
+
+
+@pytest.mark.parametrize(
+    ("start", "state", "reason", "relisting_time", "expected"),
+    [
+        (92, "delisted", "retired", 95, set()),
+        (80, "delisted", "retired", 95, {"seller"}),
+        (97, "delisted", "retired", 95, {"seller"}),
+        (101, "delisted", "retired", 105, {"seller"}),
+        (92, "delisted", "audit_failed", 95, {"seller"}),
+        (92, "rejected", "retired", 95, {"seller"}),
+        (92, "locked", None, 95, {"seller"}),
+    ],
+)
+def test_honest_seller_is_retired_only_between_its_move_and_its_next_listing(
+    start, state, reason, relisting_time, expected
+):
+    calls = [
+        build_status_call(70, "listed", commitment_id="c1"),
+        build_call("change_schema", 85, "s"),
+        build_status_call(88, "listed", commitment_id="c1"),
+        build_status_call(start, state, reason=reason),
+        build_status_call(relisting_time, "listed", commitment_id="c2"),
+    ]
+
+    assert list_broken_promises(calls) == expected
 
 
 def test_other_schema_needs_a_move():

@@ -4,12 +4,13 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.api_quotes import Quote
 from testing.faults.checker.access import CLOCK_MARGIN_SECONDS
 from testing.faults.checker.linearizability import Linearization
 from testing.faults.checker.violations import Violation
-from testing.faults.history import History
+from testing.faults.history import Call, History
 
 EPSILON_TOLERANCE = 1e-9
 HOLD_SECONDS = 600.0
@@ -49,7 +50,8 @@ def check_sellers(history: History) -> Iterator[Violation]:
         for seller in call.cluster_status.sellers:
             is_honest = seller.seller_id not in dishonest_ids
             is_exposed = seller.seller_id in exposed_ids and call.start > history.idle_time
-            if is_honest and seller.state in ("rejected", "delisted"):
+            is_excluded = seller.state in ("rejected", "delisted", "locked")
+            if is_honest and is_excluded and not _is_changing_schema(history, call, seller):
                 yield Violation("seller", f"{call.format_summary()} reports {seller}")
             if is_exposed and seller.state == "listed":
                 yield Violation("audit", f"{seller.seller_id} is listed after a failed audit")
@@ -82,6 +84,22 @@ def check_outcome_audits(history: History, quotes: dict[str, Quote]) -> Iterator
         )
         if is_forged or payment_id in failed_ids:
             yield Violation("audit", f"{payment_id} settled without passing an outcome audit")
+
+
+def _is_changing_schema(history: History, call: Call, seller: SellerStatus) -> bool:
+    """Return whether `call` shows `seller` as `retired` between its move and its next listing."""
+    moves = [x for x in history.list_calls("change_schema") if x.party_id == seller.seller_id]
+    if not moves or (seller.state, seller.reason) != ("delisted", "retired"):
+        return False
+    listings = [
+        (other, status.commitment_id)
+        for other in history.list_calls("get_cluster_status", outcome="success")
+        for status in other.cluster_status.sellers
+        if (status.seller_id, status.state) == (seller.seller_id, "listed")
+    ]
+    old_ids = {key for other, key in listings if other.end < moves[0].end}
+    relisting_times = [other.end for other, key in listings if key not in old_ids]
+    return moves[0].start < call.end and call.start < min([*relisting_times, history.idle_time])
 
 
 def _check_void_reason(
