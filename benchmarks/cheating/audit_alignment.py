@@ -56,12 +56,12 @@ def draw_real_parties(data_file, row_count, generator):
     return class_count, reference, seller, noisy.select_rows(site_ids == other_site)
 
 
-def audit_seller(seed, data_file):
+def audit_seller(seed, data_file, is_honest_only=False, max_row_count=MAX_ROW_COUNT):
     """Return the groups, the honest alignment and the failed behaviors of each audited pilot."""
     generator = np.random.default_rng(seed)
     source = str(generator.choice([*FAMILIES, *["real"] * (3 if data_file else 0)]))
     history = str(generator.choice(HISTORIES))
-    row_count = int(np.exp(generator.uniform(*np.log([MIN_ROW_COUNT, MAX_ROW_COUNT]))))
+    row_count = int(np.exp(generator.uniform(*np.log([MIN_ROW_COUNT, max_row_count]))))
     row_count *= 2 if history == "patients" else 1
     class_count, reference, *sellers = (
         draw_real_parties(data_file, row_count, generator)
@@ -70,11 +70,12 @@ def audit_seller(seed, data_file):
     )
     context = build_market_context(reference, class_count)
     tables = (build_table(context.transform, *records) for records in sellers)
-    results = []
+    results, (fakes, replays) = [], ({}, {}) if is_honest_only else (FAKES, REPLAYS)
     for _, sketch, solo, audits, erased, plan in simulate_trials(
-        context, *tables, history, generator, has_challenge=True, replays=REPLAYS
+        context, *tables, history, generator, has_challenge=True, fakes=fakes, replays=replays
     ):
-        audits["synthetic"] = simulate_synthetic_audit(context, sketch, solo, plan, generator)
+        if not is_honest_only:
+            audits["synthetic"] = simulate_synthetic_audit(context, sketch, solo, plan, generator)
         size = "500 parameters or more" if solo.architecture.parameter_count >= 500 else "fewer"
         alignment = measure_alignment(context, sketch, audits["honest"], solo)
         failed = {
@@ -83,7 +84,7 @@ def audit_seller(seed, data_file):
             if has_useless_updates(context, sketch, audit, solo, erased)
             or has_operator_shortfall(context, audit, solo, list_depleted_class_ids(erased))
         }
-        groups = [size] if size == "fewer" else [size, source, history]
+        groups = ["all", size, source, history]
         results.append((groups, alignment, failed))
     return results
 
@@ -94,11 +95,18 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=10_000)
     parser.add_argument("--seller-count", type=int, default=600)
     parser.add_argument("--worker-count", type=int, default=6)
+    parser.add_argument("--max-row-count", type=int, default=MAX_ROW_COUNT)
+    parser.add_argument("--honest-only", action="store_true", help="simulate no faked audit")
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seller_count)
     audit_seed, rows = (
-        functools.partial(audit_seller, data_file=arguments.data_file),
+        functools.partial(
+            audit_seller,
+            data_file=arguments.data_file,
+            is_honest_only=arguments.honest_only,
+            max_row_count=arguments.max_row_count,
+        ),
         defaultdict(list),
     )
     with ProcessPoolExecutor(arguments.worker_count, multiprocessing.get_context("spawn")) as pool:
@@ -106,7 +114,7 @@ def main() -> None:
             for groups, alignment, failed in results:
                 for group in groups:
                     rows[group].append((alignment, failed))
-    behaviors = ["honest", *FAKES, *REPLAYS, "synthetic"]
+    behaviors = ["honest"] if arguments.honest_only else ["honest", *FAKES, *REPLAYS, "synthetic"]
     print(f"| Pilots | Count | Least honest alignment | Failed: {' | '.join(behaviors)} |")
     for group, items in sorted(rows.items()):
         counts = (sum(name in failed for _, failed in items) for name in behaviors)

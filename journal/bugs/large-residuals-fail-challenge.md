@@ -6,10 +6,21 @@
 
 **Cause.** A table clips its projected rows, but not their residuals. Those then take most of each gradient's clipping norm, which the sketch does not predict.
 
-**Fix.** A model with residuals gets no challenge if its sketch is saturated. The least descent of the unsaturated tables was 45.
+**Fix.** A model with residuals gets no challenge if its sketch is saturated. An offset that lies only in the dropped directions saturates no sketch, so the node also omits the residuals from a challenge.
+The challenge requests that by residual weights that are equal for all classes, because a node of 0.4.0 would refuse a new field.
 
-**Still open.** An offset that lies only in the dropped directions saturates no sketch.
+The test of the direction then still failed such tables, whose pilots were mostly noise. So training clips each residual at about seven times the reference set's norm. Smaller ones are unchanged.
 
-**Test.** `test_wide_table_has_a_challenge_unless_its_rows_are_clipped`. The open case is `test_honest_seller_with_a_large_offset_in_dropped_directions_fails_no_challenge`.
+| Alignment of 60,000 honest rows, of which 2.5 passes | Unclipped | Clipped |
+| --- | --- | --- |
+| An offset of 30 | 2.1 | 16.7 |
+| An offset of 100, in two tables | 0.1, -0.4 | 19.8, 20.6 |
+| 30 times the scale | 1.6 | 13.4 |
 
-**Cost.** A seller with such a table can replay its solo model again. No format or protocol changes.
+**Still open.** At an offset of 100, neither pilot converges, and the audit trails by 5 to 7 points. One of four such audits fell short on the operator's task. Clipping at a third of that norm left 3 to 4 points,
+but would change the pilots of less unusual tables, and so their calibration. A node of 0.4.0 has neither fix.
+
+**Tests.** `test_wide_table_has_a_challenge_unless_its_rows_are_clipped`, `test_honest_seller_with_a_large_offset_in_dropped_directions_fails_no_challenge` and `test_only_faked_updates_fail_with_large_residuals`.
+The open case is `test_honest_seller_with_an_extreme_offset_has_no_shortfall`.
+
+**Cost.** A seller with a saturated table can replay its solo model again. Each training step reads the residuals twice more, which was not timed. No format changes.

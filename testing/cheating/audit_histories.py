@@ -103,6 +103,7 @@ def simulate_trials(
     generator: np.random.Generator,
     *,
     has_challenge: bool = False,
+    fakes: dict = FAKES,
     replays: dict | None = None,
 ) -> list[AuditTrial]:
     """Return a trial for each model whose audit the exchange would run after `history`.
@@ -155,7 +156,7 @@ def simulate_trials(
             solo_plan = replace(solo_plan, initial_parameters=encode_parameters(start))
         if has_challenge:
             plan = add_challenge(context, plan, sketch, generator)
-        audits = {name: run_pilot(plan, audited_table, fake) for name, fake in FAKES.items()}
+        audits = {name: run_pilot(plan, audited_table, fake) for name, fake in fakes.items()}
         audits["honest"] = run_pilot(plan, audited_table)
         solo = run_pilot(solo_plan, table)
         for name, replay in (replays or {}).items():

@@ -1,6 +1,6 @@
 """The releases of a training session: private SGD (Abadi et al., 2016) and label counts."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,7 +12,7 @@ from lattice_exchange.models.clipping import (
     sum_clipped_gradients,
 )
 from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE, count_label_outcomes
-from lattice_exchange.models.network import Architecture, MatrixProduct
+from lattice_exchange.models.network import Architecture, MatrixProduct, get_residual_weights
 from lattice_exchange.privacy.sampling import snap_to_grid
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.gateway.training_messages import MAX_MAGNITUDE
@@ -22,6 +22,8 @@ _MAX_CHUNK_ROW_COUNT = 512
 _MAX_CHUNK_RESIDUAL_SIZE = 2**17
 # Momentum restarts in each round, so it averages over this share of a round's steps.
 _MOMENTUM_WINDOW_SHARE = 1 / 6
+# The reference set has about 1.1. A larger residual would leave too little of the clipping norm.
+_MAX_RESIDUAL_DEVIATION = 8.0
 
 
 def compute_momentum(step_count: int) -> float:
@@ -80,6 +82,7 @@ class PrivateTrainer:
         """Follow a bias-corrected moving average of the noisy gradients, in place."""
         momentum = compute_momentum(len(learning_rates))
         velocity = np.zeros_like(parameters)
+        is_challenge = _has_shared_residual_weights(parameters, self.architecture)
         for step, learning_rate in enumerate(learning_rates, start=1):
             # No gradient overflows within this range. An overflow takes a slower branch, which
             # would let a round's duration reveal the record that caused it.
@@ -88,7 +91,7 @@ class PrivateTrainer:
                 sum_clipped_gradients(
                     parameters, self.architecture, rows, self.clip_norm, self.multiply
                 )
-                for rows in self.sample_batch()
+                for rows in self._sample_rows(0.0 if is_challenge else _MAX_RESIDUAL_DEVIATION)
             )
             gradient = self._release_sum(gradients, parameters.shape, self.clip_norm)
             parameters *= np.float32(1 - learning_rate * weight_decay)
@@ -104,8 +107,18 @@ class PrivateTrainer:
 
         counts = np.zeros(LABEL_COUNT_SHAPE, np.float32)
         for _ in range(self.label_step_count):
-            counts += self._release_sum(map(count_chunk, self.sample_batch()), counts.shape, 1.0)
+            chunks = self._sample_rows(_MAX_RESIDUAL_DEVIATION)
+            counts += self._release_sum(map(count_chunk, chunks), counts.shape, 1.0)
         return counts.ravel()
+
+    def _sample_rows(self, max_deviation: float) -> Iterator[TrainingRows]:
+        """Clip each residual to the norm of a row whose columns have `max_deviation`."""
+        max_norm = np.float32(max_deviation * self.architecture.dimension**0.5)
+        for rows in self.sample_batch():
+            residual = rows.inputs.residual
+            norms = np.sqrt(np.einsum("ij,ij->i", residual, residual))
+            factors = max_norm / np.maximum(norms, max(max_norm, np.float32(1)))
+            yield rows._replace(inputs=rows.inputs._replace(residual=residual * factors[:, None]))
 
     def _release_sum(
         self, terms: Iterable[FloatArray], shape: tuple[int, ...], sensitivity: float
@@ -117,3 +130,13 @@ class PrivateTrainer:
         noise_deviation = self.noise_multiplier * sensitivity
         total += noise_deviation * self.sample_noise(total.size).reshape(shape)
         return snap_to_grid(total, noise_deviation)
+
+
+def _has_shared_residual_weights(parameters: FloatArray, architecture: Architecture) -> bool:
+    """Return whether the residual weights are equal for all classes, and not zero.
+
+    An audit's challenge sends such weights to request steps without residuals. Their norm is in no
+    sketch, and could otherwise take most of the clipping norm.
+    """
+    weights = get_residual_weights(parameters, architecture)
+    return bool(weights.any() and (weights == weights[:, :1]).all())

@@ -20,6 +20,9 @@ _MAX_CHANGED_SHARE, _MAX_CHANGED_CLASS_SHARE = 1 / 5, 1 / 3
 _MAX_CORRECTED_SHARE = 1 / 20
 # In units. An unchanged table passes one query with a probability of about 1e-5.
 _MIN_NOISE_SCALE, MAX_NOISE_SCALE = 10, 30
+# Of the tests at `MAX_NOISE_SCALE`, a node pays this many from the pilot budget in each generation
+# of pilots. The exchange expects the rest of that budget to remain for an outcome audit.
+MAX_PILOT_TEST_COUNT = 4
 _THRESHOLD_PER_NOISE_SCALE = 40 / 3
 _UNITS_PER_NOISE_SCALE = 50
 # At every size, a change of this share of the table exceeds the threshold by this many scales.

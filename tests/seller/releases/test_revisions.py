@@ -6,7 +6,11 @@ from msgspec.structs import replace
 
 from lattice_exchange.privacy import table_changes
 from lattice_exchange.privacy.accounting import compute_gaussian_curve
-from lattice_exchange.privacy.table_changes import MAX_NOISE_SCALE, compute_test_rho
+from lattice_exchange.privacy.table_changes import (
+    MAX_NOISE_SCALE,
+    MAX_PILOT_TEST_COUNT,
+    compute_test_rho,
+)
 from lattice_exchange.protocol.gateway.training_messages import (
     TrainingUpdate,
     derive_pilot_id,
@@ -111,6 +115,30 @@ def test_small_changes_cost_one_test_and_large_ones_outdate_their_pilots(clinic,
     run_pilot(gateway, "solo-relabelled")
     erase_selection(clinic.state, batch_numbers=[2])
     assert list_retained_ids(clinic, gateway) == ["solo-first"]
+
+
+def test_table_tests_leave_the_pilot_budget_of_an_audit(clinic, gateway):
+    accountant, (batch_id, _) = Accountant(clinic.state), list_batch_ids(clinic.state)
+    test_rho, initial_rho = compute_test_rho(MAX_NOISE_SCALE), clinic.list_budgets()[0].pilot_rho
+    job_ids = [f"job-{index}" for index in range(MAX_PILOT_TEST_COUNT + 1)]
+
+    def erase_record(index):
+        erase_selection(clinic.state, record_ids=[str(LATER_IDS[index])])
+        return list_retained_ids(clinic, gateway)
+
+    for index, job_id in enumerate(job_ids[:-1]):
+        run_pilot(gateway, job_id, purpose="training", buyer_id="buyer")
+        assert erase_record(index) is None
+    run_pilot(gateway, job_ids[-1], purpose="training", buyer_id="buyer")
+    rho = accountant.get_unreserved_budget().compute_remaining_rho(batch_id, "training")
+    accountant.charge_batches({batch_id: compute_gaussian_curve(rho - test_rho / 2)}, "training")
+
+    assert erase_record(len(job_ids)) == [*job_ids[:-1], "solo-both.1", "solo-first"]
+    spent_rho = initial_rho - clinic.list_budgets()[0].pilot_rho
+    assert spent_rho == pytest.approx(MAX_PILOT_TEST_COUNT * test_rho)
+
+    run_pilot(gateway, "solo-next")
+    assert "solo-next" in erase_record(len(job_ids) + 1)
 
 
 def test_merged_patients_outdate_the_pilots(clinic, gateway):

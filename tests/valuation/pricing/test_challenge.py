@@ -108,9 +108,8 @@ def test_wide_table_has_a_challenge_unless_its_rows_are_clipped():
     assert check_honest_answer(384, 25_000, offset_kind="all") is None
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no sketch has the residuals' norm")
 def test_honest_seller_with_a_large_offset_in_dropped_directions_fails_no_challenge():
-    assert check_honest_answer(384, 25_000, offset_kind="dropped") is not False
+    assert check_honest_answer(384, 25_000, offset_kind="dropped")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="no proof ties updates to a table")

@@ -9,11 +9,16 @@ from dataclasses import replace
 import msgspec
 
 from lattice_exchange.audit.release import ListingSketch
+from lattice_exchange.models.network import Architecture
 from lattice_exchange.privacy.accounting import DEFAULT_EPSILON
 from lattice_exchange.privacy.budget import SHARES, PrivacyBudget
 from lattice_exchange.privacy.cost_division import divide_generation_budget
 from lattice_exchange.privacy.sketch_budget import MAX_SKETCH_SHARE, get_published_rho
-from lattice_exchange.privacy.table_changes import MAX_NOISE_SCALE, compute_test_rho
+from lattice_exchange.privacy.table_changes import (
+    MAX_NOISE_SCALE,
+    MAX_PILOT_TEST_COUNT,
+    compute_test_rho,
+)
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult, compute_round_size
 from lattice_exchange.valuation.pilots.planning import (
     MIN_GENERATION_REMAINDER,
@@ -29,7 +34,7 @@ _RHO_STEP_FACTOR = 2.1
 # An audit of the other kind of model, or an interrupted one, may have come first.
 _AUDIT_BUDGET_MARGIN = 0.75
 # The tests of a changed table have a fixed cost, which a relative margin does not cover.
-_TABLE_TEST_MARGIN_RHO = 4 * compute_test_rho(MAX_NOISE_SCALE)
+_TABLE_TEST_MARGIN_RHO = MAX_PILOT_TEST_COUNT * compute_test_rho(MAX_NOISE_SCALE)
 # A pilot of release 0.3.0 was credited without a mixture's cost, so that must fit in the margin.
 _UNPLANNED_MIXTURE_SHARE = 0.12
 
@@ -63,13 +68,14 @@ def credit_pilot(
         if plan.architecture == result.architecture
     ]
     remainders = [] if remainder is None else [remainder]
-    if len(sketch.segments) == 1 and not sketch.erased_counts and not is_revised:
-        # A clinic that could pay for this sketch had at least this budget, whatever it reports.
-        # With k records a patient, it has k times fewer units and k**2 times that budget.
-        min_rho = sketch_rho * SHARES["pilot"] / (MAX_SKETCH_SHARE * SHARES["sketch"])
-        min_rho *= MIN_GENERATION_REMAINDER**earlier_generation_count
-        least = replace(audited, remaining_rho=min_rho)
-        remainders.append(subtract_costs(least, plan_solo_pilots(least, linear)))
+    for segment in sketch.segments:
+        if not is_revised and segment.commitment_id not in sketch.erased_counts:
+            # The latest segment shows a ceiling that was lowered before an append.
+            rho = min(segment.header.rho, sketch.segments[-1].header.rho)
+            count = segment.header.credited_row_count
+            remainders.append(
+                _compute_least_remainder(count, rho, linear, earlier_generation_count)
+            )
     return msgspec.structs.replace(
         result,
         row_count=row_count,
@@ -100,11 +106,31 @@ def select_mixture_rho(solo: PilotResult, remaining_rho: float) -> float:
     return min(solo.mixture_rho, remaining_rho * shares.mixture / (1 - shares.pilots))
 
 
+def _compute_least_remainder(
+    row_count: int, sketch_rho: float, linear: Architecture, earlier_generation_count: int
+) -> PilotCandidate:
+    """Return the budget that one segment's rows have left at least, whatever the seller reports.
+
+    Its clinic could pay for its sketch. With k records a patient, it has k times fewer units and
+    k**2 times that budget. Other segments only add to an audit's effective size.
+    """
+    min_rho = sketch_rho * SHARES["pilot"] / (MAX_SKETCH_SHARE * SHARES["sketch"])
+    for _ in range(earlier_generation_count):
+        min_rho = _subtract_generation(min_rho)
+    least = PilotCandidate("", "", row_count, min_rho)
+    return subtract_costs(least, plan_solo_pilots(least, linear))
+
+
+def _subtract_generation(remaining_rho: float) -> float:
+    """Return the least budget that remains after table tests and one more generation."""
+    return MIN_GENERATION_REMAINDER * max(remaining_rho - _TABLE_TEST_MARGIN_RHO, 0.0)
+
+
 def _count_auditable_generations(remainder: PilotCandidate, solo: PilotResult) -> int:
     generation_count, remaining_rho = 0, remainder.remaining_rho
     while _can_afford_audit(replace(remainder, remaining_rho=remaining_rho), solo):
         generation_count += 1
-        remaining_rho *= MIN_GENERATION_REMAINDER
+        remaining_rho = _subtract_generation(remaining_rho)
     return generation_count
 
 

@@ -120,7 +120,8 @@ class TrainingRound(Message, frozen=True):
     update, and an earlier one is refused with `STALE_ROUND`. `parameters` is `PARAMETER_DTYPE`.
 
     The round with index `OpenTraining.round_count` has no learning rates. It counts how the labels
-    agree with the model of `parameters`.
+    agree with the model of `parameters`. Nonzero residual weights that are equal for all classes
+    request steps without the rows' residuals.
     """
 
     pilot_id: Identifier

@@ -39,7 +39,11 @@ from lattice_exchange.seller.state.documents import (
     UnreportedBatches,
     generate_batch_id,
 )
-from lattice_exchange.seller.state.revisions import discard_threshold_noise, record_lost_sessions
+from lattice_exchange.seller.state.revisions import (
+    discard_threshold_noise,
+    record_lost_sessions,
+    record_pilot_tests,
+)
 from lattice_exchange.seller.state.segments import (
     abandon_enrollment,
     cancel_commit,
@@ -288,6 +292,8 @@ class Accountant:
             close_sessions(self._state)
             self._state.delete_document(CountedRows, "")
             discard_threshold_noise(self._state)
+            if lost_count := _count_lost_pilot_releases(local.spending, spending):
+                record_pilot_tests(self._state, lost_count)
             if other.answered_round_count > local.answered_round_count:
                 batch_ids = list_training_batches(
                     self._state, self._state.list_segments("verified")
@@ -436,6 +442,13 @@ class Accountant:
     def _advance_checkpoint(self, **changes: object) -> None:
         previous = self.get_checkpoint()
         self._state.put_document(replace(previous, counter=previous.counter + 1, **changes))
+
+
+def _count_lost_pilot_releases(local: Iterable[Spending], merged: Iterable[Spending]) -> int:
+    """Return the most releases that only `merged` has charged to one batch's pilot budget."""
+    counts = {x.batch_id: x.release_count for x in local if x.purpose == "pilot"}
+    entries = (x for x in merged if x.purpose == "pilot" and x.batch_id in counts)
+    return max((x.release_count - counts[x.batch_id] for x in entries), default=0)
 
 
 def _assign_batch(spending: Iterable[Spending], batch_id: int) -> list[Spending]:

@@ -193,6 +193,26 @@ def discard_threshold_noise(state: SellerState) -> None:
         state.put_document(baseline, baseline.key)
 
 
+def count_pilot_tests(state: SellerState) -> int:
+    """Return the tests that the pilot budget may have paid for since the latest solo pilots."""
+    status = get_revision_status(state)
+    return status.pilot_test_count if status.generation_count == _count_generations(state) else 0
+
+
+def record_pilot_tests(state: SellerState, test_count: int) -> None:
+    """Add `test_count` to the result of `count_pilot_tests`. Call this in a transaction."""
+    status = get_revision_status(state)
+    status.pilot_test_count = count_pilot_tests(state) + test_count
+    status.generation_count = _count_generations(state)
+    state.put_document(status)
+
+
+def _count_generations(state: SellerState) -> int:
+    """Each generation starts with one linear pilot."""
+    requests = (x.request for x in state.get_all(TrainingSession) if x.next_round_index)
+    return sum(x.pilot_id.startswith(SOLO_PILOT_PREFIX) and not x.hidden_units for x in requests)
+
+
 def _is_lost(session: TrainingSession) -> bool:
     return session.request.pilot_id.startswith(_LOST_PILOT_PREFIX) and not session.rho
 

@@ -32,7 +32,7 @@ _HIDDEN_LAYER_FACTOR = 200 * _WEIGHT_DEVIATION
 # In deviations of the privacy noise: the least descent that passes, and the least that the sketch
 # must predict for each class. Their ratio allows for erasures, residuals and unsketched rows.
 _MIN_DESCENT, _MIN_PREDICTED_DESCENT = 4.0, 24.0
-# Above this `measure_saturation`, unclipped residuals may take any share of the clipping norm.
+# Above this `measure_saturation`, residuals may take all of the clipping norm on a node of 0.4.0.
 _MAX_SATURATION = 0.5
 _DRAW_COUNT = 16
 _ROW_COUNT = 8_192
@@ -64,7 +64,7 @@ def add_challenge(
     draws = _draw_weights(features, architecture.class_count, rng)
     weights = max(draws, key=lambda x: _predict_loss(x, features, labels))
     output = get_output_weights(parameters, architecture)
-    output[:] = 0  # No sketch predicts what weights on the residuals would do.
+    output[:] = 0  # Only `shared` reaches the residual weights, so the node omits the residuals.
     output[: len(weights)] = weights - weights.mean(axis=1, keepdims=True)
     norm = float(np.linalg.norm(output))
     descent = _WEIGHT_DEVIATION * _predict_loss(weights, features, labels) / norm

@@ -21,7 +21,7 @@ from tests.exchange.market.purchases.test_delivery import (
     create_task,
     wait_for_solo_pilots,
 )
-from tests.exchange.market.test_listings import publish_erasure
+from tests.exchange.market.test_listings import append_segment, publish_erasure
 from tests.exchange.market.test_revisions import publish_revision
 
 UNPROVEN_UNITS = pytest.mark.xfail(
@@ -29,15 +29,17 @@ UNPROVEN_UNITS = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("is_revised", [False, pytest.param(True, marks=UNPROVEN_UNITS)])
+@pytest.mark.parametrize("change", [None, "append", pytest.param("revision", marks=UNPROVEN_UNITS)])
 @run_with_market(outcome_audit_share=1.0)
-async def test_low_reported_budget_waives_no_audit(market, monkeypatch, is_revised):
+async def test_low_reported_budget_waives_no_audit(market, monkeypatch, change):
     # An audit of this table has a size of at most 32 by the report, and about 100 by the sketch.
     monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 40)
-    budget = replace(harness.BUDGET, pilot_rho=0.03, fresh_pilot_rho=0.03)
+    budget = replace(harness.BUDGET, pilot_rho=0.03, fresh_pilot_rho=0.03, unit_count=400)
     monkeypatch.setattr(harness, "BUDGET", budget)
     seller, task_id = await market.add_listed_seller(), await create_task(market)
-    if is_revised:
+    if change == "append":
+        await append_segment(seller)
+    if change == "revision":
         await publish_revision(seller, TrainingRevision("first", ()))
     await wait_for_solo_pilots(market, seller)
 

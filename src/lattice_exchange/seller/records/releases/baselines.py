@@ -147,17 +147,34 @@ def _add_changes(
     baseline.changed_rows = changes.tobytes()
 
 
+def _charge_test(state: SellerState, baseline: TrainingBaseline) -> bool:
+    """Pay for the comparison without the budget of an outcome audit; False if that is impossible.
+
+    A table with a lower noise scale is too small for an audit.
+    """
+    accountant, cost = Accountant(state), _compute_test_cost(baseline.noise_scale)
+    is_exhausted = revisions.count_pilot_tests(state) >= table_changes.MAX_PILOT_TEST_COUNT
+    if is_exhausted and baseline.noise_scale == table_changes.MAX_NOISE_SCALE:
+        budget = accountant.get_unreserved_budget()
+        if not all(budget.can_afford(key, "training", cost) for key in baseline.paying_ids):
+            return False
+        accountant.charge_batches(dict.fromkeys(baseline.paying_ids, cost), "training")
+        return True
+    if len(accountant.find_paying_purposes(baseline.paying_ids, cost)) < len(baseline.paying_ids):
+        return False
+    accountant.charge_paying_purposes(baseline.paying_ids, cost)
+    revisions.record_pilot_tests(state, 1)
+    return True
+
+
 def _has_large_change(store: RecordStore, baseline: TrainingBaseline) -> bool:
     """A baseline that can no longer pay for its test counts as changed."""
-    state, metadata, accountant = store.state, store.map_metadata(), Accountant(store.state)
+    state, metadata = store.state, store.map_metadata()
     if not baseline.paying_ids:  # Only the erasure of a whole batch is public.
         return any(state.get_batch(key).is_erased for key in baseline.later_batch_ids)
     if baseline.threshold_noise is None:
-        cost = _compute_test_cost(baseline.noise_scale)
-        purposes = accountant.find_paying_purposes(baseline.paying_ids, cost)
-        if len(purposes) < len(baseline.paying_ids):
+        if not _charge_test(state, baseline):
             return True
-        accountant.charge_paying_purposes(baseline.paying_ids, cost)
         baseline.threshold_noise = table_changes.draw_threshold_noise(baseline.noise_scale)
         state.put_document(baseline, baseline.key)
     is_changed = np.zeros(len(metadata), bool)
