@@ -28,6 +28,9 @@ If a resumed session still fails it, the attempt counts as interrupted and gets 
 The challenge alone ran on 792 further pilots of 700 sellers, some with one class or shifted residuals. One got no challenge. Of the others, 130 had real embeddings, and about 410 the largest erasure that keeps a pilot on sale.
 No honest one failed, and the least descent was 10. Noise never passed.
 
+A later run of `benchmarks.cheating.audit_alignment --honest-only` applied the challenge, the direction and the operator's task to 518 honest audits, and none failed. It scored no buyer's task.
+Its seeds were 50,000 to 50,026 and 51,000 to 51,022 (62 audits), and with `--max-row-count 45000`, 52,000 to 52,271 and 54,000 to 54,239.
+
 **No audit can catch every cheat.** The exchange sees only updates, and knows nothing about the table that the seller does not. So a seller can draw rows from its own sketch, label them with its
 solo model, and run the unmodified training on them. That seller holds no record, and passed 36 of those 37 audits. A seller that borrows one table for both pilots does even better: its
 updates are those of an honest owner of that table. Only a proof that the updates come from the committed rows would separate them. A node can also recognize the challenge, answer it honestly and replay the other rounds.

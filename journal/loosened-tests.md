@@ -7,7 +7,7 @@ A bound or a test returns unless it was wrong. If it fails, it is a separate exp
 
 | Commit | Change | Measured | Verdict |
 | --- | --- | --- | --- |
-| `2c18a9da` | A delivered linear model's least distance from its pilot, 1% to 0.1% | 0.7% to 11% in 40 draws, 2 of them under 1% | Expected failure, `test_a_delivered_linear_model_differs_from_the_pilot_by_one_percent`. Adding noise would lower the model's quoted score, and was not tried |
+| `2c18a9da` | A delivered linear model's least distance from its pilot, 1% to 0.1% | 0.7% to 11% in 40 draws, 2 of them under 1% | Expected failure, `test_a_delivered_linear_model_differs_from_the_pilot_by_one_percent`. [Adding noise](undetected-cheats.md#further-attempts) lowered the quoted score, and hid nothing |
 | `2c18a9da` | `test_reported_counts_change_no_price_or_rank` got its own validation rows | | Kept. Its assertions are unchanged, and `5e0a1c5a` added the cap to them |
 | `5e0a1c5a` | The least share of the charged rho that an extreme patient must use, 0.4 to 0.1 | 0.43 to 0.99 in 96 draws | Restored, with seeded noise, which gives 0.456. The bound of 1 on the privacy cost never changed |
 

@@ -16,14 +16,26 @@ for a padded quarter of the set, and 0.07 to 0.15 for other sites. But an honest
 
 **Pilots from another table.** [No audit can detect them](audit-challenge.md).
 
+## Further attempts
+
+These are prototypes on simulated evidence. None was kept.
+
+| Cheat | Attempt | Result |
+| --- | --- | --- |
+| A copy under another schema | Map its sketch to the original's schema by the two public transforms, and run the usual test | With the same encoder, it found 20 of 20 copies of 30,000 rows and excluded 0 of 20 honest tables, half of them real embeddings. **This part can be fixed**, but needs an index across schemas, which was not built. With another encoder and a linear map fitted on shared reference images, it found 0 of 10 |
+| Forged stored counts | Extend the interval to the one without the counts | It holds for the forger. The honest clinic with the same releases gets 0.8 to 37.7 points instead of 34.2 to 37.7. Forged mixtures were not attempted |
+| A table that is split | Weight the Shapley orders by rows | Three parts take 49% of a mix instead of 74%, and the whole table 51%. But an honest table of a third of the other's size falls from 44% to 21%, and padding it tenfold then raises that to 76%, instead of 48% |
+| A jittered part of a narrow reference set | Test how concentrated the nonnegative weights of the reference rows are | The heaviest quarter has 88 to 91% of the weight for a padded quarter, and 82 to 94% for honest tables of that site, in three markets |
+| Validation labels from the free model | Charge the whole margin that the delivered model implies, instead of half | On three tasks, the crafted prices rise from 14-58% of the margin to 27-65%, and one honest price by 6%. The test requires 80% |
+| Rows synthesized from the sketch | The exchange trains the same fake, and measures the audit's distance from it, relative to the audit's own change | Honest audits had 1.15 to 1.58 and fakes 0.72 to 0.89. But honest tables with Gaussian classes had 0.89 to 0.92, and a fake on real embeddings that doubles its noise up to 0.95 |
+| A student that relearns a pilot's unit | Rotate the unit only to a cosine of 0.93 | The student disagrees with its teacher on 9.4% of new rows, instead of 0.7% |
+| A delivered logistic model within 1% of its pilot | Add noise of 2% of its norm | The distance rises from 0.8% to 2%. But 16 of 40 draws score below the quote, by up to 0.3 points, and 99.2% of the predictions are unchanged, so the buyer still has the pilot's function |
+
 ## Arguments, without a new attempt
 
 | Cheat | The honest party with the same evidence |
 | --- | --- |
 | Linear maps by class | The copier can map its rows to the class moments of any other site, and a sketch has nothing else |
-| A table that is split | Disjoint parts are independent samples, like separate clinics of one population. Only another rule for a mix's shares could help |
 | Forged label counts after a large erasure | A clinic whose remaining labels are as clean as its sketch's. Ignoring the counts would keep the earlier cap for every clinic |
-| A forged patient count, stored counts or mixture | A clinic that has those patients or rows. No commitment covers either |
+| A forged patient count or mixture | A clinic that has those patients or rows. No commitment covers either |
 | Pilots without noise | A node can add the expected noise to each update, and remove it before the next round |
-| Validation labels from the free model | A buyer whose task that model already fits better |
-| A student that relearns a pilot's unit | A unit that dominates the teacher is part of its function, so [rotating it away](bugs/student-relearns-pilot-units.md) worsens the delivered model |
