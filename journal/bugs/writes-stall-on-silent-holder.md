@@ -33,6 +33,15 @@ silent source with `pidfd_getfd`, and shuts them down. MongoDB sees what a reset
 **Cost.** One command, and a listing of the server's sockets, in each supervisor step while the source is silent. The call needs Linux 5.6 and the right to trace a
 child. Where a system forbids it, the supervisor logs that, and the stall remains.
 
+**Without that call.** `test_request_to_a_silent_source_ends_without_pidfd_getfd` is an expected failure. These routes were only reasoned about:
+
+| Route | Why it was not built |
+| --- | --- |
+| `ptrace`, or `SOCK_DESTROY` over netlink | They need the same right, or `CAP_NET_ADMIN` |
+| Shorter TCP keepalives | A paused server's kernel still acknowledges them |
+| Dropping idle connections all the time, so that the wait is always the one for a new connection | `dropConnections` also ends those of the heartbeats and the progress reports |
+| Electing the waiting secondary, which ends its wait | It is usually behind, which is why it is choosing a source |
+
 ## A slow failover, and a saturated primary
 
 A pause of settlement for over 5 s appeared in 3 of 29 losses of the primary on separate machines. In one of them a node had crashed, probably with the ledger's lock.

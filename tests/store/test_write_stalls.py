@@ -14,6 +14,7 @@ import pytest
 
 from lattice_exchange.store.base import RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig, open_store
+from lattice_exchange.store.replication import socket_shutdown
 from lattice_exchange.store.replication.socket_shutdown import shut_down_connections
 from testing.replica_set import REPLICA_INDEXES, ReplicaSet
 
@@ -118,6 +119,17 @@ def test_shutdown_ends_only_the_requests_to_one_peer(connected_child, monkeypatc
 
     states = child.communicate(timeout=300)[0].split()
     assert states == [b"ended" if is_permitted else b"open", b"open"]
+
+
+@pytest.mark.xfail(raises=OSError, strict=True, reason="no command of MongoDB ends the request")
+def test_request_to_a_silent_source_ends_without_pidfd_getfd(connected_child, monkeypatch):
+    """An unknown number gives `ENOSYS`, as an old kernel or a container's filter does."""
+    child, ports = connected_child
+    monkeypatch.setattr(socket_shutdown, "_PIDFD_GETFD_SYSCALL", -1)
+
+    shut_down_connections(child.pid, "localhost", ports[0])
+
+    assert child.communicate(timeout=300)[0].split() == [b"ended", b"open"]
 
 
 def test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen(
