@@ -424,9 +424,12 @@ async def test_restriction_holds_beside_a_clone_that_has_the_same_lock(market, n
     for start_time, (seller, index) in enumerate([(original, 0), (clone, node_index)]):
         seller.headers = build_handshake_headers(build_instance_id("abc", start_time))
         await seller.connect_to_gateway(index)
+    node = market.nodes[0]
+    session = node.router.sessions[original.seller_id]
+    await wait_until(lambda: session.presence and session.presence.second_node_policy)
 
+    assert len(node.presence.list_connections(original.seller_id)) == 1 + node_index
     market.configure_nodes(presence_timeout_seconds=1.0)
-
     await market.wait_for_reason(original, "second_node")
 
 
