@@ -7,6 +7,7 @@ An independent model reviewer listed 17 places where the documents of 0.4.0 disa
 - A simulation keeps its quote's sellers and price.
 - A refused `erase` [changes nothing](bugs/refused-erasure-destroys-records.md).
 - No node holds a root key, also after an upgrade.
+- [`/metrics`](bugs/metrics-accept-revoked-key.md) accepts no key that a majority has not confirmed.
 - A target and a minimum gain hold for the unrounded score.
 - A payment or transfer that a slow archiver lacks has a copy on the node's disk, or is not confirmed.
 
@@ -25,7 +26,6 @@ Each has a row in the README's known issues.
 | --- | --- |
 | A partial refund leaves each line's reserve | Without [it](reserve.md), a buyer can spoil the model, take the refund and repair the model |
 | A delivered MLP can be wider than the task's | Otherwise it misses the gain that was paid for |
-| `/metrics` accepts the last known keys without a store | The alert for a lost majority would otherwise never fire |
 | The console stores a session's key encrypted, and a repeated admission returns its secrets | Neither is readable from the store alone |
 | The SDK asks for 8 exact ranking entries, and plain HTTP for all | Both were true, of different interfaces |
 | Only a changed credit or a pending delivery outdates a quote | That refuses less than the guide said |

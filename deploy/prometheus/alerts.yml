@@ -88,7 +88,8 @@ groups:
           summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of its requests."
 
       - alert: LatticeCertificateExpiring
-        expr: (lattice_certificate_expiry_timestamp_seconds - time()) / 86400 < 30
+        # A node without a majority reports nothing else, and an expired certificate can cause that.
+        expr: (last_over_time(lattice_certificate_expiry_timestamp_seconds[1h]) - time()) / 86400 < 30
         for: 1m
         labels:
           severity: warning

@@ -1,4 +1,4 @@
-"""The console in headless Chromium, while the store has no majority."""
+"""The metrics, and the console in headless Chromium, while the store has no majority."""
 
 from contextlib import closing
 
@@ -12,6 +12,10 @@ from testing.waiting import wait_until
 
 __all__ = ["browser", "page"]
 
+OUTAGE_METRICS = (
+    '# TYPE lattice_store_has_majority gauge\nlattice_store_has_majority{store="main"} 0.0\n'
+)
+
 
 @pytest.fixture
 def cluster(tmp_path):
@@ -20,26 +24,35 @@ def cluster(tmp_path):
         yield cluster
 
 
-def test_cluster_page_names_the_replicas_without_a_majority(cluster, page):
+def test_only_the_configured_operator_key_sees_the_replicas_without_a_majority(cluster, page):
+    """The node cannot know whether another key has been revoked meanwhile."""
+
+    def send_request(path, api_key):
+        url, headers = cluster.state.api_urls[0] + path, {"Authorization": f"Bearer {api_key}"}
+        return httpx.get(url, headers=headers, verify=tls_context, timeout=300)
+
+    tls_context = create_anonymous_context(cluster.state.ca_file)
     with cluster.create_operator_client() as operator:
         addresses = [replica.address for replica in operator.get_cluster_status().replicas]
-        sign_in(page, operator.create_api_key("reader", ["read"]).api_key)
+        reader_key = operator.create_api_key("reader", ["read"]).api_key
+    sign_in(page, cluster.state.operator_api_key)
     page.get_by_role("heading", name="Store replicas").wait_for()
-    buyer_session = open_http_session(cluster, cluster.state.buyer_api_keys["b0000"])
-    ready_url = f"{cluster.state.api_urls[0]}/ready"
-    tls_context = create_anonymous_context(cluster.state.ca_file)
+    api_keys = [reader_key, cluster.state.buyer_api_keys["b0000"]]
+    sessions = [open_http_session(cluster, api_key) for api_key in api_keys]
+    assert "lattice_workers" in send_request("/metrics", reader_key).text
     for replica in cluster.state.list_processes("replica")[:2]:
         cluster.kill_process(replica.id)
-    wait_until(
-        lambda: httpx.get(ready_url, verify=tls_context, timeout=300).is_error,
-        "the node is not ready",
-    )
+    wait_until(lambda: send_request("/ready", "none").is_error, "the node is not ready")
 
-    with closing(buyer_session):
-        buyer_response = buyer_session.get("")
+    with closing(sessions[0]), closing(sessions[1]):
+        responses = [session.get("") for session in sessions]
     page.goto("/console")
+    scrapes = [send_request("/metrics", api_key).text for api_key in (*api_keys, "unknown")]
 
+    assert set(scrapes) == {OUTAGE_METRICS}
+    assert "lattice_workers" in send_request("/metrics", cluster.state.operator_api_key).text
     text = page.get_by_role("main").inner_text()
     assert all(address in text for address in addresses)
-    assert buyer_response.status_code == 503
-    assert "Store replicas" not in buyer_response.text
+    for response in responses:
+        assert response.status_code == 503
+        assert "Store replicas" not in response.text

@@ -1,5 +1,6 @@
 """The console's routes: sign-in, error pages, and the pages of each role."""
 
+import hmac
 from contextlib import suppress
 from http import HTTPStatus
 from importlib import resources
@@ -34,6 +35,7 @@ from lattice_exchange.exchange.console.rendering import render_template
 from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor
 from lattice_exchange.exchange.http.responses import build_error_response
 from lattice_exchange.exchange.parties.api_keys import hash_secret
+from lattice_exchange.exchange.parties.approvals import OPERATOR_IDENTITY
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import StoreError
@@ -159,13 +161,12 @@ async def show_overview(
 
 
 async def _render_outage(request: AnyRequest, call: ApiCall, error: StoreError) -> Response[str]:
-    """Show an operator the replicas. Like `/metrics`, it accepts the node's last known keys."""
+    """Show the replicas for the configured operator key. Any other may have been revoked."""
     services, token = call.services, request.cookies.get(SESSION_COOKIE_NAME, "")
     api_key = await sessions.get_api_key(services.store, token, allow_stale=True)
-    if (identity := services.directory.find_identity(hash_secret(api_key))) is None:
+    if not hmac.compare_digest(hash_secret(api_key), services.config.operator_key_hash):
         raise error
-    api_routes.GET_CLUSTER_STATUS.access.require_identity(identity)
-    page = PageContext(request, ApiCall(services, identity), token)
+    page = PageContext(request, ApiCall(services, OPERATOR_IDENTITY), token)
     status = await services.store.get_status()
     return page.render_form("operator/outage.html", error, replicas=status.replicas)
 

@@ -22,6 +22,7 @@ from lattice_exchange.exchange.http import (
     common_routes,
     operator_routes,
     payment_routes,
+    scrapes,
     seller_routes,
     signing_routes,
     upgrade_routes,
@@ -48,7 +49,11 @@ from lattice_exchange.exchange.http.requests import (
 from lattice_exchange.exchange.http.responses import build_error_response
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.protocol.api import ErrorResponse, Identity
-from lattice_exchange.protocol.api_routes import CREATE_PAYMENT, PUBLISH_ACCEPTED_DOCUMENTS
+from lattice_exchange.protocol.api_routes import (
+    CREATE_PAYMENT,
+    GET_METRICS,
+    PUBLISH_ACCEPTED_DOCUMENTS,
+)
 
 ENDPOINTS: list[Endpoint] = [
     *common_routes.ENDPOINTS,
@@ -127,7 +132,8 @@ def _build_handler(
             connection.state.get_max_body_bytes = partial(
                 compute_max_list_bytes, services.ledger, services.config.max_upload_bytes
             )
-        await authorize_request(connection, services.directory, route.access, record_refusal)
+        check = authorize_request(connection, services.directory, route.access, record_refusal)
+        await (scrapes.authorize_scrape(check, services.store) if route is GET_METRICS else check)
 
     return HTTPRouteHandler(
         path=re.sub(r"{(\w+)}", r"{\1:str}", route.path),
@@ -135,6 +141,7 @@ def _build_handler(
         status_code=HTTPStatus.OK,
         media_type=endpoint.media_type,
         guards=[guard_route] if route.roles else [],
+        exception_handlers={scrapes.MissingMajorityError: scrapes.build_outage_response},
         middleware=[upload_budget.wrap_app] if route.is_upload else [],
         request_class=TypedRequest,
         request_max_body_size=get_max_body_bytes(route, services.config.max_upload_bytes),

@@ -1,8 +1,6 @@
 """Authentication and decoding. A request is authenticated before and after its body is read."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from typing import Any, TypeVar
 
 import msgspec
@@ -11,7 +9,6 @@ from litestar.connection import ASGIConnection
 from litestar.exceptions.http_exceptions import RequestEntityTooLarge
 from litestar.types import Scope
 
-from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api import Identity
@@ -19,7 +16,6 @@ from lattice_exchange.protocol.api_routes import (
     CREATE_PAYMENT,
     CREATE_PRICE_CURVE,
     CREATE_QUOTE,
-    GET_METRICS,
     PUBLISH_ACCEPTED_DOCUMENTS,
     RANK_SELLERS,
     Access,
@@ -27,7 +23,6 @@ from lattice_exchange.protocol.api_routes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.validation_errors import convert_validation_error
-from lattice_exchange.store.base import StoreError
 
 BodyT = TypeVar("BodyT")
 
@@ -37,7 +32,6 @@ MAX_PAYMENT_BODY_BYTES = 4 * 2**20
 _MAX_MESSAGEPACK_VALUE_BYTES = 2**32 - 1
 # Five digests in base64: a quote, and two encodings each of a receipt and a provenance.
 _MAX_LIST_BYTES_PER_PAYMENT = 108
-_MONITOR_TIMEOUT_SECONDS = 1.0
 _VALUATION_ROUTES = {
     (route.method, route.path) for route in (CREATE_PRICE_CURVE, CREATE_QUOTE, RANK_SELLERS)
 }
@@ -158,19 +152,6 @@ async def authorize_request(
 
 async def authorize_key(api_key: str, directory: Directory, access: Access) -> Identity:
     """Return the owner of `api_key`, or raise unless it has `access`."""
-    if access is GET_METRICS.access:
-        identity = await _authenticate_monitor(api_key, directory)
-    else:
-        identity = await directory.authenticate_key(api_key)
+    identity = await directory.authenticate_key(api_key)
     access.require_identity(identity)
-    return identity
-
-
-async def _authenticate_monitor(api_key: str, directory: Directory) -> Identity:
-    """Use the node's copy of the keys during an outage of the store, which the metrics report."""
-    if (identity := directory.find_identity(hash_secret(api_key))) is None:
-        return await directory.authenticate_key(api_key)
-    with suppress(StoreError, TimeoutError):
-        async with asyncio.timeout(_MONITOR_TIMEOUT_SECONDS):
-            return await directory.authenticate_key(api_key)
     return identity
