@@ -10,6 +10,7 @@ from lattice_exchange.protocol.api_operator import SchemaRequest
 from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
 from tests.audit.harness import generate_records
+from tests.exchange.market import harness
 from tests.exchange.market.harness import DIMENSION, run_with_market
 
 
@@ -63,3 +64,24 @@ async def test_segment_is_not_listed_before_the_log_names_its_schema(market):
         await seller.publish_segments([segment])
 
     assert refusal.value.code is RefusalCode.UNKNOWN_COMMITMENT
+
+
+@pytest.fixture
+def wide_schema(monkeypatch):
+    monkeypatch.setattr(harness, "DIMENSION", 128)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each schema has its own index")
+@pytest.mark.usefixtures("wide_schema")
+@run_with_market()
+async def test_copy_under_another_schema_of_its_encoder_is_a_duplicate(market):
+    node, (original, copier) = market.nodes[0], [await market.add_seller() for _ in range(2)]
+    await original.enroll_table(original.commit_table(slice(12_000)))
+    reference = encode_dataset(*generate_records(300, dimension=harness.DIMENSION))
+    request = SchemaRequest(reference, ["0", "1"], schema_version=2)
+    market.schema = await node.schemas.publish_schema(request)
+
+    await copier.enroll_table(copier.commit_table(slice(12_000)))
+
+    snapshot = await node.market_caches.get_cache(2).refresh_snapshot()
+    assert snapshot.summary.original_ids == {copier.seller_id: original.seller_id}

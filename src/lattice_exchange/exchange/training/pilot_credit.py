@@ -69,10 +69,11 @@ def credit_pilot(
     ]
     remainders = [] if remainder is None else [remainder]
     for segment in sketch.segments:
-        if not is_revised and segment.commitment_id not in sketch.erased_counts:
+        erased_count = sum(sketch.erased_counts.get(segment.commitment_id, ()))
+        count = segment.header.credited_row_count - erased_count
+        if count > 0 and not is_revised:
             # The latest segment shows a ceiling that was lowered before an append.
             rho = min(segment.header.rho, sketch.segments[-1].header.rho)
-            count = segment.header.credited_row_count
             remainders.append(
                 _compute_least_remainder(count, rho, linear, earlier_generation_count)
             )

@@ -29,7 +29,9 @@ UNPROVEN_UNITS = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("change", [None, "append", pytest.param("revision", marks=UNPROVEN_UNITS)])
+@pytest.mark.parametrize(
+    "change", [None, "append", "erasure", pytest.param("revision", marks=UNPROVEN_UNITS)]
+)
 @run_with_market(outcome_audit_share=1.0)
 async def test_low_reported_budget_waives_no_audit(market, monkeypatch, change):
     # An audit of this table has a size of at most 32 by the report, and about 100 by the sketch.
@@ -39,6 +41,9 @@ async def test_low_reported_budget_waives_no_audit(market, monkeypatch, change):
     seller, task_id = await market.add_listed_seller(), await create_task(market)
     if change == "append":
         await append_segment(seller)
+    if change == "erasure":
+        seller.segments = [await asyncio.to_thread(seller.segments[0].erase_rows, [], (10, 10))]
+        await publish_erasure(seller)
     if change == "revision":
         await publish_revision(seller, TrainingRevision("first", ()))
     await wait_for_solo_pilots(market, seller)
