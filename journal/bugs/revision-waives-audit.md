@@ -6,7 +6,7 @@
 
 **Cause.** After a revision, the sketch no longer bounds the seller's patients or budget from below.
 
-**Appends and erasures are fixed.** Either had also dropped the bound. Each segment's remaining rows now give their own, since other segments only add to an audit's effective size.
+**Appends and erasures are fixed.** An append or a large erasure had also dropped the bound. Each segment's remaining rows now give their own, since other segments only add to an audit's effective size.
 It uses the latest segment's rho if that is lower, so a clinic that lowered its ceiling before appending stays excused. The cost is that a cheat can weaken the bound with a noisy last segment.
 
 **Why a revision stays open.** An honest clinic that merges its records into few patients sends the same messages, and really cannot afford the audit. Restoring the bound would void its payments again.

@@ -7,6 +7,7 @@ import pytest
 
 from lattice_exchange.privacy.table_changes import MAX_NOISE_SCALE, compute_test_rho
 from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.revisions import count_pilot_tests
 from tests.seller.harness import (
     add_new_records,
     correct_by_sheet,
@@ -67,4 +68,5 @@ def test_passed_test_that_a_restore_repeats_is_paid_for_again(node, gateway):
     gateway.wait_for_heartbeat(lambda heartbeat: gateway.revision != first_revision)
     with node.open_clinic() as clinic:
         spent_rho = initial_rho - clinic.list_budgets()[0].pilot_rho
+        assert count_pilot_tests(clinic.state) == 3  # The lost release counts as one.
     assert spent_rho == pytest.approx(compute_test_rho(MAX_NOISE_SCALE))

@@ -42,7 +42,7 @@ async def test_low_reported_budget_waives_no_audit(market, monkeypatch, change):
     if change == "append":
         await append_segment(seller)
     if change == "erasure":
-        seller.segments = [await asyncio.to_thread(seller.segments[0].erase_rows, [], (10, 10))]
+        seller.segments = [await asyncio.to_thread(seller.segments[0].erase_rows, [], (40, 40))]
         await publish_erasure(seller)
     if change == "revision":
         await publish_revision(seller, TrainingRevision("first", ()))
