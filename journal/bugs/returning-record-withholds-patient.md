@@ -18,3 +18,5 @@ patient has no later released row, which could have taken its slot in the sketch
 **Still open.** A record that moves to an unknown ID is not withheld, and a connected node counts and tests it as its own patient at once. Its true patient
 has then spent four times the rho of those releases (`test_move_to_a_new_patient_that_only_counts_have_read_withholds_nobody`). Keeping that patient needs a
 budget for each patient. Charging the difference to the batch would take at least rho 0.017 for each open test from all its patients, to keep one.
+Leaving moved records out of the counts and tests would hide the regrouping that those must notice. A filter that reads the patient while its batch has the difference left would work, but every
+reader of the index would need it, including the tests and counts that read before they pay. It was not built.

@@ -194,3 +194,37 @@ def test_erasure_names_the_records_of_a_patient_in_another_code_page(state, pati
 
     with pytest.raises(LatticeError, match=r"nothing was erased.*data row 1 of export\.csv"):
         erase_selection(state, patient_ids=[patient_id], requires_matches=True)
+
+
+def add_rounded_export(state, options=None, **arrays):
+    """Add the first 1,000 records under new IDs, rounded so that they share no token."""
+    indices = np.arange(1_000)
+    features = np.rint(FEATURES[indices] / 0.73) * 0.73
+    arrays = {"features": features, "record_id": indices + 5_000} | arrays
+    return add_selection(state, indices, options, **arrays)
+
+
+def test_coarse_export_of_stored_records_under_new_ids_is_refused(state, tmp_path):
+    add_selection(state, np.arange(1_000))
+    options = SimilarityOptions(conflicts_file=tmp_path / "conflicts.csv")
+
+    with pytest.raises(LatticeError, match="may be a rounded export with new IDs"):
+        add_rounded_export(state, {"similarity": options})
+
+    assert add_selection(state, np.arange(1_000, 2_000)).record_count == 1_000
+    options = SimilarityOptions(distinct_ids_file=options.conflicts_file)
+    assert add_rounded_export(state, {"similarity": options}).record_count == 1_000
+
+
+def test_near_records_of_the_same_patients_are_no_coarse_export(state):
+    add_selection(state, np.arange(1_000), patients=np.arange(1_000))
+
+    assert add_rounded_export(state, patients=np.arange(1_000)).record_count == 1_000
+
+
+@pytest.mark.parametrize("rank", [3, 4])
+def test_new_records_that_vary_in_few_directions_are_no_coarse_export(state, rank):
+    features = FEATURES[:, :rank] @ np.random.default_rng(0).normal(size=(rank, FEATURES.shape[1]))
+    add_selection(state, np.arange(100), features=features[:100])
+
+    assert add_selection(state, np.arange(100, 200), features=features[100:200]).record_count == 100

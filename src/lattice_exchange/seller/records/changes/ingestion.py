@@ -19,6 +19,7 @@ from lattice_exchange.seller.records.patient_budgets import DEFAULT_MAX_RECORDS_
 from lattice_exchange.seller.records.record_index import METADATA_DTYPE, NO_PATIENT
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.similarity import SimilarityOptions
+from lattice_exchange.seller.records.rounded_copies import find_rounded_copies
 from lattice_exchange.seller.records.source_file import (
     SourceFile,
     measure_row_sizes,
@@ -168,6 +169,8 @@ def _require_declared_identities(
         *patients,
         similarity.find_patients_of_copies(match, features, patients, options.similarity),
     ]
+    if not features.other_keys.any():
+        conflicts.append(find_rounded_copies(match, match.is_new & match.has_record_id))
     read_ids = partial(source.read_ids, match.store.schema)
     similarity.require_no_conflicts(match, conflicts, options.similarity, read_ids)
     match.require_stored_patients((match.patient_keys != NO_PATIENT) | options.has_no_patients)

@@ -1,0 +1,78 @@
+"""Finds a coarsely rounded export of stored records under new IDs, which shares no token with them.
+
+It compares a sample of the file with every stored row. An erased record has no row to compare.
+"""
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.seller.records.matching import FileMatch
+from lattice_exchange.seller.records.record_index import NO_PATIENT
+from lattice_exchange.seller.records.record_store import Rows
+from lattice_exchange.seller.records.similarity import Conflicts
+
+_SAMPLE_ROW_COUNT = 256
+_BLOCK_ROW_COUNT = 16_384
+# Of a copy's distances to the nearest stored row and to the second nearest.
+_MAX_DISTANCE_RATIO = 0.5
+# Among rows that vary in k directions, a share of 0.5^k has that ratio by chance.
+_MIN_COPIED_SHARE = 0.1
+_MIN_COPIED_COUNT = 8
+_MIN_CHANCE_MULTIPLE = 4
+
+
+def find_rounded_copies(match: FileMatch, is_checked: BoolArray) -> Conflicts:
+    """Find the sampled rows that are far nearer to another patient's record than to any other.
+
+    They count only if that is much more frequent than among the stored rows themselves.
+    """
+    index, stored = match.index, np.flatnonzero(match.index.is_stored)
+    other_keys, indices = np.zeros(len(is_checked), np.uint64), _sample_indices(is_checked)
+    if min(len(indices), len(stored)) >= _MIN_COPIED_COUNT:
+        rows, controls = match.store.map_rows(), _sample_indices(index.is_stored)
+        queries = np.concatenate([match.records.rows[indices], rows[controls]])
+        nearest, distances = _find_nearest_rows(queries, rows, stored)
+        nearest, patients = nearest[: len(indices)], match.patient_keys[indices]
+        is_copy = _has_isolated_neighbor(distances[: len(indices)])
+        is_copy &= (patients == NO_PATIENT) | (patients != index.metadata["patient"][nearest])
+        # A control's nearest row is itself. The 2 allows for the error of a small count.
+        chance_count = int(_has_isolated_neighbor(distances[len(indices) :, 1:]).sum()) + 2
+        min_share = max(_MIN_COPIED_SHARE, _MIN_CHANCE_MULTIPLE * chance_count / len(controls))
+        if is_copy.sum() >= max(_MIN_COPIED_COUNT, min_share * len(indices)):
+            other_keys[indices[is_copy]] = index.identities["record"][nearest[is_copy]]
+    cause = (
+        f"among {len(indices)} sampled ones have nearly the features of a stored record, so the "
+        "file may be a rounded export with new IDs"
+    )
+    return Conflicts("record_id", other_keys, cause)
+
+
+def _sample_indices(is_selected: BoolArray) -> IntArray:
+    """The sample is the same in each run, so that `--distinct-ids` can name all of it."""
+    indices = np.flatnonzero(is_selected)
+    count = min(len(indices), _SAMPLE_ROW_COUNT)
+    return indices[np.arange(count) * len(indices) // max(count, 1)]
+
+
+def _has_isolated_neighbor(squared_distances: FloatArray) -> BoolArray:
+    return squared_distances[:, 0] < _MAX_DISTANCE_RATIO**2 * squared_distances[:, 1]
+
+
+def _find_nearest_rows(queries: Rows, rows: Rows, indices: IntArray) -> tuple[IntArray, FloatArray]:
+    """Return each query's nearest of `rows[indices]`, and its three least squared distances."""
+    points, query_indices = queries.astype(np.float32), np.arange(len(queries))
+    nearest, least = (
+        np.zeros(len(queries), np.int64),
+        np.full((len(queries), 3), np.inf, np.float32),
+    )
+    for block in np.array_split(indices, len(indices) // _BLOCK_ROW_COUNT + 1):
+        others = rows[block].astype(np.float32)
+        distances = -2 * points @ others.T
+        distances += np.square(others).sum(axis=1)
+        for _ in range(3):
+            positions = distances.argmin(axis=1)
+            values = distances[query_indices, positions]
+            nearest = np.where(values < least[:, 0], block[positions], nearest)
+            least = np.sort(np.column_stack([least, values]))[:, :3]
+            distances[query_indices, positions] = np.inf
+    return nearest, np.maximum(least + np.square(points).sum(axis=1, keepdims=True), 0)
