@@ -106,6 +106,9 @@ def ingest_file(
         match = FileMatch(store, index, records, uses_feature_hashes=options.uses_feature_hashes)
         batch = _create_batch(match, source, options)
         _require_declared_identities(match, source, options)
+        copies = find_rounded_copies(match, match.is_new & match.has_record_id)
+        read_ids = partial(source.read_ids, store.schema)
+        similarity.require_no_conflicts(match, [copies], options.similarity, read_ids)
         report = _build_report(match, options)
         if not options.clips_extreme_rows:
             report.warnings += _check_row_sizes(match, source, batch, earlier_scalings)
@@ -169,8 +172,6 @@ def _require_declared_identities(
         *patients,
         similarity.find_patients_of_copies(match, features, patients, options.similarity),
     ]
-    if not features.other_keys.any():
-        conflicts.append(find_rounded_copies(match, match.is_new & match.has_record_id))
     read_ids = partial(source.read_ids, match.store.schema)
     similarity.require_no_conflicts(match, conflicts, options.similarity, read_ids)
     match.require_stored_patients((match.patient_keys != NO_PATIENT) | options.has_no_patients)
