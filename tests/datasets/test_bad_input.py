@@ -219,3 +219,31 @@ def test_corrupted_file_is_read_or_refused(tmp_path, format_name):
             refusal_count += 1
 
     assert refusal_count > 20
+
+
+@pytest.mark.parametrize(
+    "save_batch",
+    [
+        lambda file: np.save(file, np.column_stack([FEATURES, LABELS])),
+        lambda file: np.savez(file, features=FEATURES, labels=LABELS),
+        lambda file: pq.write_table(pa.table({"a": FEATURES[:, 0], "label": LABELS}), file),
+    ],
+    ids=["npy", "npz", "parquet"],
+)
+def test_file_of_several_saved_batches_is_refused(tmp_path, save_batch):
+    with (path := tmp_path / "rows").open("wb") as file:
+        save_batch(file)
+        file.flush()
+        assert len(read_table(path).labels) == len(LABELS)
+        save_batch(file)
+
+    assert_refused(path, "save them with one call")
+
+
+def test_pair_of_files_of_several_saved_batches_is_refused(tmp_path):
+    paths = tmp_path / "features.npy", tmp_path / "labels.npy"
+    for path, array in 2 * list(zip(paths, (FEATURES, LABELS), strict=True)):
+        with path.open("ab") as file:
+            np.save(file, array)
+
+    assert_refused(paths, "save them with one call")

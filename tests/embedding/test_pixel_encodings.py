@@ -169,6 +169,48 @@ def test_contradictory_dicom_file_is_refused_with_its_cause():
             decode_pixels(content)
 
 
+def build_sequence(**attributes):
+    item = pydicom.Dataset()
+    item.update(attributes)
+    return [item]
+
+
+WINDOW = {"WindowCenter": 128, "WindowWidth": 256}
+GREY_GROUPS = build_sequence(
+    PixelValueTransformationSequence=build_sequence(RescaleSlope=1, RescaleIntercept=-1_000),
+    FrameVOILUTSequence=build_sequence(**WINDOW),
+)
+
+
+@pytest.mark.parametrize(
+    ("slope", "intercept", "attributes"),
+    [
+        (1, -1_000, {"SharedFunctionalGroupsSequence": GREY_GROUPS}),
+        (1, -1_000, {"PerFrameFunctionalGroupsSequence": GREY_GROUPS}),
+        (1, -1_000, WINDOW | {"RescaleIntercept": -1_000}),
+        (0.25, 0, WINDOW | {"RescaleSlope": 0.25}),
+    ],
+)
+def test_each_form_of_a_rescaling_and_a_window_is_applied(slope, intercept, attributes):
+    values = ((PICTURE[..., 0].astype(int) - intercept) / slope).astype(np.uint16)
+
+    content = encode_dicom(values, "MONOCHROME2", uid.ExplicitVRLittleEndian, 12, **attributes)
+
+    assert_picture(content, PICTURE[..., [0, 0, 0]])
+
+
+@pytest.mark.parametrize(
+    "attributes",
+    [{"Columns": 30}, {"BitsStored": 12, "HighBit": 15}, {"PresentationLUTShape": "INVERSE"}],
+)
+def test_attribute_that_pydicom_would_ignore_is_refused_by_name(attributes):
+    values = PICTURE[..., 0].astype(np.uint16) << 8
+    content = encode_dicom(values, "MONOCHROME2", uid.ExplicitVRLittleEndian, 16, **attributes)
+
+    with pytest.raises(LatticeError, match=next(iter(attributes))):
+        decode_pixels(content)
+
+
 def test_unused_metadata_does_not_refuse_an_image():
     orientation_and_gps = struct.pack("<HHHIIHHIII", 2, 0x0112, 3, 1, 6, 0x8825, 4, 1, 38, 0)
     negative_altitude = struct.pack("<HHHIII2i", 1, 6, 10, 1, 56, 0, -3, 1)

@@ -10,6 +10,7 @@ from PIL import Image, UnidentifiedImageError
 from PIL.JpegImagePlugin import JpegImageFile
 from pydicom import uid
 from pydicom.encaps import get_frame
+from pydicom.pixels.utils import get_expected_length, pixel_array
 
 from lattice_exchange.datasets.table import build_file_error
 from lattice_exchange.protocol.errors import LatticeError
@@ -32,6 +33,8 @@ def decode_frame(dataset: pydicom.Dataset) -> NDArray[Any]:
         raise build_file_error(
             f"PhotometricInterpretation {interpretation} is not supported in {syntax.name}"
         )
+    if not syntax.is_encapsulated and "PixelData" in dataset:
+        _require_native_layout(dataset)
     if syntax not in (*_JPEG_SYNTAXES, *_JPEG_2000_SYNTAXES):
         return dataset.pixel_array
     dataset.PlanarConfiguration = 0  # The stream has its own order (PS3.5, section 8.2).
@@ -52,6 +55,25 @@ def decode_frame(dataset: pydicom.Dataset) -> NDArray[Any]:
             raise _build_color_error(interpretation)
         return dataset.pixel_array
     return _decode_jpeg_colors(image, dataset)
+
+
+def _require_native_layout(dataset: pydicom.Dataset) -> None:
+    """Refuse further rows, columns or high bits, which pydicom would discard."""
+    excess_bytes = len(dataset.PixelData) - get_expected_length(dataset)
+    pixel_bytes = dataset.SamplesPerPixel * dataset.BitsAllocated // 8
+    is_excess = excess_bytes >= max(min(dataset.Rows, dataset.Columns) * pixel_bytes, 2)
+    # pydicom itself handles a frame that is not subsampled, although its interpretation says so.
+    if is_excess and dataset.PhotometricInterpretation != "YBR_FULL_422":
+        raise build_file_error(
+            f"Rows and Columns are {dataset.Rows} and {dataset.Columns}, but PixelData has "
+            f"{excess_bytes} further bytes"
+        )
+    if dataset.get("HighBit", 0) >= dataset.BitsStored and not np.array_equal(
+        pixel_array(dataset, raw=True), pixel_array(dataset, raw=True, correct_unused_bits=False)
+    ):
+        raise build_file_error(
+            f"HighBit {dataset.HighBit} with BitsStored {dataset.BitsStored} is not supported"
+        )
 
 
 def _decode_jpeg_colors(image: JpegImageFile, dataset: pydicom.Dataset) -> NDArray[Any]:

@@ -1,6 +1,7 @@
 """Decodes JPEG, PNG and DICOM files to upright 8-bit RGB pixels."""
 
 import io
+import itertools
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,9 @@ Pixels = NDArray[np.uint8]
 
 MAX_PIXEL_COUNT = 80_000_000
 _IMAGE_ATTRIBUTE_GROUP = 0x0028
+# An enhanced image has its rescaling and its window in these. The later ones take precedence.
+_FUNCTIONAL_GROUPS = ("SharedFunctionalGroupsSequence", "PerFrameFunctionalGroupsSequence")
+_GREY_MACROS = ("PixelValueTransformationSequence", "FrameVOILUTSequence")
 _STRIP_PIXEL_COUNT = 2**19
 # Pillow's blocks have up to 16 MiB, so these hold an image of 16 megapixels.
 _CACHED_BLOCKS_PER_THREAD = 4
@@ -111,9 +115,7 @@ def _copy_pixels(image: Image.Image) -> Pixels:
 
 def _decode_dicom(content: bytes) -> Pixels:
     dataset = pydicom.dcmread(io.BytesIO(content))
-    for element in dataset.group_dataset(_IMAGE_ATTRIBUTE_GROUP):
-        if element.is_empty:  # pydicom applies its defaults only to absent attributes.
-            del dataset[element.tag]
+    _collect_frame_attributes(dataset)
     if "Rows" not in dataset:
         raise build_file_error("the DICOM file has no image")
     if (frame_count := int(dataset.get("NumberOfFrames") or 1)) != 1:
@@ -128,7 +130,25 @@ def _decode_dicom(content: bytes) -> Pixels:
     grey = _apply_grey_transforms(values, dataset)
     if dataset.PhotometricInterpretation == "MONOCHROME1":
         grey = np.invert(grey)
+    elif dataset.get("PresentationLUTShape") == "INVERSE":
+        raise build_file_error("PresentationLUTShape INVERSE contradicts MONOCHROME2")
     return np.repeat(grey[..., None], 3, axis=2)
+
+
+def _collect_frame_attributes(dataset: pydicom.Dataset) -> None:
+    """Put the only frame's attributes at the top level of `dataset`, where pydicom reads them."""
+    for element in dataset.group_dataset(_IMAGE_ATTRIBUTE_GROUP):
+        if element.is_empty:  # pydicom applies its defaults only to absent attributes.
+            del dataset[element.tag]
+    for groups_name, macro_name in itertools.product(_FUNCTIONAL_GROUPS, _GREY_MACROS):
+        groups = (dataset.get(groups_name) or [pydicom.Dataset()])[0]
+        macro = (groups.get(macro_name) or [pydicom.Dataset()])[0]
+        for element in macro.group_dataset(_IMAGE_ATTRIBUTE_GROUP):
+            if not element.is_empty:
+                dataset.add(element)
+    if "RescaleSlope" in dataset or "RescaleIntercept" in dataset:  # pydicom needs both.
+        dataset.setdefault("RescaleSlope", 1)
+        dataset.setdefault("RescaleIntercept", 0)
 
 
 def _apply_grey_transforms(stored_values: NDArray[Any], dataset: pydicom.Dataset) -> Pixels:

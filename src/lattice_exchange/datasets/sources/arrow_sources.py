@@ -33,6 +33,8 @@ from lattice_exchange.datasets.table import (
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _PARQUET_BUFFER_BYTES = 2**14
+# The high byte of a footer's length, the end of its file, and the start of another's first page.
+_PARQUET_JUNCTION = b"\0PAR1PAR1\x15"
 
 
 def read_parquet_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
@@ -44,6 +46,7 @@ def read_parquet_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
         limits.require_at_most("the column count", metadata.num_columns, MAX_COLUMN_COUNT)
         value_count, decoded_bytes = _measure_parquet(metadata)
         limits.require_plausible_compression(decoded_bytes, path.stat().st_size)
+        _require_one_parquet_file(path)
         # Text stays dictionary-encoded, so one long value is not copied into every row.
         text_paths = [item.path for item in metadata.schema if item.physical_type == "BYTE_ARRAY"]
         # A bounded buffer reads page by page, instead of loading each column of a row group.
@@ -59,6 +62,19 @@ def read_parquet_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
         raise build_file_error(
             "the Parquet file is truncated or corrupt, or has a column of an unsupported type"
         ) from None
+
+
+def _require_one_parquet_file(path: Path) -> None:
+    """Refuse concatenated files. Arrow would read the first one's pages by the last one's footer."""
+    with path.open("rb") as file:
+        content = b""
+        while block := file.read(_PARQUET_BUFFER_BYTES):
+            content = content[-len(_PARQUET_JUNCTION) :] + block
+            if _PARQUET_JUNCTION in content:
+                raise build_file_error(
+                    "the file has several Parquet files: concatenate their tables, and save them "
+                    "with one call"
+                )
 
 
 def read_frame_blocks(frame: Any, columns: ColumnNames) -> Iterator[RawBlock]:

@@ -16,6 +16,7 @@ from lattice_exchange.datasets.columns import (
 )
 from lattice_exchange.datasets.feature_order import find_column_names, select_named_features
 from lattice_exchange.datasets.sources.named_arrays import NamedArrays
+from lattice_exchange.datasets.sources.numpy_files import require_array_size
 from lattice_exchange.datasets.table import (
     ROLES,
     ColumnNames,
@@ -116,9 +117,11 @@ def _convert_to_array(values: Any, name: str, missing_value: Any) -> NDArray[Any
         values = decode_dictionaries(values)
     if isinstance(values, str | os.PathLike):
         try:
-            return np.lib.format.open_memmap(os.path.expanduser(values), mode="r")
+            mapped = np.lib.format.open_memmap(path := os.path.expanduser(values), mode="r")
         except ValueError:
             raise build_file_error(f"{name} is not an NPY file of numbers or text") from None
+        require_array_size(name, mapped.shape, mapped.dtype, os.path.getsize(path) - mapped.offset)
+        return mapped
     try:
         if isinstance(values, list | tuple) and any(map(np.ma.isMaskedArray, values)):
             values = [_fill_masked_entries(item, missing_value) for item in values]

@@ -57,8 +57,7 @@ class _ArrayStream:
                 "it with astype(str) or astype(float) before saving"
             )
         limits.require_at_most(f"the item size of {name!r}", self.dtype.itemsize, _MAX_ITEM_BYTES)
-        if math.prod(self.shape) * self.dtype.itemsize > size_bytes - file.tell():
-            raise build_file_error(f"array {name!r} of shape {self.shape} is truncated")
+        require_array_size(name, self.shape, self.dtype, size_bytes - file.tell())
         if self._is_column_major and isinstance(file, zipfile.ZipExtFile):
             # Reading by row needs random access. The copy has no name in the file system.
             copy = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
@@ -83,6 +82,19 @@ class _ArrayStream:
     def read_values(self, count: int) -> NDArray[Any]:
         """Return the next `count` values, in the order of the file."""
         return np.frombuffer(self._file.read(count * self.dtype.itemsize), self.dtype, count)
+
+
+def require_array_size(
+    name: str, shape: tuple[int, ...], dtype: np.dtype[Any], data_bytes: int
+) -> None:
+    """Refuse an array in NPY format whose header does not describe exactly `data_bytes`."""
+    if (expected_bytes := math.prod(shape) * dtype.itemsize) > data_bytes:
+        raise build_file_error(f"array {name!r} of shape {shape} is truncated")
+    if expected_bytes < data_bytes:
+        raise build_file_error(
+            f"array {name!r} of shape {shape} is followed by {data_bytes - expected_bytes:,} "
+            "further bytes: concatenate all batches, and save them with one call"
+        )
 
 
 def read_npz_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
@@ -116,6 +128,10 @@ def _read_archive(
     names = [member.filename.removesuffix(".npy") for member in members]
     if not members:
         raise build_file_error("the file is a ZIP archive without arrays: use NPZ, CSV or Parquet")
+    if min(member.header_offset for member in archive.infolist()) > 0:
+        raise build_file_error(
+            "the file has several archives: concatenate all batches, and save them with one call"
+        )
     if names == ["arr_0", "arr_1"]:
         names = ["features", "labels"]
     layout, file_bytes = NamedArrays(names, columns), Path(str(archive.filename)).stat().st_size
