@@ -27,5 +27,6 @@ node whose probes time out, because its own traffic can cause that.
 
 **Open.** The same tester showed that the probes measure latency, not bandwidth. On a full uplink with fair queueing, an upload to a node
 0.3 s away was sent twice (79 s instead of 40). Another stayed on a prompt node that was limited to 300 kB/s (55 s instead of 5). Both
-gave the right task. No fix was tried: only a second transfer can measure the other link, and that is the duplicate to avoid.
+gave the right task. Only a second transfer can measure the other link, and that is the duplicate to avoid. So the client now remembers a copy
+that has lost, and makes no other for that node in 10 minutes: five chunks take 6 transfers instead of 10 (`test_only_the_first_chunk_for_a_distant_node_is_copied`). The first copy remains.
 `test_upload_is_copied_only_if_another_link_has_more_bandwidth` is an expected failure.

@@ -9,7 +9,7 @@ from lattice_exchange.client import UnavailableError
 from lattice_exchange.client.network import health
 from lattice_exchange.client.network.event_loop import get_loop_time
 from lattice_exchange.client.network.messages import Failure, Response
-from lattice_exchange.protocol.api_routes import CREATE_TASK
+from lattice_exchange.protocol.api_routes import CREATE_TASK, UPLOAD_TASK_CHUNK
 from lattice_exchange.protocol.errors import ErrorCode
 from testing.virtual_time import VirtualTimeLoop
 from tests.client.test_dispatcher import SimulatedMarket
@@ -118,6 +118,19 @@ def test_upload_is_copied_only_if_another_link_has_more_bandwidth(
         attempt_counts.append(market.count_attempts())
 
     assert max(attempt_counts) == expected_attempt_count
+
+
+def test_only_the_first_chunk_for_a_distant_node_is_copied(runner):
+    attempt_counts = []
+    for index in range(16):
+        market = SimulatedMarket(runner, node_count=2)
+        market.nodes[0].delay_seconds = 0.6
+        simulate_uploads(market, lambda _: 40, [])
+        for _ in range(5):
+            market.run(market.measure_call(index, UPLOAD_TASK_CHUNK))
+        attempt_counts.append(market.count_attempts())
+
+    assert max(attempt_counts) == 5 + 1
 
 
 def test_upload_on_a_full_uplink_is_not_copied(runner):

@@ -72,6 +72,8 @@ _OVERLOAD_HEDGE_DELAY_SECONDS = 15.0
 _MAX_REMEMBERED_TASK_COUNT = 1_024
 _MAX_NEW_TASK_COUNT = 64
 _LINK_COMPARISON_INTERVAL_SECONDS = 1.0
+# After an upload has beaten its copy, its node's latency causes no copy for this long.
+_LINK_MEMORY_SECONDS = 600.0
 # After this many long transfers have failed, an upload's time counts towards its deadlines.
 MAX_EXTENDED_TRANSFER_COUNT = 3
 _MIN_LONG_TRANSFER_SECONDS = 1.0
@@ -97,6 +99,7 @@ class Dispatcher:
         self.wait_limit = WaitLimit(_MAX_WAIT_FACTOR * retry_seconds)
         # The latest tasks that this client has created and not quoted.
         self.unquoted_task_ids: deque[str | None] = deque(maxlen=_MAX_NEW_TASK_COUNT)
+        self.next_link_hedge_times = dict.fromkeys(self.nodes, -math.inf)
         self._nodes_by_url = {node.api_url: node for node in self.nodes}
         self._task_nodes: OrderedDict[str, Node] = OrderedDict()
         self._latencies: dict[tuple[str, str], LatencyEstimator] = {}
@@ -199,6 +202,7 @@ class _Call:
         self._extended_at = -math.inf
         self._failed_transfer_count = 0
         self._is_link_saturated = False
+        self._copied_attempt: _Attempt | None = None
         self._round_failures: dict[Node, Failure] = {}
         self._last_failure = Failure(ErrorCode.UNAVAILABLE, "timeout_seconds elapsed")
         self._is_ambiguous = False
@@ -267,8 +271,11 @@ class _Call:
             await asyncio.sleep(_LINK_COMPARISON_INTERVAL_SECONDS)
             if can_hedge() and (peer := self._select_unused_node()):
                 (attempt,), attempt_count = self._attempts.values(), self._attempt_count
+                if get_loop_time() < self._dispatcher.next_link_hedge_times[attempt.node]:
+                    continue
                 is_slower = await monitor.has_slower_link(attempt.node, peer)
                 if is_slower and can_hedge() and self._attempt_count == attempt_count:
+                    self._copied_attempt = attempt
                     self._start_attempt(peer)
                     return
 
@@ -426,6 +433,9 @@ class _Call:
             self._limiter.record_success()
         elif self._request.route is CREATE_TASK:
             self._dispatcher.unquoted_task_ids.append(self._request.task_id)
+        if attempt is self._copied_attempt:
+            next_time = get_loop_time() + _LINK_MEMORY_SECONDS
+            self._dispatcher.next_link_hedge_times[attempt.node] = next_time
         overtaken = [x for x in self._attempts.values() if x.started_at < attempt.started_at]
         self._dispatcher.budget.record_success(is_hedge=bool(overtaken))
         for other in overtaken:
