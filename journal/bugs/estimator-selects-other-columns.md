@@ -14,3 +14,7 @@ longer `TaskSpelling`. The model file has a new flag for other integers: with th
 **Cost.** A new form of the pattern, and the optional array `has_integer_names`. A node of 0.4.0 refuses the list, so the SDK then omits it,
 and a model that such a node builds has the default names. So has one whose list exceeds 6,000 characters; 8,192 randomly chosen numbered
 columns fit.
+
+**Open.** A frame with integer labels raises `TypeError` if the task had none (`test_estimator_takes_a_frame_with_integer_column_labels`). Giving every estimator the steps that
+rename integer labels was tried. Arrays and pandas frames were right, but a Polars frame lost its names, so reordered columns gave probabilities that were silently 0.98 off. A step
+that tells the two apart needs code of this package, which the pickle must not.
