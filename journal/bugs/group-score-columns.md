@@ -11,4 +11,7 @@ that omit a validation label and do not sum to 1. Over plain HTTP, a label witho
 
 **Test.** `test_columns_of_a_label_group_are_counted_once`.
 
+**Rounded scores.** Another model tester got 68.2 for a true 80.3 with 24 classes and two decimal places: the fixed tolerance of 0.03 was too small for a large group.
+It now grows with the group's columns and their rounding step (`test_rounded_total_of_many_classes_is_counted_once`).
+
 **Cost.** Ambiguous input that happened to be read correctly is now refused; the changelog lists it. Not timed.

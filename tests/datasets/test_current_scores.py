@@ -284,3 +284,33 @@ def test_other_number_in_a_column_name_is_no_negative_class(name):
 
 def test_column_name_of_repeated_words_is_matched_without_exponential_backtracking():
     assert_scores_match({"prob" * 60 + "_x": RISKS}, BINARY, **GROUPS, **SENSITIVITY)
+
+
+@pytest.mark.parametrize(
+    ("shift", "other_columns"),
+    [(0, {"predicted_class_id": PREDICTIONS}), (1, {"pred_id": PREDICTIONS}), (0, {})],
+)
+def test_true_labels_are_not_read_as_predictions(shift, other_columns):
+    frame = pd.DataFrame({"image_id": range(ROW_COUNT), **other_columns})
+    labels = np.roll(np.resize(NAMES, ROW_COUNT), shift)
+
+    with pytest.raises(LatticeError, match="'label' may have the true labels"):
+        decode_scores(frame.assign(label=labels))
+
+    predictions = decode_scores(frame[["image_id"]].assign(label=PREDICTIONS)).predictions
+    np.testing.assert_array_equal(predictions, PROBABILITIES.argmax(axis=1))
+
+
+@pytest.mark.parametrize(("class_count", "decimals"), [(60, 2), (8, 1)])
+def test_rounded_total_of_many_classes_is_counted_once(class_count, decimals):
+    names = [f"c{index}" for index in range(class_count)]
+    probabilities = np.random.default_rng(0).dirichlet(np.ones(class_count), ROW_COUNT)
+    risks = probabilities[:, : class_count // 3].sum(axis=1)
+    totals = {"malignant": risks.round(decimals), "benign": (1 - risks).round(decimals)}
+    scores = dict(zip(names, probabilities.round(decimals).T, strict=True)) | totals
+    groups = {"malignant": names[: class_count // 3], "benign": ["*"]}
+
+    model, expected = (decode_scores(x, names, label_groups=groups) for x in (scores, totals))
+
+    np.testing.assert_array_equal(model.scores, expected.scores)
+    np.testing.assert_array_equal(model.predictions, expected.predictions)

@@ -1,6 +1,7 @@
 """The wire form of the predictions of a buyer's own model. See docs/reference/tasks.md."""
 
 import os
+import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -25,6 +26,7 @@ from lattice_exchange.protocol.specs import RANKING_METRICS
 _SUM_TOLERANCE = 0.02
 # Random scores are this far below an AUROC of 0.5 in about 2% of draws.
 _MAX_INVERSION_DEVIATIONS = 2
+_PREDICTION_PATTERN = re.compile("pred|class|label|output|categor", re.IGNORECASE)
 
 
 class CurrentScoreEncoder:
@@ -114,6 +116,7 @@ class CurrentScoreEncoder:
         """Ignore indices, identifiers and the true labels. Any other column must name a label."""
         is_label = self._labels.is_label
         indices = list_feature_indices([name for name, _ in columns], {}, ColumnNames())
+        id_columns = [x for i, x in enumerate(columns) if not (i in indices or is_label(x[0]))]
         columns = [x for index, x in enumerate(columns) if index in indices or is_label(x[0])]
         label_columns = {
             name: values
@@ -124,6 +127,8 @@ class CurrentScoreEncoder:
             columns = [x for x in columns if x[0] not in label_columns]
             for name, values in label_columns.items():
                 self._require_validation_labels(name, values)
+        elif len(columns) == 1:
+            self._require_no_true_labels(*columns[0], id_columns)
         names = [name for name, _ in columns]
         if len(columns) == 1:
             return self._encode_vector(columns[0][1], names[0], may_be_default=may_be_default)
@@ -135,6 +140,22 @@ class CurrentScoreEncoder:
         labels = self._labels.resolve_labels(names, is_complete=True, may_be_default=may_be_default)
         values = np.stack([_convert_numbers(x) for _, x in columns], axis=1)
         return self._encode_matrix(labels, values)
+
+    def _require_no_true_labels(
+        self, column_name: str, values: NDArray[Any], id_columns: NamedColumns
+    ) -> None:
+        """Refuse the only column, whose name is a label column's, if it may not have predictions."""
+
+        def has_labels(cells: NDArray[Any]) -> bool:
+            return all(map(self._labels.is_label, set(normalize_labels(cells))))
+
+        rival_names = [x for x, y in id_columns if _PREDICTION_PATTERN.search(x) and has_labels(y)]
+        if rival_names or (has_labels(values) and self._labels.find_mismatched_row(values) is None):
+            raise _build_error(
+                f"the column {column_name!r} may have the true labels, and the columns "
+                f"{[name for name, _ in id_columns][:10]} count as identifiers: name the column of "
+                "predictions 'prediction'"
+            )
 
     def _require_validation_labels(self, column_name: str, values: NDArray[Any]) -> None:
         """Refuse other labels: they are predictions, or the rows are reordered."""

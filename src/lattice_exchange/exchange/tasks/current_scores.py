@@ -15,6 +15,7 @@ from lattice_exchange.valuation.types import CurrentModel
 _SUM_TOLERANCE = 1e-6
 # It covers the rounding of several probabilities to two decimal places.
 _TOTAL_TOLERANCE = 0.03
+_MAX_ROUNDING_STEP = 0.11
 
 
 def decode_current_scores(
@@ -45,8 +46,9 @@ def decode_current_scores(
         keys = list(map(normalize_label, names))
         group_keys = set(keys[: len(merged)]) - set(keys[len(merged) :])
         for label, index, column in zip(scores.labels, classes, columns, strict=True):
-            is_total = (2 * column >= merged[index] - _TOTAL_TOLERANCE).all()
-            if is_total and normalize_label(label) in group_keys:
+            if normalize_label(label) in group_keys and _is_total(
+                column, columns[classes == index]
+            ):
                 merged[index] = column
     if (indices := scores.predictions) is None:
         indices = merged[classes].argmax(axis=0).tolist()
@@ -57,6 +59,18 @@ def decode_current_scores(
             f"{row_count} validation rows",
         )
     return CurrentModel(classes[indices], np.stack(_rank_rows(merged), axis=1).astype(np.float32))
+
+
+def _is_total(column: FloatArray, group_columns: FloatArray) -> bool:
+    """Return whether `column` is at least the sum of the other `group_columns`, before rounding."""
+    deficits = np.maximum(group_columns.sum(axis=0) - 2 * column, 0)
+    if deficits.max() <= _TOTAL_TOLERANCE:
+        return True
+    step = np.diff(np.unique(np.append(group_columns, 0))).min(initial=1)
+    # Each column can be off by half of the step to which it was rounded.
+    max_error = len(group_columns) * step / 2 if step <= _MAX_ROUNDING_STEP else 0
+    max_mean_error = max_error / np.sqrt(len(group_columns))
+    return bool(deficits.max() <= max_error + _SUM_TOLERANCE and deficits.mean() <= max_mean_error)
 
 
 def _rank_rows(probabilities: FloatArray) -> list[IntArray]:
