@@ -144,7 +144,7 @@ class CurrentScoreEncoder:
     def _require_no_true_labels(
         self, column_name: str, values: NDArray[Any], id_columns: NamedColumns
     ) -> None:
-        """Refuse the only column, whose name is a label column's, if it may not have predictions."""
+        """Refuse a lone column with a name such as "label", if it may not have predictions."""
 
         def has_labels(cells: NDArray[Any]) -> bool:
             return all(map(self._labels.is_label, set(normalize_labels(cells))))

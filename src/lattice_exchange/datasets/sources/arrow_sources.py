@@ -65,7 +65,7 @@ def read_parquet_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
 
 
 def _require_one_parquet_file(path: Path) -> None:
-    """Refuse concatenated files. Arrow would read the first one's pages by the last one's footer."""
+    """Refuse concatenated files. Arrow would read the first one by the last one's footer."""
     with path.open("rb") as file:
         content = b""
         while block := file.read(_PARQUET_BUFFER_BYTES):

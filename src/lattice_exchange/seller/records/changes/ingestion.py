@@ -18,8 +18,8 @@ from lattice_exchange.seller.records.matching import FileMatch, build_refusal
 from lattice_exchange.seller.records.patient_budgets import DEFAULT_MAX_RECORDS_PER_PATIENT
 from lattice_exchange.seller.records.record_index import METADATA_DTYPE, NO_PATIENT
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
-from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.rounded_copies import find_rounded_copies
+from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import (
     SourceFile,
     measure_row_sizes,
