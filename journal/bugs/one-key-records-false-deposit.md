@@ -16,3 +16,4 @@ They have their own total, so that a day's deposits do not use up its withdrawal
 **Open.** Whoever creates the first approvers can keep their secrets. Refusing approvers whose secret the exchange had shown to their creator was rejected: the creator can as well
 generate the secrets and pass their hashes, or request with one kept key and approve with the other. The exchange has no evidence of who holds a key, so that rule would
 only lock out honest markets. `test_key_whose_secret_the_requester_has_received_cannot_approve` stays an expected failure.
+A prototype of that rule passed this test, but failed 15 of the 17 tests of approvals that it finished, because their keys are created as in such a market.

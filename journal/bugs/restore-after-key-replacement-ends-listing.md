@@ -18,3 +18,6 @@ seed.
 **Cost.** One scan of the enrollments for each node and hour, not timed. The row has a new field, which 0.4.0 ignores, and a node has the new file
 `enrollment-seeds.json`. A node that has lost its disk too lacks the seeds. So does every node for a manifest that a later one had superseded under
 0.4.0.
+
+**Open.** Without any node's disk or a later state, only the clinic has the seed, and only the possibly stolen key vouches for it. Accepting it would let a clinic choose its seed.
+`test_manifest_keeps_its_seed_if_the_nodes_disks_are_lost_too` is an expected failure.

@@ -36,3 +36,8 @@ and keeps its version. What release 0.2.0 enrolled or erased after a backup cann
 An independent model tester of the operator's tools retired a clinic on 0.2.0, upgraded, took a backup, relisted it and restored. The node took the restored
 `delisted_id` for a new delisting, because 0.2.0 had not stored that ID. A node that lists nothing now remembers the `delisted_id` of each welcome
 (`test_clinic_that_retired_on_release_0_2_0_relists_after_a_restore`). It cannot if it relisted before its upgrade.
+
+## An erasure on 0.2.0
+
+It cannot be proven again: `prove_erasure` needs the erased rows and the previous opening, which the erasure destroys, and 0.2.0 deleted the proof itself. Without a proof, a clinic could replace its
+enrolled rows after any restore. `test_clinic_relists_a_segment_whose_erasure_was_made_on_release_0_2_0` stays an expected failure.

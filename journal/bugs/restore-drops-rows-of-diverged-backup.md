@@ -14,3 +14,7 @@ the ledger's store, it also needs its journal. If neither continues the other, `
 interruptions, `--until` and forced recoveries. Of 40 seeds, 4 failed before the fix and none after it.
 
 **Cost.** A backup from before a restore by release 0.4.0 can be refused although nothing was lost. Naming no location then loads the archive.
+
+`test_recovery_has_every_copied_or_receipted_write` also draws receipts and their imports, added buyer stores, moves to replicas, new root keys, an unmounted archive and damaged commits. It passed on 40 seeds.
+On release 0.4.0, nine of its ten seeds fail, for five bugs: a forced recovery overwrites a buyer store, a node starts during a restore, a former root's receipts are skipped,
+a second archive starts under the mount point, and `verify-backup` passes a damaged commit.

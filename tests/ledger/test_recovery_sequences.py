@@ -88,7 +88,7 @@ class ModelledMarket:
         stores = self.stores | {"east": await self.open_store("empty")}
         with suppress(LatticeError):
             await archiver.write_backup(stores, open_objects(self.directory / "archive"))
-        self.copies["archive"] |= {name for name in self.writes if name.startswith("deposit-")}
+        self.copies["archive"] |= {name for name in self.writes if not name.startswith("quote/b/")}
 
     async def restore_latest(self):
         locations = self.generator.choice([[], [self.directory / "nightly"]])

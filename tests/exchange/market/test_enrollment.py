@@ -12,6 +12,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway import seller_messages as messages
 from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.simulation.cluster import ClusterOptions, readiness
+from lattice_exchange.store.sqlite import SqliteStore
 from tests.exchange.market.harness import BUYER_ID, reply_with, run_with_market, wait_until
 
 FALSE_ANSWER = reply_with(messages.EnrollmentAnswer(b"not a proof"))
@@ -69,6 +70,26 @@ async def test_manifests_keep_their_seeds_across_a_key_replacement_and_a_restore
     assert [enrollment.seed for enrollment in old_enrollments] == expected_seeds
     parts = ("enrollment-seed", seller.seller_id, new_enrollment.manifest_hash)
     assert new_enrollment.seed != former_secret.derive_secret(*parts)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no copy of the seed is left")
+@run_with_market()
+async def test_manifest_keeps_its_seed_if_the_nodes_disks_are_lost_too(market):
+    seller = await market.add_seller()
+    await seller.enroll_segment(manifest := seller.commit_table())
+    (challenge,) = seller.list_requests(messages.EnrollmentChallenge)
+    await market.crash_node(0)
+    market.keys.replace_root_key()
+    market.keys = MarketKeys.load_or_create(market.directory / "keys")
+    # The restored state predates the enrollment, and the node has a new disk.
+    store = await SqliteStore.open(market.directory / "store.db")
+    await store.delete_document(f"enrollment/{seller.seller_id}")
+    await store.close()
+    await market.start_node("new-node")
+
+    enrollment = await market.nodes[1].enrollments._record_manifest(seller.seller_id, manifest)
+
+    assert enrollment.seed == challenge.seed
 
 
 @run_with_market()
