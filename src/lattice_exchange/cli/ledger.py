@@ -60,6 +60,7 @@ from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.text.formatting import format_time
 from lattice_exchange.store.administration import open_stores
 from lattice_exchange.store.archive.locations import load_archive_location, open_objects
+from lattice_exchange.store.archive.scrub import Damage, scrub_snapshot
 from lattice_exchange.store.archive.snapshot import (
     SavedStores,
     Snapshot,
@@ -166,7 +167,10 @@ def restore_backup(
     until: UntilOption = None,
     ignores_archive: Annotated[
         bool,
-        typer.Option("--ignore-archive", help="Add nothing later from `archive` or receipts."),
+        typer.Option(
+            "--ignore-archive",
+            help="Add nothing from `archive`, nor from receipts if it is intact.",
+        ),
     ] = False,
     buyer_store_name: Annotated[
         str | None,
@@ -178,6 +182,13 @@ def restore_backup(
     saved = _open_saved_stores(_require_location(location, config_file), until)
     archive_location = load_archive_location(config_file)
     restores_latest = until is None and not ignores_archive
+    # Nodes keep copies while the archive fails, so its loss is no choice of an earlier state.
+    imports_copies = restores_latest or (
+        until is None
+        and buyer_store_name is None
+        and archive_location is not None
+        and not _is_archive_intact(archive_location)
+    )
     sources = [saved]
     if location and archive_location and restores_latest:
         with _suggest_ignoring_archive(saved):
@@ -189,7 +200,7 @@ def restore_backup(
 
     async def load_stores(stores: Stores) -> VerificationReport:
         if (name := buyer_store_name) is None:
-            writes = read_own_writes(config_file) if restores_latest else None
+            writes = read_own_writes(config_file) if imports_copies else None
             return await _restore_market(config_file, stores, saved, writes)
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
@@ -289,6 +300,14 @@ def _open_saved_stores(location: str, until: str | None) -> SavedStores:
     if until is None and Path(location).is_file():
         return BackupFile(Path(location))
     return read_snapshot(open_objects(location), None if until is None else _parse_time(until))
+
+
+def _is_archive_intact(location: str) -> bool:
+    try:
+        results = scrub_snapshot(read_snapshot(open_objects(location)))
+        return not any(isinstance(result, Damage) for result in results)
+    except (LatticeError, OSError):
+        return False
 
 
 @contextmanager

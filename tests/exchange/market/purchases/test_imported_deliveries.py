@@ -13,13 +13,14 @@ from lattice_exchange.exchange.recovery import node_import
 from lattice_exchange.exchange.settlement import purchases
 from lattice_exchange.exchange.settlement.issued_documents import build_receipt
 from lattice_exchange.exchange.settlement.purchase_copies import read_final_purchase
+from lattice_exchange.ledger.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import DamagedStoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import write_backup
-from tests.exchange.market.harness import BUYER_ID, LINE_CENTS, run_with_market
+from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, LINE_CENTS, run_with_market
 from tests.exchange.market.purchases import test_delivery
 from tests.exchange.market.purchases.test_delivery import (
     NOTHING_AT_RISK,
@@ -39,10 +40,10 @@ def get_receipt_directory(market):
     return Path(market.nodes[0].config.data_directory) / "receipts"
 
 
-def write_restore_config(market, *, is_other_node=False):
+def write_restore_config(market, *, is_other_node=False, **settings):
     """Return the options of the first node, or of one without its disk, with an empty store."""
     (config_file,) = (market.directory / "node-0").glob("*.toml")
-    table = msgspec.toml.decode(config_file.read_bytes())
+    table = msgspec.toml.decode(config_file.read_bytes()) | settings
     table["store"]["path"] = str(market.directory / "restored.db")
     if is_other_node:
         table["data_directory"] = str(market.directory / "other-data")
@@ -266,3 +267,26 @@ async def test_lost_rows_of_an_imported_payment_cause_no_refund(
     with pytest.raises(LatticeError, match=cause):
         await market.nodes[1].delivery_reader.export_model(payment)
     assert (await invoke_command("verify", "--config", config_file)).exit_code == 0
+
+
+@pytest.mark.parametrize("archive_state", ["absent", "damaged", "intact"])
+@run_with_market()
+async def test_ignoring_a_lost_archive_keeps_the_nodes_copies(market, archive_state):
+    store, archive = market.nodes[0].store, market.directory / "archive"
+    await write_backup(store, market.directory / "backup")
+    if archive_state != "absent":
+        await write_backup(store, archive)
+    if archive_state == "damaged":
+        await asyncio.to_thread(shutil.rmtree, archive / "objects")
+    await confirm_transfer(market, market.ledger.record_deposit, 7)
+    config = write_restore_config(market, archive=str(archive))
+
+    restore = await invoke_command(
+        "restore", market.directory / "backup", "--ignore-archive", *config
+    )
+
+    is_imported = archive_state != "intact"  # Otherwise the operator has chosen the backup's state.
+    async with open_restored_store(market) as restored:
+        account = await Ledger(restored).get_account(BUYER_ACCOUNT_ID)
+        assert (await restored.get_document(RECOVERY_ID_KEY) is not None) == is_imported
+    assert (restore.exit_code, account.available_cents) == (0, DEPOSIT_CENTS + 7 * is_imported)
