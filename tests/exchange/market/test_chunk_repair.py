@@ -153,3 +153,19 @@ async def test_full_budget_admits_one_background_write_beyond_its_share(market, 
     budget = store_budget.StoreBudget(get_store, 2**15, lambda: 1_000.0)
 
     assert [await budget.try_take_bytes(BUYER_ID, 2**21, 0.25) for _ in range(2)] == [True, False]
+
+
+@run_with_market()
+async def test_holder_repairs_a_restored_location_that_names_former_holders(market):
+    nodes = await start_holders(market, "east", "west", "north", "south")
+    await repair_until_replicated(nodes[0])
+    await upload_chunk(nodes[0])
+    former = [node for node in nodes if not get_path(market, node).exists()]
+    store = nodes[0].chunk_repairer.store
+    await store.write_location(*CHUNK, [node.config.node_id for node in former], 0.0)
+
+    await repair_until_replicated(nodes[0])
+
+    replicator = nodes[0].chunk_repairer.replicator
+    assert await replicator.find_missing_chunks(BUYER_ID, [CHUNK.chunk_hash]) == []
+    assert await replicator.read_chunk(CHUNK) == CONTENT

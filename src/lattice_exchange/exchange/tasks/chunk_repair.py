@@ -53,7 +53,7 @@ class _RepairPass:
     chunk_count: int = 0
     unreadable_directory_count: int = 0
     degraded_chunks: set[ChunkId] = field(default_factory=set)
-    # The store has their content, or does not name this node as a holder.
+    # The store has their content, or no record, or names other holders that have them.
     redundant_chunks: set[ChunkId] = field(default_factory=set)
 
     @property
@@ -176,9 +176,12 @@ class ChunkRepairer:
         buyer_id = chunks[0].buyer_id
         records = await self.store.get_records(buyer_id, [x.chunk_hash for x in chunks])
         needed = {key: record for key, record in records.items() if self._is_needed(record)}
+        # A restored location can name the holders from which a repair has moved the chunk here.
+        unlisted = {key: x for key, x in records.items() if x.holder_ids and key not in needed}
+        find_degraded_chunks = self.replicator.find_degraded_chunks
+        needed |= {x: unlisted[x] for x in await find_degraded_chunks(buyer_id, unlisted, 0.0)}
         result.redundant_chunks.update(x for x in chunks if x.chunk_hash not in needed)
         await asyncio.to_thread(self._update_files, chunks, needed, self.clock())
-        find_degraded_chunks = self.replicator.find_degraded_chunks
         unconfirmed = {x: needed[x] for x in await find_degraded_chunks(buyer_id, needed, 0.0)}
         for chunk_hash in await find_degraded_chunks(buyer_id, unconfirmed, MAX_ABSENCE_SECONDS):
             try:
