@@ -314,3 +314,22 @@ def test_rounded_total_of_many_classes_is_counted_once(class_count, decimals):
 
     np.testing.assert_array_equal(model.scores, expected.scores)
     np.testing.assert_array_equal(model.predictions, expected.predictions)
+
+
+@pytest.mark.parametrize("has_both_columns", [False, True])
+def test_slightly_negative_probability_makes_no_logits(has_both_columns):
+    def build_scores(first_risk):
+        risks = np.append(first_risk, RISKS[1:])
+        return {"malignant": risks} | ({"benign": 1 - risks} if has_both_columns else {})
+
+    expected = np.vstack([[1, 0], BINARY[1:]])
+    assert_scores_match(build_scores(-1e-16), expected, **GROUPS)
+    with pytest.raises(LatticeError, match="rounded probabilities or logits"):
+        decode_scores(build_scores(-0.001), **GROUPS)
+
+
+def test_column_without_a_positive_value_is_refused_only_if_its_readings_differ():
+    with pytest.raises(LatticeError, match="logits or log probabilities"):
+        decode_scores({"malignant": np.log(RISKS)}, **GROUPS)
+
+    assert not decode_scores({"malignant": np.log(RISKS / 2)}, **GROUPS).predictions.any()

@@ -26,6 +26,8 @@ from lattice_exchange.protocol.specs import RANKING_METRICS
 _SUM_TOLERANCE = 0.02
 # Random scores are this far below an AUROC of 0.5 in about 2% of draws.
 _MAX_INVERSION_DEVIATIONS = 2
+# Of 1 minus a sum of probabilities: with two decimal places, and in float32.
+_MAX_ROUNDING_ERROR, _MAX_FLOAT_ERROR = 0.05, 1e-6
 _PREDICTION_PATTERN = re.compile("pred|class|label|output|categor", re.IGNORECASE)
 
 
@@ -280,6 +282,12 @@ class CurrentScoreEncoder:
             )
 
     def _encode_binary_scores(self, scores: NDArray[Any], key: str) -> CurrentScores:
+        scores = _clip_rounding_errors(scores)
+        if scores.min() < 0 and np.log(0.5) < scores.max() <= 0:
+            raise _build_error(
+                "one column without a positive value may have logits or log probabilities, which "
+                "predict different labels: pass probabilities"
+            )
         if scores.min() >= 0 and scores.max() > 1:
             raise _build_error("expected probabilities or logits: divide percentages by 100")
         (other_key,) = set(map(normalize_label, self._labels.names)) - {key}
@@ -295,6 +303,7 @@ class CurrentScoreEncoder:
     ) -> CurrentScores:
         """Encode probabilities, or logits if any of `values` is negative."""
         numbers, groups = _convert_scores(values), self._labels.groups
+        numbers = _clip_rounding_errors(numbers)
         has_logits = numbers.min() < 0
         missing_keys = sorted(
             key
@@ -335,6 +344,19 @@ class CurrentScoreEncoder:
             merged = merged - np.logaddexp(before, after)
         ranks = np.stack([np.unique(row, return_inverse=True)[1] + 1 for row in merged], axis=1)
         return CurrentScores(names, (ranks / len(ranks)).astype("<f8").tobytes(), predictions)
+
+
+def _clip_rounding_errors(scores: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Keep probabilities that a subtraction has made slightly negative from counting as logits."""
+    lowest, highest = scores.min(), scores.max()
+    if not (-min(_MAX_ROUNDING_ERROR, highest / 10) <= lowest < 0 and highest <= 1 - lowest):
+        return scores
+    if lowest < -_MAX_FLOAT_ERROR:
+        raise _build_error(
+            "the scores lie between 0 and 1 except for slightly negative ones, so they may be "
+            "rounded probabilities or logits: pass probabilities, clipped at 0"
+        )
+    return scores.clip(0, 1)
 
 
 def _convert_scores(values: NDArray[Any]) -> NDArray[np.float64]:
