@@ -9,6 +9,7 @@ import pytest
 from lattice_exchange.protocol.gateway.training_messages import TrainingRound, TrainingUpdate
 from testing.faults.full_run.gateway_traffic import Reply, check_releases
 from testing.faults.full_run.record_search import RecordSearch
+from testing.faults.history import FaultRecord
 from tests.faults.example_history import build_history
 
 RANDOM = np.random.default_rng(0)
@@ -60,3 +61,25 @@ def test_round_has_one_answer_and_a_settled_payment(job_id, second_answer, expec
     replies = [Reply("s", request, TrainingUpdate(answer)) for answer in (b"a", second_answer)]
 
     assert len(list(check_releases(replies, build_history()))) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("kind", "target", "charge_count", "expected_count"),
+    [
+        ("old_disk_seller", "s", 2, 0),
+        ("old_disk_seller", "s", 1, 1),
+        ("old_disk_seller", "other", 2, 1),
+        ("kill_seller", "s", 2, 1),
+    ],
+)
+def test_round_has_a_second_answer_only_if_a_restored_disk_has_paid_again(
+    kind, target, charge_count, expected_count
+):
+    request, history = TrainingRound(PAID_JOB_ID, 0, b"", (), 0.0), build_history()
+    history.faults.append(FaultRecord(fault_id="f", kind=kind, target=target, start=2.0, end=3.0))
+    replies = [
+        Reply("s", request, TrainingUpdate(b"a"), 1.0, 1),
+        Reply("s", request, TrainingUpdate(b"b"), 4.0, charge_count),
+    ]
+
+    assert len(list(check_releases(replies, history))) == expected_count

@@ -85,7 +85,8 @@ class FeatureRecorder:
         request = ApiKeyRequest(name, scopes, None, limit_cents, key_hash.hexdigest())
         call = Call(kind="create_named_key", party_id=buyer_id, key_name=name)
         api_key = api_keys[creator_name or buyer_id]
-        await self._recorder.send_request(call, api_key, api_routes.CREATE_API_KEY, request)
+        query = {"request_id": hashlib.sha256(name.encode()).hexdigest()[:32]}
+        await self._recorder.send_request(call, api_key, api_routes.CREATE_API_KEY, request, query)
         return call
 
     async def revoke_named_key(self, buyer_id: str, name: str) -> Call:

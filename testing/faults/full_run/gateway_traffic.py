@@ -29,11 +29,17 @@ class GatewayFrame(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Reply(NamedTuple):
-    """A seller's answer to a gateway's request."""
+    """A seller's answer to a gateway's request.
+
+    Attributes:
+        charge_count: The pilot and training charges in the seller's checkpoints until `time`.
+    """
 
     seller_id: str
     request: Message
     message: Message
+    time: float = 0.0
+    charge_count: int = 0
 
 
 def iterate_frames(state_directory: Path) -> Iterator[GatewayFrame]:
@@ -46,31 +52,38 @@ def iterate_frames(state_directory: Path) -> Iterator[GatewayFrame]:
 
 def iterate_replies(frames: Iterable[GatewayFrame]) -> Iterator[Reply]:
     """Pair the gateways' requests with the sellers' replies."""
-    requests = {}
-    for frame in frames:
+    requests, charge_counts = {}, Counter[str]()
+    for frame in sorted(frames, key=lambda frame: frame.time):
         try:
             envelope = msgspec.msgpack.decode(frame.content, type=Frame)
             message = seller_messages.decode_message(envelope.body)
         except (msgspec.DecodeError, ValueError, LatticeError):
             continue  # It is a handshake or a control frame.
         key = (frame.connection_id, envelope.request_id)
+        if frame.is_incoming and isinstance(message, seller_messages.Checkpoint):
+            count = sum(x.release_count for x in message.spending if x.purpose != "sketch")
+            charge_counts[frame.seller_id] = max(charge_counts[frame.seller_id], count)
         if envelope.kind == "request" and not frame.is_incoming:
             requests[key] = message
         elif envelope.kind == "reply" and frame.is_incoming and key in requests:
-            yield Reply(frame.seller_id, requests.pop(key), message)
+            charge_count = charge_counts[frame.seller_id]
+            yield Reply(frame.seller_id, requests.pop(key), message, frame.time, charge_count)
 
 
 def check_releases(replies: list[Reply], history: History) -> Iterator[Violation]:
-    """A seller draws the noise of each release once, and trains only for a settled payment."""
+    """A seller pays for each draw of a release's noise, and trains only for a settled payment."""
     contents, job_ids = defaultdict(set), set()
     for reply in replies:
         if (key := _identify_release(reply)) is not None:
-            contents[reply.seller_id, *key].add(msgspec.msgpack.encode(reply.message))
+            repetition = _find_paid_repetition(reply, replies, history) if key[0] == "round" else 0
+            contents[reply.seller_id, *key, repetition].add(msgspec.msgpack.encode(reply.message))
             if key[0] == "round" and key[1].startswith("job-"):
                 job_ids.add(key[1])
     for key, answers in contents.items():
         if len(answers) > 1:
-            yield Violation("seller", f"the release {key} has {len(answers)} different answers")
+            yield Violation(
+                "seller", f"the release {key[:-1]} has {len(answers)} different answers"
+            )
     paid_ids = {
         "job-" + hashlib.sha256(f"job/{payment.payment_id}/{width}".encode()).hexdigest()[:24]
         for payment in history.payments
@@ -88,6 +101,23 @@ def count_releases(replies: list[Reply]) -> Counter[str]:
     counts["repeated releases"] = len(keys) - len(set(keys))
     sessions = {key[:3] for key in keys if key[1] == "round"}
     return counts + Counter(f"{key[2].partition('-')[0]} sessions" for key in sessions)
+
+
+def _find_paid_repetition(reply: Reply, replies: list[Reply], history: History) -> float:
+    """Return the time of the latest disk restore since which `reply` was charged for, or 0.
+
+    A restored disk has lost its later sessions, so it opens them again at their whole cost.
+    """
+    restores = (x for x in history.faults if x.kind == "old_disk_seller")
+    times = [x.start for x in restores if x.target == reply.seller_id and x.start < reply.time]
+    for time in sorted(times, reverse=True):
+        own = [x for x in replies if x.seller_id == reply.seller_id and x.time <= reply.time]
+        earlier_count = max((x.charge_count for x in own if x.time < time), default=0)
+        updates = (x for x in own if isinstance(x.message, training_messages.TrainingUpdate))
+        session_ids = {x.request.pilot_id for x in updates if x.time > time}
+        if reply.charge_count - earlier_count >= len(session_ids):
+            return time
+    return 0.0
 
 
 def _identify_release(reply: Reply) -> tuple | None:
