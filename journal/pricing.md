@@ -173,7 +173,7 @@ on which the public model errs, avoids them.
 
 | Option | Effect |
 | --- | --- |
-| Leaving rows with more than 4 near copies out of class and subgroup gains | The plain attack reads 0 labels. No honest row of four markets is affected. With a jitter of 0.5 that avoids the buyer's own weights, it reads all 8 a task again |
+| Leaving rows with more than 4 near copies out of class and subgroup gains | The plain attack reads 0 labels. It [made honest figures wrong](bugs/class-gains-omit-repeated-rows.md), so a figure now has all rows or is withheld. With a jitter of 0.5 that avoids the buyer's own weights, it reads all 8 a task again |
 | Checking that a subgroup's labels are plausible | Not built: honest filler rows pass it, and a verdict that depends on the panel is one more oracle |
 | Noise on subgroup gains | Not built: quotes of one task are unlimited, so it can be averaged away |
 | A total allowance of tasks, raised by purchases | **Kept.** All 60 free tasks read 472 labels |

@@ -38,6 +38,9 @@ DEFAULT_EXACT_COUNT = 8
 MIN_CLASS_ROW_COUNT = 20
 MIN_GROUP_ROW_COUNT = 100
 MAX_REPORTED_GROUP_COUNT = 8
+# A class or subgroup is withheld if one row has this many near copies, which are also this percent
+# of its rows. Below 7, a sum of whole weights identifies the predictions for at most three rows.
+MIN_DOMINANT_ROW_WEIGHT = 7
 
 NoSaleReason = Literal[
     "no_gain",
@@ -318,8 +321,8 @@ class DeliveredGain(msgspec.Struct, frozen=True):
     """The delivered model against the buyer's current one on a class or subgroup, in whole points.
 
     Attributes:
-        row_count: The validation rows that count: no near copies. For a subgroup's sensitivity, or
-            any detection metric that is withheld, only the positive rows.
+        row_count: Its validation rows, but no near copies if `repeated_rows` withholds it. For a
+            subgroup's sensitivity, or any detection metric that is withheld, only positive rows.
         gain: Over `current_score`, on those rows.
         interval: The 90% interval of the gain on new rows.
         withheld_reason: Why `current_score`, `gain` and `interval` are null.

@@ -19,6 +19,7 @@ from lattice_exchange.models.network import apply_layers, compute_softmax
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.specs import DETECTION_METRICS, Metric, ModelSpec, OperatingPoint
+from lattice_exchange.protocol.text.quote_summary import describe_withholding
 from lattice_exchange.simulation.ground_truth import score_probabilities
 from lattice_exchange.valuation.estimation.fusion.delivery import build_delivered_model
 from lattice_exchange.valuation.types import CurrentModel, TaskData
@@ -241,13 +242,62 @@ def test_each_withheld_figure_has_its_reason(market):
     groups[np.flatnonzero(labels == 0)[:300]] = 8
     groups[np.flatnonzero(groups == 7)[120:]] = 9
     features[labels == RARE_CLASS] = features[labels == RARE_CLASS][0]
-    data = replace(TASK, validation_features=features, metric="auroc", validation_groups=groups)
+    data = replace(TASK, metric="auroc", validation_groups=groups)
 
-    quote = market.quote_task(data)
+    quote, copies = map(market.quote_task, (data, replace(data, validation_features=features)))
 
-    assert list_withheld_reasons(quote.delivered_class_gains) == [None] * 3 + ["repeated_rows"]
+    assert list_withheld_reasons(copies.delivered_class_gains) == [None] * 3 + ["repeated_rows"]
     reasons = list_withheld_reasons(quote.delivered_group_gains)
     assert reasons == [None] * 7 + ["too_many_groups", "single_class", "few_rows"]
+
+
+def test_figures_count_every_image_of_a_lesion(market):
+    is_correct = predict_with_few_features(VALIDATION.features).argmax(axis=1) == VALIDATION.labels
+    rows = np.repeat(np.arange(2_000), np.where(~is_correct & (np.arange(2_000) < 400), 6, 1))
+    noise = np.random.default_rng(0).normal(0, 0.1, VALIDATION.features[rows].shape)
+    features, labels = (VALIDATION.features[rows] + noise).astype("f4"), VALIDATION.labels[rows]
+    current, groups = predict_with_few_features(features), np.arange(len(rows)) % 3
+    data = replace(
+        TASK,
+        validation_features=features,
+        validation_labels=labels,
+        validation_groups=groups,
+        current_model=build_current_model(current),
+    )
+
+    quote, layers = deliver_model(market, data)
+
+    figures = [*quote.delivered_class_gains.values(), *quote.delivered_group_gains.values()]
+    before, after = (
+        measure_subsets("accuracy", x, labels)
+        for x in (current, predict_probabilities(layers, features))
+    )
+    assert [x.current_score for x in figures] == pytest.approx(before, abs=0.51)
+    assert [x.gain + 0.5 for x in figures] == pytest.approx(after - before, abs=0.51)
+    assert [x.row_count for x in figures] == [*np.bincount(labels), *np.bincount(groups)]
+
+
+@pytest.mark.parametrize(("copy_count", "expected_reason"), [(8, None), (9, "repeated_rows")])
+def test_class_is_withheld_if_one_row_has_seven_percent_of_its_weight(
+    market, copy_count, expected_reason
+):
+    features = VALIDATION.features.copy()
+    features[np.flatnonzero(VALIDATION.labels == RARE_CLASS)[:copy_count]] = 0
+
+    quote = market.quote_task(replace(TASK, validation_features=features))
+
+    assert list_withheld_reasons(quote.delivered_class_gains) == [None] * 3 + [expected_reason]
+    text = describe_withholding(quote.delivered_class_gains[RARE_CLASS], is_group=False)
+    assert ("7% or more" in text) == bool(expected_reason)
+
+
+def test_subgroup_is_withheld_if_copies_dominate_only_its_positive_rows(market):
+    features = VALIDATION.features.copy()
+    features[np.flatnonzero((VALIDATION.labels == 1) & (GROUPS == 0))[:20]] = 0
+
+    quote = market.quote_task(replace(TASK, validation_features=features, metric="partial_auroc"))
+
+    assert list_withheld_reasons(quote.delivered_group_gains) == ["repeated_rows", None, None]
 
 
 @pytest.mark.parametrize(

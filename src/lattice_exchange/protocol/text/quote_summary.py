@@ -5,6 +5,7 @@ from typing import NamedTuple
 from lattice_exchange.protocol.api_quotes import (
     MAX_REPORTED_GROUP_COUNT,
     MIN_CLASS_ROW_COUNT,
+    MIN_DOMINANT_ROW_WEIGHT,
     MIN_GROUP_ROW_COUNT,
     DeliveredGain,
     Quote,
@@ -111,6 +112,10 @@ def describe_withholding(gain: DeliveredGain, *, is_group: bool) -> str:
     if gain.withheld_reason is None:
         return ""
     min_count = MIN_GROUP_ROW_COUNT if is_group else MIN_CLASS_ROW_COUNT
+    if gain.withheld_reason == "repeated_rows" and gain.row_count >= min_count:
+        return (
+            f"withheld: near copies of one row are {MIN_DOMINANT_ROW_WEIGHT}% or more of its rows"
+        )
     cause = _WITHHELD_CAUSES.get(gain.withheld_reason, gain.withheld_reason.replace("_", " "))
     return f"withheld: {cause.format(count=gain.row_count, min_count=min_count)}"
 

@@ -62,9 +62,7 @@ class Breakdown:
     @classmethod
     def from_task(cls, task: PreparedTask, is_distinct: BoolArray) -> Self:
         """Score the baseline and the buyer's own model."""
-        scorer = SubsetScorer.from_rows(
-            task.scorer, task.class_count, task.validation_groups, is_distinct
-        )
+        scorer = SubsetScorer.from_rows(task, is_distinct)
         row_means = np.mean([*map(scorer.compute_row_means, task.baseline_probabilities)], axis=0)
         variance_factor = compute_variance_factor(task)
         row_counts = _compute_effective_row_counts(scorer) / variance_factor

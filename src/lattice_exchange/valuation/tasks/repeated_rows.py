@@ -6,7 +6,8 @@ for it. They also make a small validation set look large.
 
 import numpy as np
 
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.api_quotes import MIN_DOMINANT_ROW_WEIGHT
+from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # In units of the reference set's within-class variance, of which independent rows differ by 2.
@@ -20,16 +21,24 @@ _BLOCK_ROW_COUNT = 4_096
 
 def find_repeated_rows(task: PreparedTask) -> BoolArray:
     """Return whether each validation row has many near copies in its class or its subgroup."""
-    inputs = task.validation_inputs[:, :-1]
-    is_repeated = np.zeros(len(inputs), dtype=bool)
-    max_difference = _MAX_MEAN_SQUARED_DIFFERENCE * task.reference_variance
+    is_repeated = np.zeros(len(task.validation_inputs), dtype=bool)
     for keys in (task.scorer.labels, task.validation_groups):
         for key in () if keys is None else np.unique(keys):
-            is_repeated[keys == key] |= _find_dense_rows(inputs[keys == key], max_difference)
+            indices = np.flatnonzero(keys == key)
+            is_repeated[indices] |= _count_sampled_copies(task, indices) > _MAX_COPY_COUNT
     return is_repeated
 
 
-def _find_dense_rows(rows: FloatArray, max_mean_squared_difference: float) -> BoolArray:
+def has_dominant_row(task: PreparedTask, indices: IntArray) -> bool:
+    """Return whether one of the validation rows at `indices` has `MIN_DOMINANT_ROW_WEIGHT`."""
+    count = int(_count_sampled_copies(task, indices).max())
+    return min(count, 100 * count / min(len(indices), _SAMPLE_SIZE)) >= MIN_DOMINANT_ROW_WEIGHT
+
+
+def _count_sampled_copies(task: PreparedTask, indices: IntArray) -> IntArray:
+    """Return each row's near copies in a sample of the rows at `indices`, including itself."""
+    rows = task.validation_inputs[indices, :-1]
+    max_mean_squared_difference = _MAX_MEAN_SQUARED_DIFFERENCE * task.reference_variance
     rows = rows - rows.mean(axis=0)
     # The seed depends on the rows, so that copies cannot be placed at unsampled indices.
     rng = np.random.default_rng(np.frombuffer(rows[0].tobytes(), dtype=np.uint32))
@@ -39,5 +48,4 @@ def _find_dense_rows(rows: FloatArray, max_mean_squared_difference: float) -> Bo
         np.count_nonzero(block @ sample.T - margins > np.vecdot(block, block)[:, None] / 2, axis=1)
         for block in np.split(rows, range(_BLOCK_ROW_COUNT, len(rows), _BLOCK_ROW_COUNT))
     ]
-    is_dense: BoolArray = np.concatenate(counts) > _MAX_COPY_COUNT
-    return is_dense
+    return np.concatenate(counts)

@@ -1,7 +1,7 @@
 """The classes and subgroups of a validation set on which a quote may state a gain.
 
-They are large, so that each task reveals few of an unsold model's predictions. Only distinct rows
-count: see `repeated_rows`.
+They are large, so that each task reveals few of an unsold model's predictions. A gain is that of
+all rows of its subset, or is withheld: see `repeated_rows`.
 """
 
 from collections.abc import Iterable, Iterator
@@ -19,6 +19,8 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.specs import RANKING_METRICS, OperatingPoint
+from lattice_exchange.valuation.tasks.repeated_rows import has_dominant_row
+from lattice_exchange.valuation.tasks.task import PreparedTask
 
 ValueT = TypeVar("ValueT")
 
@@ -52,13 +54,11 @@ class SubsetScorer:
     withheld: list[tuple[Subset, WithheldReason]]
 
     @classmethod
-    def from_rows(
-        cls, scorer: Scorer, class_count: int, groups: IntArray | None, is_distinct: BoolArray
-    ) -> Self:
-        """Divide the rows of `scorer` by their labels, and by their `groups`."""
-        items = list(_iterate_classes(scorer, class_count, is_distinct))
-        if groups is not None:
-            items += _iterate_groups(scorer, groups, is_distinct)
+    def from_rows(cls, task: PreparedTask, is_distinct: BoolArray) -> Self:
+        """Divide the validation rows of `task` by their labels, and by their subgroups."""
+        scorer, items = task.scorer, list(_iterate_classes(task, is_distinct))
+        if task.validation_groups is not None:
+            items += _iterate_groups(task, task.validation_groups, is_distinct)
         subsets = [subset for subset, reason in items if reason is None]
         metric = "accuracy" if scorer.metric == "sensitivity" else scorer.metric
         point = None if scorer.positive_class is None else OperatingPoint(scorer.positive_class)
@@ -116,41 +116,47 @@ def split_by_kind(
 
 
 def _iterate_classes(
-    scorer: Scorer, class_count: int, is_distinct: BoolArray
+    task: PreparedTask, is_distinct: BoolArray
 ) -> Iterator[tuple[Subset, WithheldReason | None]]:
-    for label in range(class_count):
-        members = np.flatnonzero(scorer.labels == label)
-        subset = Subset(False, label, members[is_distinct[members]])
-        yield subset, _check_row_count(len(subset.rows), len(members), MIN_CLASS_ROW_COUNT)
+    for label in range(task.class_count):
+        members = np.flatnonzero(task.scorer.labels == label)
+        reason = _check_rows(task, members, is_distinct, MIN_CLASS_ROW_COUNT)
+        if reason == "repeated_rows":
+            members = members[is_distinct[members]]
+        yield Subset(False, label, members), reason
 
 
 def _iterate_groups(
-    scorer: Scorer, groups: IntArray, is_distinct: BoolArray
+    task: PreparedTask, groups: IntArray, is_distinct: BoolArray
 ) -> Iterator[tuple[Subset, WithheldReason | None]]:
+    scorer = task.scorer
     has_weight = scorer.row_weights > 0
     is_scored = has_weight | (scorer.metric != "sensitivity")
-    counts = np.bincount(groups[has_weight & is_distinct], minlength=groups.max() + 1)
+    counts = np.bincount(groups[has_weight], minlength=groups.max() + 1)
     for rank, group in enumerate(np.argsort(-counts, kind="stable").tolist()):
         members = np.flatnonzero(is_scored & (groups == group))
-        subset = Subset(True, group, members[is_distinct[members]])
-        reason = _check_row_count(
-            int(counts[group]), int(has_weight[members].sum()), MIN_GROUP_ROW_COUNT
-        )
+        weighted, unweighted = members[has_weight[members]], members[~has_weight[members]]
+        reason = _check_rows(task, weighted, is_distinct, MIN_GROUP_ROW_COUNT)
         is_ranked = scorer.metric in RANKING_METRICS and scorer.metric != "sensitivity"
         if reason == "few_rows" and scorer.positive_class is not None:
             reason = "few_positive_rows"
         elif reason is None and rank >= MAX_REPORTED_GROUP_COUNT:
             reason = "too_many_groups"
-        elif reason is None and is_ranked and not np.ptp(scorer.labels[subset.rows]):
+        elif reason is None and is_ranked and not np.ptp(scorer.labels[members]):
             reason = "single_class"
+        reason = reason or _check_rows(task, unweighted, is_distinct, 0)
         if reason is not None:  # The quote compares this row count with the minimum.
-            subset = subset._replace(rows=subset.rows[has_weight[subset.rows]])
-        yield subset, reason
+            members = weighted[is_distinct[weighted]] if reason == "repeated_rows" else weighted
+        yield Subset(True, group, members), reason
 
 
-def _check_row_count(
-    distinct_count: int, member_count: int, min_count: int
+def _check_rows(
+    task: PreparedTask, members: IntArray, is_distinct: BoolArray, min_count: int
 ) -> WithheldReason | None:
-    if distinct_count >= min_count:
+    if len(members) < min_count:
+        return "few_rows"
+    distinct_count = np.count_nonzero(is_distinct[members])
+    if distinct_count == len(members):
         return None
-    return "few_rows" if member_count < min_count else "repeated_rows"
+    is_withheld = distinct_count < min_count or has_dominant_row(task, members)
+    return "repeated_rows" if is_withheld else None
