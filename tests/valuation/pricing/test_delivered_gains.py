@@ -291,6 +291,21 @@ def test_class_is_withheld_if_one_row_has_seven_percent_of_its_weight(
     assert ("7% or more" in text) == bool(expected_reason)
 
 
+def test_class_that_is_also_dense_in_the_reference_set_is_not_withheld():
+    def draw_dense_records(row_count, seed):
+        features, labels = POPULATION.draw_records(row_count, seed)
+        features[np.flatnonzero(labels == RARE_CLASS)[::4]] *= 0.1
+        return features, labels
+
+    market = InProcessMarket(draw_dense_records(400, 4))
+    market.add_sellers(seller=draw_dense_records(12_000, 5))
+
+    quote = market.quote_task(TaskData(*TRAIN, *draw_dense_records(2_000, 6), ModelSpec()))
+
+    assert list_withheld_reasons(quote.delivered_class_gains) == [None] * 4
+    assert quote.delivered_class_gains[RARE_CLASS].row_count == 500
+
+
 def test_subgroup_is_withheld_if_copies_dominate_only_its_positive_rows(market):
     features = VALIDATION.features.copy()
     features[np.flatnonzero((VALIDATION.labels == 1) & (GROUPS == 0))[:20]] = 0

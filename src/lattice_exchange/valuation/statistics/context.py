@@ -10,6 +10,7 @@ from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import InputRows
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_moments
+from lattice_exchange.valuation.statistics.near_copies import measure_copy_share
 from lattice_exchange.valuation.statistics.operator_task import OperatorTask, build_operator_task
 from lattice_exchange.valuation.statistics.reference_span import ClassSpan, build_class_spans
 from lattice_exchange.valuation.statistics.reserve_task import ReserveTask, build_reserve_task
@@ -47,6 +48,13 @@ class MarketContext:
         """The reference set's mean within-class variance of a model input."""
         moments = self.reference_moments
         return float(moments.shares @ np.einsum("cii->c", moments.covariances)) / self.dimension
+
+    @cached_property
+    def reference_copy_shares(self) -> FloatArray:
+        """The `measure_copy_share` of each class. With few features, a class can be dense."""
+        inputs, labels = self.project_features(self.reference_features), self.reference_labels
+        classes = (inputs[labels == label] for label in range(self.class_count))
+        return np.array([measure_copy_share(rows, self.reference_variance) for rows in classes])
 
     @cached_property
     def reserve_task(self) -> ReserveTask:

@@ -76,6 +76,7 @@ class PreparedTask:
         validation_defect: See `compare_with_training_rows`.
         design_effect: See `estimate_design_effect`.
         reference_variance: See `MarketContext`. It is below 1 if the classes are well separated.
+        reference_copy_shares: See `MarketContext`.
         scale_imbalance: See `measure_scale_imbalance`.
         dropped_leverage: See `MarketContext.measure_dropped_leverage`.
         current_model: A buyer can forge it, so no price may read it.
@@ -103,6 +104,7 @@ class PreparedTask:
     validation_defect: ValidationDefect | None
     design_effect: float
     reference_variance: float
+    reference_copy_shares: FloatArray
     scale_imbalance: float = 1.0
     dropped_leverage: Leverage = NO_LEVERAGE
     current_model: CurrentModel | None = None
@@ -238,6 +240,7 @@ def prepare_task(
             (train_inputs, task.train_labels), (validation_inputs, scorer.labels)
         ),
         reference_variance=context.reference_variance,
+        reference_copy_shares=context.reference_copy_shares,
         scale_imbalance=measure_scale_imbalance(rows[True].features[len(task.train_labels) :]),
         dropped_leverage=context.measure_dropped_leverage(
             task.validation_features,
