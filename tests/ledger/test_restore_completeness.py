@@ -1,6 +1,7 @@
 """A recovery has everything in the sources that it was given, or it fails and names the loss."""
 
 import asyncio
+import shlex
 import sqlite3
 import time
 from contextlib import asynccontextmanager, closing
@@ -393,3 +394,16 @@ async def test_forced_recovery_refuses_another_markets_archive(open_store, tmp_p
         await complete_disk(monkeypatch, east, tmp_path / "other-backup")
 
     assert (await east.get_document("quote/b/q")).value == b"own"
+
+
+async def test_remedy_of_a_refused_backup_applies_to_that_backup(open_store, tmp_path):
+    await record_deposits(store := await open_store("old"), "first")
+    await write_backup(store, tmp_path / "archive")
+    await record_deposits(store, "abandoned")
+    await write_backup(store, path := tmp_path / "nightly backup")
+    await invoke_command("restore", *(config := write_config(tmp_path, "new", archive="archive")))
+    refusal = await invoke_command("backup", "--output", path, *config)
+
+    await invoke_command(*shlex.split(str(refusal.exception).split("`")[1])[2:], *config)
+
+    assert (await invoke_command("backup", "--output", path, *config)).exit_code == 0

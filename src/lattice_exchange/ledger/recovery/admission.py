@@ -1,6 +1,7 @@
 """Decides whether an archiver may copy a store into an archive."""
 
 import asyncio
+import shlex
 from contextlib import suppress
 
 from lattice_exchange.ledger.recovery.history import describe_lost_history
@@ -19,7 +20,9 @@ from lattice_exchange.store.archive.objects import DamagedArchiveError
 from lattice_exchange.store.archive.snapshot import Snapshot, describe_store
 from lattice_exchange.store.base import ChangeLogGapError, Store
 
-_OVERRIDE_COMMAND = "`lattice ledger archive --once --accept-data-loss`"
+
+def _format_override_command(location: str) -> str:
+    return f"`lattice ledger archive --once --accept-data-loss --output {shlex.quote(location)}`"
 
 
 async def find_replaced_archive(store: Store, snapshot: Snapshot) -> NodesArchive | None:
@@ -45,7 +48,7 @@ def build_replacement_error(location: str) -> LatticeError:
     return LatticeError(
         ErrorCode.INVALID_REQUEST,
         f"{location} no longer holds the archive that the nodes wait for. Mount its disk or put it "
-        f"back, or start a new one without its history: {_OVERRIDE_COMMAND}",
+        f"back, or start a new one without its history: {_format_override_command(location)}",
     )
 
 
@@ -60,7 +63,7 @@ async def require_archived_history(
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"{loss}. Restore the store from it, or continue without those changes: "
-            + _OVERRIDE_COMMAND,
+            + _format_override_command(snapshot.location),
         )
 
 
@@ -81,7 +84,7 @@ async def require_unreadable_history(
     raise DamagedArchiveError(
         snapshot.location,
         f"{damage.cause}, so {describe_store(name)} may be behind it. "
-        f"If it is current, run {_OVERRIDE_COMMAND}",
+        f"If it is current, run {_format_override_command(snapshot.location)}",
     )
 
 
