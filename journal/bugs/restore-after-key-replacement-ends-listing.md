@@ -16,8 +16,11 @@ seed.
 **Test.** `test_manifests_keep_their_seeds_across_a_key_replacement_and_a_restore`.
 
 **Cost.** One scan of the enrollments for each node and hour, not timed. The row has a new field, which 0.4.0 ignores, and a node has the new file
-`enrollment-seeds.json`. A node that has lost its disk too lacks the seeds. So does every node for a manifest that a later one had superseded under
-0.4.0.
+`enrollment-seeds.json`. A node that has lost its disk too lacks the seeds.
+
+A second tester lost a segment whose manifest a later one had superseded under 0.4.0, which kept only the last seed. An upgraded node now derives the listed segments' seeds
+and adds them to such a row, while it has that row's key (`test_upgraded_node_records_the_seeds_that_an_earlier_release_omitted`). It reads their manifests once.
+It cannot if the key is replaced before any upgraded node has started with it.
 
 **Open.** Without any node's disk or a later state, only the clinic has the seed, and only the possibly stolen key vouches for it. Accepting it would let a clinic choose its seed.
 `test_manifest_keeps_its_seed_if_the_nodes_disks_are_lost_too` is an expected failure.

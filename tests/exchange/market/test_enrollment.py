@@ -207,3 +207,27 @@ async def test_paused_seller_with_an_unlisted_segment_is_not_awaited_as_enrollin
 
     assert status.state == "admitted"
     assert readiness._is_seller_ready(status, ClusterOptions())
+
+
+@run_with_market()
+async def test_upgraded_node_records_the_seeds_that_an_earlier_release_omitted(market):
+    seller, (node,) = await market.add_seller(), market.nodes
+    await seller.enroll_table(manifest := seller.commit_table())
+    await seller.enroll_segment(seller.commit_table())
+    first, _ = seller.list_requests(messages.EnrollmentChallenge)
+    key = f"enrollment/{seller.seller_id}"
+    fields = msgspec.msgpack.decode((await node.store.get_document(key)).value)
+    del fields["earlier_seeds"]  # Release 0.4.0 has no such field.
+    await node.store.put_document(key, msgspec.msgpack.encode(fields))
+
+    await node.enrollments.copy_former_seeds()
+    await market.crash_node(0)
+    market.keys.replace_root_key()
+    market.keys = MarketKeys.load_or_create(market.directory / "keys")
+    await market.start_node("node-0")
+    await (node := market.nodes[1]).enrollments.copy_former_seeds()
+    await node.store.delete_document(key)
+
+    enrollment = await node.enrollments._record_manifest(seller.seller_id, manifest)
+
+    assert enrollment.seed == first.seed

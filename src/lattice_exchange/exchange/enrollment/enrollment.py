@@ -9,6 +9,7 @@ a keyed hash of the manifest, so that also holds for a store that was restored f
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal
 
@@ -32,6 +33,8 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.exchange.training.slots import PacedSlots
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.keys import LISTING_PREFIX
+from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway import seller_messages as messages
@@ -111,12 +114,34 @@ class EnrollmentService:
         async for document in self.store.iterate_exported_documents(_KEY_PREFIX):
             if not document.is_damaged:
                 enrollment = document.decode(Enrollment)
+                with suppress(StoreError):  # The next call repeats it.
+                    await self._record_omitted_seeds(enrollment, document.revision)
                 seeds_by_seller[enrollment.seller_id] = {
                     manifest_hash: seed
                     for manifest_hash, seed in enrollment.collect_seeds().items()
                     if seed != self._derive_seed(enrollment.seller_id, manifest_hash)
                 }
         await self.seed_copy.save_seeds(seeds_by_seller)
+
+    async def _record_omitted_seeds(self, enrollment: Enrollment, revision: str) -> None:
+        """Add the listed segments' seeds to a row of release 0.4.0, while its key is in use."""
+        seller_id = enrollment.seller_id
+        if (
+            enrollment.earlier_seeds
+            or enrollment.manifest_count == 1
+            or enrollment.seed != self._derive_seed(seller_id, enrollment.manifest_hash)
+            or (listing := await self.store.get_object(LISTING_PREFIX + seller_id, Listing)) is None
+        ):
+            return
+        await self.evidence.refresh_index()
+        seeds = {}
+        for segment_id in self.evidence.get_segment_ids(listing.commitment_id):
+            if manifest := await self.evidence.find_manifest(segment_id):
+                manifest_hash = messages.hash_manifest(manifest)
+                seeds[manifest_hash] = self._derive_seed(seller_id, manifest_hash)
+        if seeds:
+            value = msgspec.msgpack.encode(msgspec.structs.replace(enrollment, earlier_seeds=seeds))
+            await self.store.compare_and_swap(_build_key(seller_id), revision, value)
 
     def _derive_seed(self, seller_id: str, manifest_hash: str) -> bytes:
         return self.derivation_secret.derive_secret("enrollment-seed", seller_id, manifest_hash)

@@ -479,6 +479,10 @@ class EvidenceStore:
             raise LatticeError(ErrorCode.NOT_FOUND, f"no sketch is stored for {segment_id=}")
         return msgspec.msgpack.decode(encoded, type=Sketch)
 
+    async def find_manifest(self, segment_id: str) -> bytes | None:
+        """Return the encoded manifest of an enrolled segment, or None."""
+        return await self._find_blob("manifest", segment_id)
+
     async def find_version(self, reference: SegmentReference) -> SegmentVersion | None:
         """Return a segment version, or None if it has never been verified."""
         if reference.version_id != reference.segment_id:
