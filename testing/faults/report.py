@@ -79,6 +79,7 @@ def measure_failovers(history: History) -> list[dict]:
     Both figures start at the last settlement seen before the loss. `any_payment` ends when a client
     has seen a settlement that the journal orders after the loss. `new_payment` ends when it has
     seen that of a payment first submitted after the loss, so it includes a hold and its audits.
+    `before_loss` is the part of both that had passed when the leader was lost.
     """
     timeline = replay_statements(history)
     linearization = linearize_calls(history, timeline, index_quotes(history))
@@ -104,6 +105,7 @@ def measure_failovers(history: History) -> list[dict]:
                 and call.start < start + PAUSE_MARGIN_SECONDS
                 for call in history.list_calls("pause_settlement")
             ),
+            "before_loss": round(fault.start - start, 2),
             "any_payment": round(
                 min((item.latest_time for item in later), default=math.inf) - start, 2
             ),
