@@ -68,4 +68,7 @@ each of those 24 writes then committed, with an intact file. But the paused proc
 stopped on purpose, and does nothing for a frozen container, a debugger or a hung disk. Copying the holder's descriptors, as above, does not help either: SQLite's lock
 belongs to the process, and a holder that lost it would still write its pages.
 
+**Moving to another file** could fence the holder: a waiter seals the database, copies it, and all continue on the copy, while each writer checks the seal after its commit. It was not built. Every pause would cost
+a copy of the whole store, and a node of 0.4.0, which knows no seal, would confirm writes to the abandoned file.
+
 **Test.** `test_write_commits_while_another_sqlite_writer_is_paused` remains an expected failure.
