@@ -74,6 +74,7 @@ class ReplicaMaintenance:
     """The state of one run of the server, as of the latest `run_step`.
 
     Attributes:
+        has_voting_peers: Whether both peers vote, and answer the server's heartbeats.
         is_caught_up: Whether the log has reached `required_position`, and clients may use it.
         is_too_stale: Whether the primary has discarded log entries that this replica needs.
         silent_indexes: The peers that have not answered for `exclusion_delay_seconds`.
@@ -93,6 +94,7 @@ class ReplicaMaintenance:
         self.is_caught_up = False
         self.is_primary = False
         self.has_primary = False
+        self.has_voting_peers = False
         self.is_too_stale = False
         self.excluded_index: int | None = None
         self.silent_indexes: frozenset[int] = frozenset()
@@ -135,6 +137,9 @@ class ReplicaMaintenance:
         voters = [members[index] for index in sorted(voter_indexes & members.keys())]
         self.is_primary = state == "PRIMARY"
         self.has_primary = any(member["stateStr"] == "PRIMARY" for member in members.values())
+        self.has_voting_peers = ALL_INDEXES - {self._config.index} <= {
+            member["_id"] for member in voters if member["health"]
+        }
         self.is_too_stale = bool(status.get("tooStale"))
         self.excluded_index = get_excluded_index(set_config)
         # After a rejoin, the local configuration may be an old one in which this replica votes.

@@ -331,6 +331,10 @@ class Supervisor:
     async def _can_restart_server(self, maintenance: ReplicaMaintenance) -> bool:
         """Return whether every replica that a recovery round could need is running."""
         statuses = await self._peers.collect_statuses()
+        if statuses.keys() <= {self._config.index}:
+            # A clock before the certificates' start fails every new connection, also the nodes'.
+            # The heartbeats use open ones, and a server ends with its supervisor.
+            return maintenance.has_voting_peers
         return ALL_INDEXES - statuses.keys() <= {maintenance.excluded_index}
 
     async def _run_maintenance(self, maintenance: ReplicaMaintenance) -> None:
