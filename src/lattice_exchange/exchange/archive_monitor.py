@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import Callable, Collection
 
 import structlog
@@ -25,6 +26,8 @@ REFRESH_INTERVAL_SECONDS = 1.0
 _POLL_INTERVAL_SECONDS = 0.02
 # A slower poll has waited for the store, or for this process to resume, and not for the archiver.
 _MAX_COUNTED_POLL_SECONDS = 0.25
+# An election or a pause delays fewer consecutive polls, so this many show that the store is slow.
+_SLOW_POLL_COUNT = 3
 _MAX_LAG_SECONDS = 5.0
 # Without a backlog, the lag reaches the archiver's heartbeat interval of 1 s.
 _MIN_BACKLOG_LAG_SECONDS = 1.3
@@ -180,6 +183,7 @@ class ArchiveMonitor:
             return self.is_required and bool(names) and names.isdisjoint(self._stalled_names)
 
         waited_seconds = 0.0
+        poll_seconds = deque([0.0] * _SLOW_POLL_COUNT, _SLOW_POLL_COUNT)
         while is_pending():
             start_time, is_overdue = time.monotonic(), waited_seconds >= self._wait_seconds
             is_late = is_overdue or waited_seconds >= _MAX_COUNTED_POLL_SECONDS
@@ -191,7 +195,9 @@ class ArchiveMonitor:
                 self._stalled_names |= list_lagging_names()
             else:
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-                waited_seconds += min(time.monotonic() - start_time, _MAX_COUNTED_POLL_SECONDS)
+                poll_seconds.append(time.monotonic() - start_time)
+                max_seconds = max(_MAX_COUNTED_POLL_SECONDS, min(poll_seconds))
+                waited_seconds += min(poll_seconds[-1], max_seconds)
         return not list_lagging_names()
 
     async def _confirm_progress(self) -> None:

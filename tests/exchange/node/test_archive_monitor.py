@@ -109,6 +109,27 @@ async def test_outage_of_the_store_is_not_taken_for_a_stalled_archiver(
     assert await ArchiveMonitor(store, [], 5.0, CollectorRegistry()).wait_for_entry(7)
 
 
+EXTRA_POLLS = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the first two slow polls may be an election"
+)
+
+
+@pytest.mark.parametrize("read_seconds", [1.0, pytest.param(2.0, marks=EXTRA_POLLS)])
+async def test_slow_store_does_not_multiply_the_wait(store, monkeypatch, read_seconds):
+    clock, read = SimpleNamespace(seconds=0.0), store.get_many
+
+    async def read_slowly(*arguments, **options):
+        clock.seconds += read_seconds
+        return await read(*arguments, **options)
+
+    monkeypatch.setattr(archive_monitor, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    monkeypatch.setattr(store, "get_many", read_slowly)
+
+    assert not await ArchiveMonitor(store, [], 5.0, CollectorRegistry()).wait_for_entry(7)
+
+    assert 5.0 <= clock.seconds <= 8.0
+
+
 async def test_unarchived_entry_is_not_confirmed_while_the_store_is_silent():
     silent_store = AsyncMock()
     silent_store.get_object.side_effect = StoreError(ErrorCode.UNAVAILABLE, "injected")
