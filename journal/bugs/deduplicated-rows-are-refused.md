@@ -1,18 +1,16 @@
-# A task was refused because its training rows were deduplicated
+# A task is refused because its training rows were deduplicated
 
-**Found by** an independent model tester of the fixes to the input readers.
+**Found by** an independent model tester of the fixes to the input readers. **Not fixed:** the attempt accepted tasks with copies.
 
-**How it showed.** Independent rows of 10 binary features were refused as copies after `drop_duplicates` on the training set.
+**How it shows.** Independent rows of 10 binary features are refused as copies after `drop_duplicates` on the training set.
 
 **Cause.** The test assumes a random split of all rows. After deduplication, equal rows are in both sets far more often than within the training set.
 
-**Fix.** If the training rows are equal at most half as often as the validation rows, the latter's own rate bounds the overlap that chance explains. Draws from the
-training rows meet that bound too, so a quarter of the validation rows must be new, or one if the rows fill their space. Without that, and without a minimum of 40 equal
-pairs, validation sets that were half copies passed.
+**What was tried.** If the training rows were equal at most half as often as the validation rows, the latter's own rate bounded the overlap that chance explains.
+In a simulation, that lowered the refusals of honest tasks from 174 to 46.
 
-**Tests.** `test_binary_rows_are_accepted_after_the_training_rows_are_deduplicated`, `test_draws_from_deduplicated_training_rows_are_refused`.
+**Why it was reverted.** Copies that are drawn with replacement raise the validation rows' own rate, and so their own bound. A second model tester found about 100
+simulated tasks with 6 to 20 binary features that had been refused and now passed. A random forest's validation accuracy was 6 to 41 points above its
+accuracy on new rows, such as 89.2 for 64.4 with 20 features. A quote would sign that baseline.
 
-**Cost.** In a simulation with 4 to 20 binary features and 600 or 2,500 training rows, 46 of 174 formerly refused honest tasks are still refused. Of 616 refused tasks with copies,
-19 now pass: 14 whose training rows have every combination, so that any row is a copy, and 5 with 10 or 14 features.
-
-**Open.** With few equal validation rows, nothing shows how often rows are equal by chance.
+**Tests.** `test_binary_rows_are_accepted_after_the_training_rows_are_deduplicated` is an expected failure. `test_draws_from_deduplicated_training_rows_are_refused` fails with the attempt.

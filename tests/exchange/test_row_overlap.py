@@ -121,31 +121,29 @@ def test_rows_that_are_repeated_after_the_split_are_accepted(
     assert require_distinct_rows(train, np.tile(rows[2_500:], (validation_copies, 1))) is None
 
 
-@pytest.mark.parametrize(
-    "width",
-    [
-        *(6, 10, 12),
-        pytest.param(
-            15,
-            marks=pytest.mark.xfail(
-                raises=LatticeError, strict=True, reason="too few validation rows are equal"
-            ),
-        ),
-    ],
+@pytest.mark.xfail(
+    raises=LatticeError, strict=True, reason="distinct training rows hide how often rows are equal"
 )
-def test_binary_rows_are_accepted_after_the_training_rows_are_deduplicated(width):
-    rows = (ROWS[:, :width] > 0).astype(np.float32)
+def test_binary_rows_are_accepted_after_the_training_rows_are_deduplicated():
+    rows = (ROWS[:, :10] > 0).astype(np.float32)
 
     assert require_distinct_rows(np.unique(rows[:2_500], axis=0), rows[2_500:]) is None
 
 
-@pytest.mark.parametrize("is_replaced", [False, True])
-@pytest.mark.parametrize("width", [10, 12, 16])
-def test_draws_from_deduplicated_training_rows_are_refused(width, is_replaced):
-    train = np.unique(ROWS[:2_500, :width] > 0, axis=0).astype(np.float32)
-    validation = np.random.default_rng(0).choice(train, 800, replace=is_replaced)
+@pytest.mark.parametrize(
+    ("width", "copy_count", "is_replaced"),
+    [
+        *((x, 800, y) for x in (10, 12, 16) for y in (False, True)),
+        *((x, 560, True) for x in (6, 10, 20)),
+    ],
+)
+def test_draws_from_deduplicated_training_rows_are_refused(width, copy_count, is_replaced):
+    rows = (ROWS[:, :width] > 0).astype(np.float32)
+    train = np.unique(rows[:2_500], axis=0)
+    copies = np.random.default_rng(0).choice(train, copy_count, replace=is_replaced)
+    validation = np.concatenate([copies, rows[2_500:][: 800 - copy_count]])
 
-    with pytest.raises(LatticeError, match="800 of the 800 validation rows"):
+    with pytest.raises(LatticeError, match="of the 800 validation rows"):
         require_distinct_rows(train, validation)
 
 

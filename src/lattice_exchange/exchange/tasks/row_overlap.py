@@ -31,10 +31,6 @@ _MIN_ISOLATION_FEATURE_COUNT = 4
 _PROBE_ROW_COUNT = 16
 _MAX_CROWDED_PROBE_SHARE = 0.25
 _MIN_COMBINATION_SHARE = 0.25
-# Rows that were deduplicated together with their labels are still equal if those differ.
-_MAX_DEDUPLICATED_RATE_RATIO = 0.5
-_MIN_EQUAL_PAIR_COUNT = 40
-_MAX_SPARSE_SHARE = 0.75
 # The centered copy of a block fits in a core's cache.
 _BLOCK_VALUE_COUNT = 2**16
 
@@ -62,10 +58,7 @@ def require_distinct_rows(train: FloatArray, validation: FloatArray) -> None:
     copied_ids = np.intersect1d(validation_ids, exact_ids[:train_count])
     usual_count = _MAX_COPIED_SHARE * len(validation_ids)
     probes = train[first_indices[copied_ids[:_PROBE_ROW_COUNT]]]
-    is_significant = _is_overlap_significant(copy_ids, train_count) and not (
-        _has_deduplicated_train(exact_ids, copy_ids, train_count, sample)
-    )
-    if is_significant or (
+    if _is_overlap_significant(copy_ids, train_count) or (
         len(copied_ids) > usual_count + 3 * math.sqrt(usual_count)
         and len(sample) >= _MIN_CONTINUOUS_VALUE_COUNT
         and (
@@ -125,34 +118,6 @@ def _is_overlap_significant(group_ids: IntArray, train_count: int) -> bool:
     tilts = np.geomspace(0.01, 20, 64)
     log_moments = np.log1p(np.outer(np.expm1(tilts), probabilities)) @ group_counts
     return bool(min(log_moments - tilts * shared_count) < math.log(_FALSE_REFUSAL_PROBABILITY))
-
-
-def _has_deduplicated_train(
-    exact_ids: IntArray, copy_ids: IntArray, train_count: int, sample: FloatArray
-) -> bool:
-    """Return whether the training rows lack repeats, and the validation's own explain the overlap.
-
-    If two independent rows are equal with probability q, a row is among the m distinct rows of
-    another sample with probability at most m * q, under any distribution.
-    """
-    train_ids, validation_ids = np.split(exact_ids, [train_count])
-    train_pair_count, pair_count = map(_count_equal_pairs, (train_ids, validation_ids))
-    train_rate = train_pair_count / max(math.comb(train_count, 2), 1)
-    rate = pair_count / max(math.comb(len(validation_ids), 2), 1)
-    if pair_count < _MIN_EQUAL_PAIR_COUNT or train_rate > _MAX_DEDUPLICATED_RATE_RATIO * rate:
-        return False
-    max_share = len(np.unique(train_ids)) * rate * (1 + 3 / math.sqrt(pair_count))
-    share = np.isin(copy_ids[train_count:], copy_ids[:train_count]).mean()
-    # Draws from the training rows themselves meet that bound too, but have few new rows.
-    is_complete = len(sample) == math.prod(len(np.unique(values)) for values in sample.T)
-    has_new_rows = share <= _MAX_SPARSE_SHARE or (share < 1 and _has_few_variables(sample))
-    is_explained = share <= max_share and (has_new_rows or is_complete)
-    return bool(is_explained and not _has_continuous_features(sample))
-
-
-def _count_equal_pairs(row_ids: IntArray) -> int:
-    counts = np.bincount(row_ids)
-    return int(counts @ (counts - 1)) // 2
 
 
 def _has_fixed_copy_count(row_ids: IntArray, train_count: int) -> bool:
