@@ -13,8 +13,11 @@ or has a symbol that is a letter in Windows-1250. Refusing every byte that diffe
 
 **Cost.** A Faroese word, or one that joins the accents of two languages, needs UTF-8. Not timed; ASCII values skip the check.
 
-**The remainder.** `Kučera` has the bytes of `Kuèera`, so no rule on one file's bytes refuses it and accepts `Hélène`. The node stores only hashes, so that reading does harm
-only when the other one appears. That is now refused: a new patient ID resembles a known one if one of 10 other code pages turns either into the other, and `erase --patient` names those records
+**The remainder.** `Kučera` has the bytes of `Kuèera`, so no rule on one file's bytes refuses it and accepts `Hélène`. The node stores only hashes, so that reading mostly does harm
+when the other one appears. That is now refused: a new patient ID resembles a known one if one of 10 other code pages turns either into the other, and `erase --patient` names those records
 instead of missing them. This takes up to 20 more hashes for each new patient ID that is not ASCII. Clinics that have both `Muñoz` and `Muńoz` declare them distinct.
 
-`test_patient_in_another_code_page_gets_no_second_id` and the test after it replace the expected failure, which no reader of Windows-1252 could pass.
+`test_patient_in_another_code_page_gets_no_second_id` and the test after it show that.
+
+**Open.** A second model tester showed that wrong results remain. `Muńoz` in Windows-1250 silently joins a known `Muñoz`, whose erasure destroys the records of both. `embed` writes
+the garbled ID, and labels are garbled too. `test_id_in_another_code_page_is_not_garbled` keeps its expected failure.

@@ -164,6 +164,13 @@ def test_western_id_of_windows_1252_is_accepted(write_file, patient_id):
         ("Çağr\u0131", "cp1254"),
         ("כהן", "cp1255"),
         ("张伟", "gbk"),
+        pytest.param(
+            "Kučera",
+            "cp1250",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="Kuèera is a possible French spelling"
+            ),
+        ),
     ],
 )
 def test_id_in_another_code_page_is_not_garbled(write_file, patient_id, encoding):
