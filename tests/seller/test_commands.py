@@ -124,23 +124,19 @@ def test_every_file_of_an_erasure_is_erased(state, config_file, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("arguments", "expected_code"),
+    "arguments",
     [
-        ("--patient A --patient C", "invalid_request"),
-        ("--patient A --record-id 2", "invalid_request"),
-        ("--patient A --batch 3", "invalid_request"),
-        ("--patient C", "not_found"),
+        *("--patient A --patient C", "--patient A --record-id 2", "--patient A --batch 3"),
+        *("--patient C", "--record-id 2"),
     ],
 )
-def test_erasure_with_an_unmatched_name_changes_nothing(
-    state, config_file, arguments, expected_code
-):
+def test_erasure_with_an_unmatched_name_changes_nothing(state, config_file, arguments):
     add_selection(state, [0, 1], patients=["A", "B"])
     version = state.get_store_version()
 
     error = run_failing_command(config_file, "erase", "--offline", *arguments.split())
 
-    assert (error["code"], "nothing was erased" in error["message"]) == (expected_code, True)
+    assert (error["code"], "nothing was erased" in error["message"]) == ("invalid_request", True)
     assert (state.get_store_version(), list_stored_indices(state)) == (version, [0, 1])
     assert not state.get_settings().is_erasure_pending
     assert add_selection(state, [2], patients=["C"]).record_count == 1

@@ -179,7 +179,7 @@ def _build_unmatched_error(
     similar_records: Sequence[SimilarRecord],
     warnings: Sequence[str],
 ) -> LatticeError:
-    """Before 0.5.0, `not_found` meant that every matching record was erased, so it needs none."""
+    """Before 0.5.0, `not_found` meant that each name was erased and blocked, so it is not used."""
     problem = (
         f"nothing was erased: {unmatched_count} of the named patients, records and batches match "
         "nothing that was added. Spell each ID exactly as its file did, or pass --allow-unmatched "
@@ -189,8 +189,7 @@ def _build_unmatched_error(
     similar = [f"{record.reference} is {record.origin}" for record in similar_records]
     if similar:
         similar.insert(0, "--record-id takes the reference of each record that resembles a name")
-    code = ErrorCode.INVALID_REQUEST if matched_count else ErrorCode.NOT_FOUND
-    return LatticeError(code, "; ".join([problem, *warnings, *similar]))
+    return LatticeError(ErrorCode.INVALID_REQUEST, "; ".join([problem, *warnings, *similar]))
 
 
 class _Selection:
