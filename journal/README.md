@@ -21,6 +21,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Routing around slow nodes](client-routing.md)
 - [Review of the clinic's node, the console and the changed tests](clinic-and-console-review.md)
 - [Promises that the documents stated in two ways](contradictory-promises.md)
+- [Verdicts on the suspicions about 0.4.0](leads.md)
 - [The corpus that judges the estimator](corpus.md)
 - [Markets on which the intervals miss](corpus-miscalibration.md)
 - [A corpus that shows the estimator's failures, and sealed sources](corpus-widening.md)
