@@ -3,16 +3,17 @@
 import asyncio
 import sqlite3
 from contextlib import closing
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api_operator import AdmissionRequest
-from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.base import Put
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.cli import call_lattice
 from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
@@ -83,6 +84,28 @@ def test_readmitted_buyer_gets_its_surviving_store_beside_a_silent_one(tmp_path,
         return directory.get_store_name("late")
 
     assert asyncio.run(admit_buyer()) == (name or None)
+
+
+def test_buyer_with_imported_entries_is_not_readmitted_while_its_store_fails(tmp_path):
+    async def admit_buyer():
+        stores = {x: await SqliteStore.open(tmp_path / f"{x}.db") for x in ("", "one", "two")}
+        ledger = Ledger(stores[""])
+        await ledger.record_deposit("buyer:late", 1, idempotency_key="imported")
+        await ledger.close()
+        await stores["two"].put_document("task/late/t", b"")
+        error = StoreError(ErrorCode.UNAVAILABLE, "down")
+        failing_store = Mock(scan_documents=AsyncMock(side_effect=error))
+        directory = Directory(stores[""], "", {"one": stores["one"], "two": failing_store})
+        try:
+            with pytest.raises(StoreError, match="down"):
+                await directory.admit_party(AdmissionRequest("late", "buyer"))
+            failing_store.scan_documents = stores["two"].scan_documents
+            await directory.admit_party(AdmissionRequest("late", "buyer"))
+        finally:
+            await asyncio.gather(*(store.close() for store in stores.values()))
+        return directory.get_store_name("late")
+
+    assert asyncio.run(admit_buyer()) == "two"
 
 
 def test_backup_and_restore_cover_every_buyer_store_or_fail(tmp_path):

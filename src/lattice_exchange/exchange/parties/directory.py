@@ -36,6 +36,7 @@ from lattice_exchange.exchange.parties.surviving_stores import (
     find_surviving_store,
 )
 from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol.api import Identity, Page, RequestBody, Role
 from lattice_exchange.protocol.api_access import Approval, ApprovalAction
 from lattice_exchange.protocol.api_operator import (
@@ -651,7 +652,12 @@ class Directory:
             return None
         if (name := await find_surviving_store(request.party_id, {"": self._store})) is not None:
             return name
-        return await find_responsive_surviving_store(request.party_id, self._buyer_stores)
+        name = await find_responsive_surviving_store(request.party_id, self._buyer_stores)
+        account_id = build_buyer_account_id(request.party_id)
+        if name is None and (await self._ledger.get_statement(account_id, limit=1)).items:
+            # Imported entries prove a lost admission. The assignment is final, so omit no store.
+            return await find_surviving_store(request.party_id, self._buyer_stores)
+        return name
 
     def _choose_store_name(self, party: Party, surviving_name: str | None) -> str | None:
         """Give a new buyer the store `surviving_name`, or else the one with the fewest buyers."""
