@@ -162,6 +162,22 @@ def test_progress_of_a_simulation_keeps_the_keyboard_focus(cluster, page, pendin
     expect(page.get_by_role("heading", level=1)).to_contain_text("cancelled")
 
 
+def test_first_page_of_a_simulation_is_reloaded_only_once(cluster, page, pending_job):
+    sign_in(page, cluster.state.buyer_api_keys["b0000"])
+    urls, path = [], f"/console/simulations/{pending_job.job_id}"
+
+    def count_page_loads():
+        return sum(url.endswith(path) for url in urls)
+
+    page.get_by_role("button", name="Sign out").wait_for()
+    page.on("request", lambda request: urls.append(request.url))
+    page.evaluate("path => { location.href = path }", path)  # Unlike `goto`, it sends a Referer.
+
+    page.locator("progress").nth(3).wait_for(state="attached")
+
+    assert count_page_loads() == 2
+
+
 def test_first_page_of_a_simulation_is_complete_for_a_buffering_proxy(cluster, pending_job):
     path = f"/simulations/{pending_job.job_id}"
     with closing(open_http_session(cluster, cluster.state.buyer_api_keys["b0000"])) as session:
