@@ -21,7 +21,7 @@ A bound or a test returns unless it was wrong. If it fails, it is a separate exp
 
 ## Record identity (`1a49e6e1`)
 
-The commit deleted ten expected failures. Its other deleted tests passed, and were not reviewed.
+The commit deleted ten expected failures. The first table has those, and the second the 88 other tests whose names it removed.
 
 | Old test | Verdict |
 | --- | --- |
@@ -34,6 +34,14 @@ The commit deleted ten expected failures. Its other deleted tests passed, and we
 | `test_erasure_spares_an_equal_record_with_its_own_patient_and_id` | Fixed: `test_erasure_reports_an_equal_record_of_another_patient_and_spares_it` is as strict |
 | `test_restored_machine_notices_a_lost_offline_erasure` | Wrong, because it erased all evidence and then demanded detection. `erase` now fails until the exchange knows of it, unless it has `--offline`: `test_erasure_on_a_stopped_node_survives_a_restore_of_the_machine` |
 | `test_decision_erases_coarsely_rounded_copies_without_record_ids` | Obsolete. Records need IDs, and `erase --committed` is gone |
+
+| Old tests | Verdict |
+| --- | --- |
+| Small or differently scaled first files, rare large features, missing-value codes, bfloat16 and standardized integers; rounded, renumbered or colliding IDs; a second correction; a required patient column; an unknown batch; a correction as a decision | No test had these inputs. Restored with declared IDs in `test_identity_regressions.py`, and they pass |
+| `test_precise_export_of_coarsely_rounded_records_stores_nothing_again` | Restored. One of its three cases is [an expected failure](bugs/small-features-refuse-precise-export.md) |
+| Other rounded or quantized exports, similar records, shared images, corrected and erased IDs, refused options | Guarded by `test_identity.py`, `test_similar_ids.py` and `test_record_changes.py`. Where the node guessed, it now refuses the file |
+| Lost commits, undone batches, restored answers and migrations | Guarded under new names in `test_batch_identity.py`, `test_record_changes.py`, `test_restored_answer.py` and `test_migration*.py` |
+| Links and erasures that `add` inferred, their undoing, `--committed`, `--merge-patients`, and the lifetime limit of stored records | Obsolete with those features |
 
 ## The estimator's errors and widths
 
