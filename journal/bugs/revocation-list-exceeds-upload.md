@@ -12,3 +12,5 @@
 
 **Cost.** On three replicas, with random digests and a ledger's head that was set to 5 million payments, the list was published in 16 s and fetched in 7 s. The node's memory peaked at 1.6 GB.
 Reading 5 million real payments was not tried. MessagePack ends at 4 GiB, or about 67 million payments.
+
+An independent model tester then saw a list of 300 MB refused with "the body exceeds 4294967295 bytes", which is only the route's outer limit. The refusal now names the limit that applied, and the first test checks that.

@@ -63,3 +63,4 @@ async def test_list_above_the_upload_limit_needs_as_many_payments(market):
 
     assert len(content) > MAX_UPLOAD_BYTES
     assert (refusal.status_code, response.status_code) == (413, 200)
+    assert refusal.json()["message"] == f"the body exceeds {MAX_UPLOAD_BYTES} bytes"

@@ -6,7 +6,6 @@ from typing import Any, TypeVar
 import msgspec
 from litestar import Request
 from litestar.connection import ASGIConnection
-from litestar.exceptions.http_exceptions import RequestEntityTooLarge
 from litestar.types import Scope
 
 from lattice_exchange.exchange.parties.directory import Directory
@@ -68,7 +67,7 @@ class TypedRequest(Request[Any, Any, Any]):
         chunks, byte_count = [], 0
         async for chunk in self.stream():
             if (byte_count := byte_count + len(chunk)) > max_bytes:
-                raise RequestEntityTooLarge
+                raise LatticeError(ErrorCode.BODY_TOO_LARGE, f"the body exceeds {max_bytes} bytes")
             chunks.append(chunk)
         return b"".join(chunks)
 
