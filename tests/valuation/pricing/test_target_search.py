@@ -275,6 +275,22 @@ def test_student_that_meets_the_requirements_is_preferred_to_a_better_one(market
     np.testing.assert_allclose(apply_layers(model.layers, features), checked_logits[1], atol=1e-4)
 
 
+def test_student_is_trained_further_until_it_meets_the_requirements(market):
+    data, checked_gains = replace(TASK, model=ModelSpec("mlp", 16, 5.0)), []
+    fusion = market.create_valuator(data).session.fusion
+    quoted = fusion.fuse_sellers([market.snapshot.profiles["s0"]])
+
+    def accept_tenth_student(gain, logits):
+        checked_gains.append(gain)
+        return len(checked_gains) == 10
+
+    model = build_delivered_model(
+        market.context, data, fusion, quoted, 100, meets_requirements=accept_tenth_student
+    )
+
+    assert checked_gains[9:] == [model.gain]
+
+
 @pytest.mark.parametrize(
     ("target_score", "expected"),
     [(100 * 0.673, True), (float(np.float32(67.3)), True), (67.301, False)],

@@ -24,6 +24,8 @@ _MAX_SHORTFALL = 0.05
 # Small steps, because the sellers are not paid for any gain beyond the quoted one.
 _WIDTH_FACTORS = (1, 1.25, 1.5, 2, 4, 8)
 _MIN_AMPLE_UNITS_PER_CLASS = 8
+# Continuations of one student while none meets the requirements, which a few rows can decide.
+_MAX_RETRY_COUNT = 16
 # A student's loss on new rows is up to this multiple of `Distiller.estimate_accuracy_loss`. Even
 # then it may miss the quoted gain by at most these points (journal/bugs/student-hides-its-loss.md).
 _MAX_LOSS_FACTOR, _MAX_NEW_ROW_SHORTFALL = 1.5, 1.5
@@ -74,8 +76,12 @@ def build_delivered_model(
         is_balanced=data.metric == "balanced_accuracy",
         private_units=collect_pilot_units(context.transform, task_fusion, fusion),
     )
-    models = []
-    for hidden_units, is_oversampled in _list_attempts(data.model.hidden_units, len(fusion.logits)):
+    models: list[tuple[bool, bool, DeliveredModel]] = []
+    attempts = _list_attempts(data.model.hidden_units, len(fusion.logits))
+    retries = [attempt for attempt in attempts if attempt[1]] or attempts[-1:]
+    for hidden_units, is_oversampled in [*attempts, *retries[:1] * _MAX_RETRY_COUNT]:
+        if len(models) >= len(attempts) and any(is_acceptable for is_acceptable, _, _ in models):
+            break
         student = distiller.train_student(hidden_units, oversamples_scored_rows=is_oversampled)
         logits = apply_layers(student, validation).astype(np.float32)
         model = DeliveredModel(compute_gain(task_fusion.task, logits), student)
