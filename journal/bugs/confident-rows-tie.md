@@ -17,4 +17,4 @@ A prepared task's baseline probabilities take twice the memory. A constant MLP's
 **A failed attempt at the constant MLP.** With a penalty of 1,000 on three tables of 300 rows, our baselines were 50 to 51 for scikit-learn's 66 to 68. Float64
 logits gave 50 to 52, so ties are not the cause. The weights are about 1e-6 in both, and the ranks come from Adam's last steps. scikit-learn starts a new optimizer
 for the last quarter, and our training does not. With that restart we got 57 to 60, while scikit-learn's own seeds range from 53 to 73. That would change every MLP
-baseline and still miss, so I left it.
+baseline and still miss, so I left it. [Ties were a cause after all](constant-mlp-ranks-tie.md).

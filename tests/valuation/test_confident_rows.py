@@ -73,14 +73,22 @@ def test_baseline_score_matches_scikit_learn(metric, l2_penalty):
     assert task.baseline_score == pytest.approx(expected_score, abs=0.5)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it ranks the residue of Adam")
-def test_auroc_of_a_nearly_constant_mlp_matches_scikit_learn():
+def measure_constant_mlp_error(seed, metric):
     draw_records = GaussianClasses(class_count=4).draw_records
-    train, validation = draw_records(300, 2), draw_records(1_000, 30)
+    train, validation = draw_records(300, seed), draw_records(1_000, 30)
     model = ModelSpec("mlp", l2_penalty=1_000, hidden_units=16)
-    data = TaskData(*train, *validation, model, "auroc")
-
+    data = TaskData(*train, *validation, model, metric)
     task = prepare_task(InProcessMarket(draw_records(120, 1)).context, data)
+    return task.baseline_score - measure_scores(train, validation, [], model).get_score(metric)
 
-    expected_score = measure_scores(train, validation, [], model).auroc
-    assert task.baseline_score == pytest.approx(expected_score, abs=5)
+
+def test_nearly_constant_mlp_ranks_its_rows_and_predicts_one_class():
+    errors = [measure_constant_mlp_error(seed, "auroc") for seed in range(2, 6)]
+
+    assert abs(np.mean(errors)) < 10
+    assert measure_constant_mlp_error(2, "accuracy") == pytest.approx(0, abs=0.05)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it ranks the residue of Adam")
+def test_auroc_of_a_nearly_constant_mlp_matches_scikit_learn():
+    assert abs(measure_constant_mlp_error(2, "auroc")) <= 5

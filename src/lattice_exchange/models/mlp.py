@@ -6,7 +6,12 @@ import numpy as np
 
 from lattice_exchange.models.adam import DEFAULT_MOMENT_DECAYS, MomentDecays
 from lattice_exchange.models.mlp_kernels import PackedMlp
-from lattice_exchange.models.network import Architecture, initialize_parameters, split_layers
+from lattice_exchange.models.network import (
+    Architecture,
+    apply_layers,
+    initialize_parameters,
+    split_layers,
+)
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 BATCH_SIZE = 256
@@ -14,6 +19,11 @@ MIN_EPOCH_COUNT = 12
 MIN_STEP_COUNT = 1500
 LEARNING_RATES = (3e-3, 3e-4)
 SHORT_MOMENT_DECAYS = (0.9, 0.99)
+# A strong penalty leaves logits that vary by less than the second value, where float32 ties rows.
+# Below the first, scikit-learn ties them too (journal/bugs/constant-mlp-ranks-tie.md).
+_MIN_RANKED_DEVIATION, _MAX_CONSTANT_DEVIATION = 1e-11, 1e-5
+_AMPLIFIED_DEVIATION, _LEADING_CLASS_MARGIN = 1e-4, 2e-3
+_SAMPLE_ROW_COUNT = 256
 
 
 def count_epochs(row_count: int) -> int:
@@ -50,18 +60,52 @@ def train_mlp(
     epochs = np.arange(epoch_count or count_epochs(row_count))
     batch_sizes = np.diff(np.arange(0, row_count, BATCH_SIZE), append=row_count)
     learning_rates = np.where(epochs < len(epochs) - len(epochs) // 4, *LEARNING_RATES)
-    network = PackedMlp(parameters, architecture)
-    network.run_adam(
-        features,
-        masses if row_weights is None else masses * row_weights[:, None],
-        row_indices=np.concatenate([rng.permutation(row_count) for _ in epochs]),
-        batch_sizes=np.tile(batch_sizes, len(epochs)),
-        learning_rates=np.repeat(learning_rates, len(batch_sizes)),
-        penalties=penalties,
-        moment_decays=DEFAULT_MOMENT_DECAYS,
-        samples_rows=samples_rows,
-    )
-    return network.unpack_parameters()
+
+    def run_epochs(initial_parameters: FloatArray, rates: FloatArray) -> FloatArray:
+        network = PackedMlp(initial_parameters, architecture)
+        network.run_adam(
+            features,
+            masses if row_weights is None else masses * row_weights[:, None],
+            row_indices=np.concatenate([rng.permutation(row_count) for _ in rates]),
+            batch_sizes=np.tile(batch_sizes, len(rates)),
+            learning_rates=np.repeat(rates, len(batch_sizes)),
+            penalties=penalties,
+            moment_decays=DEFAULT_MOMENT_DECAYS,
+            samples_rows=samples_rows,
+        )
+        return network.unpack_parameters()
+
+    trained = run_epochs(parameters, learning_rates)
+    sample = features[:: row_count // _SAMPLE_ROW_COUNT + 1]
+    if not _measure_logits(architecture, trained, sample)[1] < _MAX_CONSTANT_DEVIATION:
+        return trained
+    # scikit-learn starts a new optimizer for the last quarter. Only a constant network shows that.
+    for rate in dict.fromkeys(learning_rates):
+        parameters = run_epochs(parameters, learning_rates[learning_rates == rate])
+    return _amplify_logits(architecture, parameters, sample)
+
+
+def _measure_logits(
+    architecture: Architecture, parameters: FloatArray, rows: FloatArray
+) -> tuple[FloatArray, float]:
+    """Return each class's mean logit on `rows`, and their largest deviation, in float64."""
+    logits = apply_layers(split_layers(parameters.astype(float), architecture), rows.astype(float))
+    return logits.mean(axis=1), float(logits.std(axis=1).max())
+
+
+def _amplify_logits(
+    architecture: Architecture, parameters: FloatArray, rows: FloatArray
+) -> FloatArray:
+    """Scale a nearly constant network, so that float32 logits keep its ranks and its one class."""
+    means, deviation = _measure_logits(architecture, parameters, rows)
+    if not _MIN_RANKED_DEVIATION < deviation < _MAX_CONSTANT_DEVIATION:
+        return parameters
+    layers = split_layers(parameters, architecture)
+    for weights, _ in layers:
+        weights *= (_AMPLIFIED_DEVIATION / deviation) ** (1 / len(layers))
+    means[means.argmax()] += _LEADING_CLASS_MARGIN
+    layers[-1][1][:] += means - _measure_logits(architecture, parameters, rows)[0]
+    return parameters
 
 
 def compute_short_schedule(step_count: int) -> FloatArray:
