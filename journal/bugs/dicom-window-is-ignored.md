@@ -11,4 +11,4 @@ and `INVERSE` with `MONOCHROME2` are refused by name.
 
 **Tests.** `test_each_form_of_a_rescaling_and_a_window_is_applied` and the test after it.
 
-**Cost.** Such files get other pixels, so they must be embedded again. A JPEG stream with zeroed bytes can still decode without an error: the format has no checksum.
+**Cost.** Such files get other pixels, so they must be embedded again, under [the same IDs](corrected-pixels-change-record-id.md). A JPEG stream with zeroed bytes can still decode without an error: the format has no checksum.

@@ -16,6 +16,7 @@ from lattice_exchange.embedding.encoder import Encoder, read_file
 from lattice_exchange.embedding.image_directory import ImageDirectory
 from lattice_exchange.embedding.label_sheets import ImageRecord, match_rows
 from lattice_exchange.embedding.parallel import count_usable_cores, map_in_threads
+from lattice_exchange.embedding.pixel_ids import hash_image
 from lattice_exchange.embedding.pixels import Pixels, decode_pixels, enable_buffer_reuse
 from lattice_exchange.embedding.record_files import write_record_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -85,7 +86,9 @@ class EmbeddingRun:
         with open_checkpoint(checkpoint_file, self.encoder.sha256) as checkpoint:
             file_hashes = self._embed_records(records, checkpoint)
             has_pixel_ids = records[0].record_id is None
-            records = self._remove_repeated_ids(file_hashes, has_pixel_ids=has_pixel_ids)
+            records = self._remove_repeated_ids(
+                file_hashes, checkpoint, has_pixel_ids=has_pixel_ids
+            )
             self._write_skip_file(output_file.with_name(f"{output_file.name}.skipped.txt"))
             if not records:
                 raise LatticeError(ErrorCode.EMPTY_DATASET, "no image could be embedded")
@@ -171,9 +174,8 @@ class EmbeddingRun:
             if file_hash in pixel_hashes and (record.record_id or pixel_hashes[file_hash]):
                 return _ImageResult(file_hash, pixel_hashes[file_hash])
             pixels = decode_pixels(content)
-            return _ImageResult(
-                file_hash, None if record.record_id else _hash_pixels(pixels), pixels
-            )
+            pixel_hash = None if record.record_id else hash_image(content, pixels)
+            return _ImageResult(file_hash, pixel_hash, pixels)
         except LatticeError as error:
             return error.message
 
@@ -187,9 +189,19 @@ class EmbeddingRun:
         return result._replace(pixels=None, features=features.tobytes())
 
     def _remove_repeated_ids(
-        self, file_hashes: Mapping[ImageRecord, bytes], *, has_pixel_ids: bool
+        self,
+        file_hashes: Mapping[ImageRecord, bytes],
+        checkpoint: Checkpoint,
+        *,
+        has_pixel_ids: bool,
     ) -> list[ImageRecord]:
         """Keep the first of several copies, and none of the records that disagree under one ID."""
+
+        def read_content(record: ImageRecord) -> bytes:
+            # Images whose pixels differ can have one `hash_image`.
+            file_hash = file_hashes[record]
+            return checkpoint.read_features(file_hash) if has_pixel_ids else file_hash
+
         records_by_id = defaultdict(list)
         for record in file_hashes:
             records_by_id[record.record_id].append(record)
@@ -197,7 +209,7 @@ class EmbeddingRun:
         for first, *others in records_by_id.values():
             if all(
                 other._replace(file=first.file) == first
-                and (has_pixel_ids or file_hashes[other] == file_hashes[first])
+                and read_content(other) == read_content(first)
                 for other in others
             ):
                 records.append(first)
@@ -232,9 +244,3 @@ class EmbeddingRun:
 
 def _count_pixel_bytes(result: _ImageResult | str) -> int:
     return 0 if isinstance(result, str) or result.pixels is None else result.pixels.nbytes
-
-
-def _hash_pixels(pixels: Pixels) -> str:
-    digest = hashlib.sha256(f"{pixels.shape[0]}x{pixels.shape[1]}\0".encode())
-    digest.update(pixels.ravel().data)
-    return digest.hexdigest()

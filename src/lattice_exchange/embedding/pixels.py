@@ -80,6 +80,11 @@ def _decode_jpeg_or_png(content: bytes) -> Pixels:
         image = _convert_png_depth(image, content)
     if transposition is not None:
         image = image.transpose(transposition)
+    return convert_to_rgb(image)
+
+
+def convert_to_rgb(image: Image.Image) -> Pixels:
+    """Return the pixels of `image`, drawn on white."""
     if image.has_transparency_data:
         image = Image.alpha_composite(Image.new("RGBA", image.size, "white"), image.convert("RGBA"))
     return _copy_pixels(image if image.mode == "RGB" else image.convert("RGB"))
@@ -113,8 +118,17 @@ def _copy_pixels(image: Image.Image) -> Pixels:
     return pixels
 
 
-def _decode_dicom(content: bytes) -> Pixels:
+def read_dicom(content: bytes) -> pydicom.Dataset:
+    """Return the data set of a DICOM file, without its empty image attributes."""
     dataset = pydicom.dcmread(io.BytesIO(content))
+    for element in dataset.group_dataset(_IMAGE_ATTRIBUTE_GROUP):
+        if element.is_empty:  # pydicom applies its defaults only to absent attributes.
+            del dataset[element.tag]
+    return dataset
+
+
+def _decode_dicom(content: bytes) -> Pixels:
+    dataset = read_dicom(content)
     _collect_frame_attributes(dataset)
     if "Rows" not in dataset:
         raise build_file_error("the DICOM file has no image")
@@ -124,9 +138,9 @@ def _decode_dicom(content: bytes) -> Pixels:
     values = decode_frame(dataset)
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
         colors, maximum = apply_palette(values, dataset)
-        return _scale_to_bytes(colors, 0, maximum)
+        return scale_to_bytes(colors, 0, maximum)
     if values.ndim == 3:
-        return _scale_to_bytes(values, 0, 2**dataset.BitsStored - 1)
+        return scale_to_bytes(values, 0, 2**dataset.BitsStored - 1)
     grey = _apply_grey_transforms(values, dataset)
     if dataset.PhotometricInterpretation == "MONOCHROME1":
         grey = np.invert(grey)
@@ -137,9 +151,6 @@ def _decode_dicom(content: bytes) -> Pixels:
 
 def _collect_frame_attributes(dataset: pydicom.Dataset) -> None:
     """Put the only frame's attributes at the top level of `dataset`, where pydicom reads them."""
-    for element in dataset.group_dataset(_IMAGE_ATTRIBUTE_GROUP):
-        if element.is_empty:  # pydicom applies its defaults only to absent attributes.
-            del dataset[element.tag]
     for groups_name, macro_name in itertools.product(_FUNCTIONAL_GROUPS, _GREY_MACROS):
         groups = (dataset.get(groups_name) or [pydicom.Dataset()])[0]
         macro = (groups.get(macro_name) or [pydicom.Dataset()])[0]
@@ -159,18 +170,26 @@ def _apply_grey_transforms(stored_values: NDArray[Any], dataset: pydicom.Dataset
         values = apply_modality_lut(stored_values, dataset)
     if tables := dataset.get("VOILUTSequence"):
         maximum = 2 ** tables[0].LUTDescriptor[2] - 1
-        return _scale_to_bytes(apply_grey_table(values, tables[0], dataset), 0, maximum)
+        return scale_to_bytes(apply_grey_table(values, tables[0], dataset), 0, maximum)
+    return apply_window(values, stored_values, dataset)
+
+
+def apply_window(
+    values: NDArray[Any], stored_values: NDArray[Any], dataset: pydicom.Dataset
+) -> Pixels:
+    """Map `values`, the rescaled `stored_values`, to 8 bits by the first window or their range."""
     if dataset.get("WindowCenter") is not None and dataset.get("WindowWidth"):
         with np.errstate(over="ignore"):  # A sigmoid window saturates.
             # A negative `RescaleSlope` reverses pydicom's output range.
             black_level, white_level = apply_voi_lut(np.array([-np.inf, np.inf]), dataset)
-            return _scale_to_bytes(apply_voi_lut(values, dataset), black_level, white_level)
+            return scale_to_bytes(apply_voi_lut(values, dataset), black_level, white_level)
     if stored_values.dtype == np.uint8 and np.array_equal(values, stored_values):
-        return _scale_to_bytes(stored_values, 0, 2**dataset.BitsStored - 1)
-    return _scale_to_bytes(values, float(values.min()), float(values.max()))
+        return scale_to_bytes(stored_values, 0, 2**dataset.BitsStored - 1)
+    return scale_to_bytes(values, float(values.min()), float(values.max()))
 
 
-def _scale_to_bytes(values: NDArray[Any], minimum: float, maximum: float) -> Pixels:
+def scale_to_bytes(values: NDArray[Any], minimum: float, maximum: float) -> Pixels:
+    """Map the range from `minimum` to `maximum` to 8 bits, and clip the other `values`."""
     if values.dtype == np.uint8 and (minimum, maximum) == (0, 255):
         return values
     scaled = (values.astype(np.float32) - minimum) * (255 / ((maximum - minimum) or 1))
