@@ -228,3 +228,11 @@ def test_new_records_that_vary_in_few_directions_are_no_coarse_export(state, ran
     add_selection(state, np.arange(100), features=features[:100])
 
     assert add_selection(state, np.arange(100, 200), features=features[100:200]).record_count == 100
+
+
+def test_new_records_near_one_stored_outlier_are_no_coarse_export(state):
+    features = FEATURES[:600].copy()
+    features[299:] += 5
+    add_selection(state, np.arange(300), features=features[:300])
+
+    assert add_selection(state, np.arange(300, 600), features=features[300:]).record_count == 300

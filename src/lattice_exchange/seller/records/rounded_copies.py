@@ -38,7 +38,9 @@ def find_rounded_copies(match: FileMatch, is_checked: BoolArray) -> Conflicts:
         # A control's nearest row is itself. The 2 allows for the error of a small count.
         chance_count = int(_has_isolated_neighbor(distances[len(indices) :, 1:]).sum()) + 2
         min_share = max(_MIN_COPIED_SHARE, _MIN_CHANCE_MULTIPLE * chance_count / len(controls))
-        if is_copy.sum() >= max(_MIN_COPIED_COUNT, min_share * len(indices)):
+        # All rows of a new site can be nearest to the only stored record of that site.
+        original_count = len(np.unique(nearest[is_copy]))
+        if original_count >= _MIN_COPIED_COUNT and is_copy.sum() >= min_share * len(indices):
             other_keys[indices[is_copy]] = index.identities["record"][nearest[is_copy]]
     cause = (
         f"among {len(indices)} sampled ones have nearly the features of a stored record, so the "
