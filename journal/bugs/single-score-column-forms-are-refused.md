@@ -7,8 +7,8 @@
 **Cause.** A single column shows no delimiter, so its commas were taken for one, and its first row for the header.
 
 **Fix.** Commas are decimal if every row below a header of one cell is a number. The header of one column of numbers is the last text above them. The row count must still
-match, so a missing first score is not taken for a header.
+match, so a missing first score is not taken for a header. A second model tester found that a first score of `.25` or `-inf` was, which refused the file, so those count as numbers too.
 
-**Tests.** `test_single_column_may_have_a_title_and_decimal_commas` and the test after it.
+**Tests.** `test_single_column_may_have_a_title_and_decimal_commas` and the two tests after it.
 
 **Cost.** None measured. A single column of class names still cannot have a title.

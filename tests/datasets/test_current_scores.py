@@ -235,6 +235,15 @@ def test_single_column_may_have_a_title_and_decimal_commas(tmp_path, title, sepa
     assert_scores_match(path, BINARY, **GROUPS, **SENSITIVITY)
 
 
+@pytest.mark.parametrize("first_cell", [".25", "0.", "-inf", "-Inf"])
+def test_first_score_of_another_spelling_is_not_taken_for_a_header(tmp_path, first_cell):
+    logits = np.append(float(first_cell), LOGITS[1:, 0].round(3))
+    cells = [first_cell, *map(repr, logits[1:].tolist())]
+    (path := tmp_path / "scores.csv").write_text("\n".join(["malignant", *cells]))
+
+    np.testing.assert_array_equal(decode_scores(path, **GROUPS).predictions, logits > 0)
+
+
 @pytest.mark.parametrize("first_cells", [["NA"], ["NA", "0.5"], []])
 def test_missing_first_score_is_not_taken_for_a_header(tmp_path, first_cells):
     cells = [*first_cells, *map(repr, RISKS.tolist())][: ROW_COUNT - (not first_cells)]

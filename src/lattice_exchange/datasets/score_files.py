@@ -17,7 +17,7 @@ NamedColumns = list[tuple[str, NDArray[Any]]]
 _MAX_COLUMN_COUNT = 2 * MAX_CLASS_COUNT
 _MAX_ROW_BYTES = 32 * _MAX_COLUMN_COUNT
 _MAX_TITLE_ROW_COUNT = 100
-_NUMBER_PATTERN = re.compile(r"[+-]?\d+([.,]\d+)?([eE][+-]?\d+)?")
+_NUMBER_PATTERN = re.compile(r"[+-]?(\d+(\.\d*|,\d+)?|\.\d+)(e[+-]?\d+)?|-inf(inity)?", re.I)
 _FORMAT_MESSAGE = "expected a CSV file, or an NPY file without Python objects"
 
 
