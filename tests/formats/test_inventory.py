@@ -44,6 +44,7 @@ RAW_DECODER_COUNTS = {
     "protocol.later_releases": 3,
     # The store, the backup and the seller's data directory: `test_unknown_versions.py`.
     "store.sqlite": 1,
+    "store.sqlite_salvage": 1,
     "exchange.market.evidence": 1,
     "exchange.market.schemas": 1,
     "exchange.tasks.task_jobs": 1,
@@ -66,6 +67,7 @@ RAW_DECODER_COUNTS = {
     "datasets.sources.arrow_sources": 1,
     "datasets.class_lists": 1,
     # The HTTP API: this file.
+    "client.network.earlier_refusals": 4,
     "client.network.messages": 2,
     "client.network.quote_stream": 1,
     "datasets.name_lists": 1,
