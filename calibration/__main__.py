@@ -1,10 +1,12 @@
 """Fit the estimator's constants on the corpus, and report the errors on left-out sources."""
 
+import json
 import re
+from collections.abc import Collection
 from importlib import resources
 from pathlib import Path
 from types import ModuleType
-from typing import Annotated
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 import typer
@@ -17,6 +19,11 @@ from calibration.report import format_report, tabulate_errors
 from calibration.samples import Sample, SampleJob, list_sample_jobs
 from lattice_exchange.valuation import estimation
 from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME, Constants
+
+RefitOption = Annotated[
+    list[str] | None, typer.Option(help="With --extend, also fit this term or defect again.")
+]
+_Constants = TypeVar("_Constants", bound=msgspec.Struct)
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
@@ -35,6 +42,7 @@ def calibrate_estimator(
     extend: Annotated[
         Path | None, typer.Option(help="Keep this constants file's weights, and fit new terms.")
     ] = None,
+    refit: RefitOption = None,
     dry_run: Annotated[bool, typer.Option(help="Change no constant.")] = False,
 ) -> None:
     """Refit both models on the unsealed markets, and rewrite the package's constants file.
@@ -51,13 +59,27 @@ def calibrate_estimator(
 
     jobs = list_sample_jobs(corpus_directory)
     samples = [sample for market in map_in_parallel(load_samples, jobs) for sample in market]
-    previous = msgspec.json.decode(extend.read_bytes(), type=Constants) if extend else None
+    previous = load_previous_constants(extend, Constants, refit or ()) if extend else None
     fit = fit_constants(samples, previous)
     if not dry_run:
         write_constants(fit.constants)
     table = tabulate_errors(fit)
     table.to_parquet(cache_directory / "errors.parquet")
     print(format_report(table))
+
+
+def load_previous_constants(
+    path: Path, constants_type: type[_Constants], refitted_names: Collection[str]
+) -> _Constants:
+    """Read the constants at `path`, without the weights of the terms in `refitted_names`."""
+
+    def remove_weights(document: dict[str, Any]) -> dict[str, Any]:
+        for key in document.keys() & {"outputs", "defects"}:
+            document[key] = {x: y for x, y in document[key].items() if x not in refitted_names}
+        return document
+
+    document = json.loads(path.read_bytes(), object_hook=remove_weights)
+    return msgspec.convert(document, constants_type)
 
 
 def write_constants(constants: msgspec.Struct, package: ModuleType = estimation) -> None:

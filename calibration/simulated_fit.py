@@ -4,12 +4,11 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
-import msgspec
 import pandas as pd
 import typer
 from threadpoolctl import threadpool_limits
 
-from calibration.__main__ import write_constants
+from calibration.__main__ import RefitOption, load_previous_constants, write_constants
 from calibration.corpus.catalogue import get_layout, get_source, is_available, list_market_names
 from calibration.corpus.layouts import RANDOM_LAYOUTS
 from calibration.corpus.truth import TrueScores
@@ -132,6 +131,7 @@ def calibrate_simulation(
     extend: Annotated[
         Path | None, typer.Option(help="Keep this constants file's weights, and fit new defects.")
     ] = None,
+    refit: RefitOption = None,
     dry_run: Annotated[bool, typer.Option(help="Change no constant.")] = False,
 ) -> None:
     """Refit on the unsealed markets of the randomized layouts, after each fit of the fast estimate.
@@ -156,9 +156,7 @@ def calibrate_simulation(
         if get_layout(name) in RANDOM_LAYOUTS and is_available(corpus_directory, name)
     ]
     samples = [sample for market in map_in_parallel(get_samples, names) for sample in market]
-    previous = (
-        msgspec.json.decode(extend.read_bytes(), type=SimulationConstants) if extend else None
-    )
+    previous = load_previous_constants(extend, SimulationConstants, refit or ()) if extend else None
     constants, table = fit_constants(add_fast_estimates(samples, fast_errors), previous)
     if not dry_run:
         write_constants(constants, simulation_package)

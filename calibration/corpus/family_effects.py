@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from lattice_exchange.simulation.families.base import Family, FeatureSampler, dr
 
 FamilyEffect = Callable[[Family, np.random.Generator], Family]
 _RowMap = Callable[[FloatArray, IntArray, np.random.Generator], FloatArray]
+_Activation = Callable[[FloatArray], FloatArray]
 
 _PROBE_ROW_COUNT = 1_000
 
@@ -63,14 +65,25 @@ def add_nonlinear_encoder(
     family: Family, random: np.random.Generator, *, is_periodic: bool = False
 ) -> Family:
     """Replace the features by 384 to 768 noisy rectified, or periodic, projections of them."""
+    return _encode_features(family, random, np.sin if is_periodic else partial(np.maximum, 0))
+
+
+def add_random_encoder(family: Family, random: np.random.Generator) -> Family:
+    """Do the same with a saturating, folded, radial or periodic activation of a random scale."""
+    activations: tuple[_Activation, ...] = np.tanh, np.abs, lambda x: np.exp(-x * x), np.cos
+    activate = activations[random.integers(len(activations))]
+    scale = np.float32(draw_log_uniform(random, 0.6, 1.5))
+    return _encode_features(family, random, lambda inputs: activate(scale * inputs))
+
+
+def _encode_features(family: Family, random: np.random.Generator, activate: _Activation) -> Family:
     probe, width = _draw_probe(family, random), int(random.choice([384, 512, 512, 768]))
     center, weights = probe.mean(axis=0), draw_normal(random, family.width, width)
     weights /= ((probe - center) @ weights).std(axis=0)
     biases, noise = draw_normal(random, width, scale=0.6), draw_log_uniform(random, 0.1, 0.5)
 
     def map_rows(features: FloatArray, _: IntArray, random: np.random.Generator) -> FloatArray:
-        inputs = (features - center) @ weights + biases
-        outputs = np.sin(inputs) if is_periodic else np.maximum(inputs, 0)
+        outputs = activate((features - center) @ weights + biases)
         return np.asarray(outputs + draw_normal(random, *outputs.shape, scale=noise))
 
     return _MappedFamily(family, lambda *_: map_rows, width, family.class_prior)

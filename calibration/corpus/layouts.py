@@ -13,6 +13,7 @@ from calibration.corpus.family_effects import (
     add_feature_crosstalk,
     add_nonlinear_encoder,
     add_power_law_spectrum,
+    add_random_encoder,
     reduce_site_shifts,
 )
 from calibration.corpus.label_schemes import LabelScheme
@@ -337,6 +338,29 @@ RANDOM_LAYOUTS = {
         seller_count_range=(3, 3),
         exact_label_probability=0.9,
         family_effects=(reduce_site_shifts, partial(add_power_law_spectrum, signal_range=(3, 5.5))),
+    ),
+    "long_tail_clinics": replace(
+        _SMALL_CLINICS,
+        seller_count_range=(3, 3),
+        seller_row_range=(1_500, 6_000),
+        label_schemes=("long_tail", "fine"),
+        widths=(256, 384, 512, 640, 768, 896),
+        class_count_range=(8, 22),
+        class_exponent_range=(0.8, 2.1),
+        family_effects=(reduce_site_shifts, partial(add_power_law_spectrum, signal_range=(2, 4.5))),
+    ),
+    "strict_specificity": RandomLayout(
+        seller_row_range=(2_500, 10_000),
+        exact_label_probability=0.5,
+        widths=(32, 48, 64),
+        tasks=TaskDistribution(hidden_units=(32, 64), specificities=(0.998, 0.999, 0.9999)),
+    ),
+    "encoded_mixes": replace(
+        _NONLINEAR_MIXES,
+        seller_count_range=(2, 10),
+        seller_row_range=(2_500, 12_000),
+        tasks=replace(_NONLINEAR_MIXES.tasks, hidden_units=(32, 64, 128)),
+        family_effects=(reduce_site_shifts, add_random_encoder),
     ),
     **SMALL_LAYOUTS,
     **MISCALIBRATED_LAYOUTS,

@@ -141,6 +141,7 @@ class TaskDistribution:
     class_weight_probability: float = 0.15
     group_probability: float = 0.1
     fixed_share_probability: float = 0.08
+    specificities: tuple[float, ...] = (*(0.8, 0.9, 0.95) * 4, 0.98, 0.99, 0.999)
 
 
 @dataclass(frozen=True)

@@ -22,7 +22,6 @@ REFERENCE_ID = "reference"
 SEARCH_SELLER_LIMIT = 2
 
 _BUYER_SHARES = (0.1, 0.3, 0.6)
-_SPECIFICITIES = (*(0.8, 0.9, 0.95) * 4, 0.98, 0.99, 0.999)
 _TUNING_PENALTIES: dict[ModelKind, tuple[float, ...]] = {
     "logistic_regression": (3.0, 30.0, 300.0, 3_000.0),
     "mlp": (10.0, 100.0),
@@ -196,7 +195,7 @@ def _draw_task_pair(
         if kind == "mlp":
             hidden_units = int(random.choice(distribution.hidden_units))
             model = msgspec.structs.replace(model, hidden_units=hidden_units)
-        specificity = float(random.choice(_SPECIFICITIES))
+        specificity = float(random.choice(distribution.specificities))
         point = OperatingPoint(_choose_positive_class(market, buyer_id, groups), specificity)
         seller_ids = itertools.cycle(random.permutation(list(market.sellers)).tolist())
         sizes = [max(1, math.ceil(share * len(market.sellers))) for share in mix_shares]

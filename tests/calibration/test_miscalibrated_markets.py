@@ -26,8 +26,8 @@ def measure_misses(reference, task, tables, true_gain, draw_count=2):
     return [measure_interval_miss(quote.gain_interval, true_gain) for quote in quotes]
 
 
-def measure_corpus_misses(directory, name, task_index, seller_ids, metric, draw_count=2):
-    """The task at `task_index` must have no fixed share of the loss."""
+def load_corpus_request(directory, name, task_index, seller_ids, metric):
+    """Return the arguments of `measure_misses`. The task must have no fixed share of the loss."""
     market = load_market(directory, name)
     task = list_tasks(market)[task_index]
     baseline, buyer = task.baseline, market.buyers[task.baseline.buyer_id]
@@ -36,13 +36,17 @@ def measure_corpus_misses(directory, name, task_index, seller_ids, metric, draw_
         for table in (buyer.train, buyer.validation)
     )
     groups = None if baseline.class_groups is None else np.array(baseline.class_groups)
-    return measure_misses(
+    return (
         market.reference.load_rows(),
         TaskData(*train, *validation, baseline.model, metric, class_groups=groups),
         [market.sellers[seller_id].load_rows() for seller_id in seller_ids],
         TrueScores().get_gain(market, task, seller_ids, metric),
-        draw_count,
     )
+
+
+def measure_corpus_misses(*request, draw_count=2):
+    """See `load_corpus_request` for `request`."""
+    return measure_misses(*load_corpus_request(*request), draw_count)
 
 
 @pytest.mark.parametrize(
@@ -60,7 +64,6 @@ def test_interval_allows_for_measured_class_shifts_and_distant_sites(
     assert max(measure_corpus_misses(tmp_path, name, task_index, (seller_id,), metric)) == 0
 
 
-@mark_failure("no model of the evidence is as good as training on the rare classes' rows")
 def test_interval_holds_for_small_clinics_with_several_unlisted_classes(tmp_path):
     name, metric = "isotropic-small_clinics1", "balanced_accuracy"
 
@@ -74,8 +77,6 @@ def test_interval_holds_if_cameras_are_confounded_with_classes(tmp_path):
     assert max(misses) == 0
 
 
-# It misses by 0.4 points, which another processor's rounding may cancel.
-@mark_failure("the estimate overstates the harm of a site with another span", strict=False)
 def test_interval_holds_if_sites_differ_strongly(tmp_path):
     name, metric = "modes-distinct_sites0", "balanced_accuracy"
 
@@ -112,7 +113,20 @@ def test_logistic_interval_holds_with_few_rows_for_each_feature():
     assert measure_interval_miss(entry.gain_interval, true_gain) == 0
 
 
-@mark_failure("the estimate understates the nonlinear gain in 512 features")
+@mark_failure("a sketch shows few of the wrong labels that the MLP memorizes")
+def test_approximate_mlp_ranking_interval_holds_with_few_rows_for_each_feature(tmp_path):
+    name = "factors-few_rows_per_feature1"
+    reference, task, (records,), true_gain = load_corpus_request(
+        tmp_path, name, 3, ("s0000",), "accuracy"
+    )
+    market = InProcessMarket(reference).add_sellers(clinic=records)
+    session, profiles = market.create_valuator(task).session, market.snapshot.profiles.values()
+
+    entry = session.estimate_ranking_entry(profiles, is_exact=False)
+
+    assert measure_interval_miss(entry.gain_interval, true_gain) == 0
+
+
 def test_mlp_interval_holds_for_wide_nonlinear_features():
     random = np.random.default_rng(0)
     sample_rows = create_phases(random)

@@ -3,8 +3,10 @@
 import msgspec
 import pytest
 
+from calibration.__main__ import load_previous_constants
 from calibration.corpus.catalogue import SEALED_SOURCES
 from lattice_exchange.valuation.estimation.constants import (
+    Constants,
     compute_digest,
     decode_constants,
     load_constants,
@@ -57,3 +59,14 @@ def test_no_sealed_source_was_fitted():
     manifest = load_constants().manifest
 
     assert set(manifest.markets.sources).isdisjoint(SEALED_SOURCES)
+
+
+def test_extension_drops_only_the_weights_of_the_refitted_names(document, tmp_path):
+    (path := tmp_path / "constants.json").write_bytes(msgspec.json.encode(document))
+
+    previous = load_previous_constants(path, Constants, ["hidden_law_change", "distant_site"])
+
+    del document["error_model"]["defects"]["distant_site"]
+    for model in document["score_models"].values():
+        del model["outputs"]["hidden_law_change"]
+    assert msgspec.to_builtins(previous) == document

@@ -1,4 +1,4 @@
-"""Intervals at the tutorial's sizes: 2,400 records a clinic, seven classes and 512 features."""
+"""Intervals at the tutorial's sizes: 2,400 records a clinic, and 512 features."""
 
 import numpy as np
 import pytest
@@ -14,29 +14,34 @@ from testing.cheating.fabrication import Records
 from testing.in_process_market import InProcessMarket, measure_interval_miss, measure_task_gain
 
 WIDTH, MIXTURE_RHO = 512, 0.16
-BUYER_CLASS_COUNTS = np.array([327, 514, 1_099, 115, 1_113, 6_705, 142])
-CLINIC_CLASS_COUNTS = np.array([108, 182, 330, 35, 364, 1_350, 40])
+# The variance of the class means, and the relative class sizes of the buyer and of the clinics.
+# No sketch lists the smallest classes.
+POPULATIONS = {
+    "7": (0.16, [327, 514, 1_099, 115, 1_113, 6_705, 142], [108, 182, 330, 35, 364, 1_350, 40]),
+    "14": (0.1, np.arange(1, 15) ** -1.7, np.arange(1, 15) ** -1.3),
+}
 
 
-def draw_records(row_count, class_counts, seed):
+def draw_records(row_count, mean_variance, class_counts, seed):
     """Draw Gaussian classes with the spectrum of ResNet-18 features."""
     shared, ranks = np.random.default_rng(0), np.arange(1, WIDTH + 1)
     rotation = np.linalg.qr(shared.normal(size=(WIDTH, WIDTH)))[0]
-    means = shared.normal(size=(len(class_counts), WIDTH)) * np.sqrt(0.16 * ranks**-0.3)
+    means = shared.normal(size=(len(class_counts), WIDTH)) * np.sqrt(mean_variance * ranks**-0.3)
     random = np.random.default_rng(seed)
-    labels = random.choice(len(class_counts), row_count, p=class_counts / class_counts.sum())
+    labels = random.choice(len(class_counts), row_count, p=class_counts / np.sum(class_counts))
     rows = random.normal(means[labels]) * np.sqrt(37 * ranks**-0.8)
     return Records((rows @ rotation).astype(np.float32), labels)
 
 
-@pytest.fixture(scope="module")
-def misses():
+@pytest.fixture(scope="module", params=POPULATIONS, ids="{}_classes".format)
+def misses(request):
     """Return each clinic's result of `measure_interval_miss`, by the kind of estimate."""
+    variance, buyer_counts, clinic_counts = POPULATIONS[request.param]
     reference, train, validation = (
-        draw_records(row_count, BUYER_CLASS_COUNTS, seed)
+        draw_records(row_count, variance, buyer_counts, seed)
         for seed, row_count in enumerate((1_050, 500, 1_200), 1)
     )
-    tables = {f"clinic{x}": draw_records(2_400, CLINIC_CLASS_COUNTS, 10 + x) for x in range(3)}
+    tables = {f"clinic{x}": draw_records(2_400, variance, clinic_counts, 10 + x) for x in range(3)}
     task = TaskData(*train, *validation, ModelSpec(), "balanced_accuracy")
     market = InProcessMarket(reference).add_sellers(**tables)
     context, valuator = market.context, market.create_valuator(task)
