@@ -20,25 +20,22 @@ the second by approving an excluded buyer, so none was kept.
 
 A fix needs evidence from the seller that its previous process has ended. A stored `instance_id` is none, because a copy of the
 data directory contains it too. Binding it to the host and the directory's lock would change the handshake and must also handle
-cloned machines; that was not tried.
+cloned machines; see below.
 
 **Tests.** `test_copy_cannot_override_the_original_while_its_gateway_restarts` passes, and any fix must keep it passing.
 
 **Later.** The delay remains, but quotes now state it as `policy_unconfirmed`, and `test_approval_applies_after_a_seller_restarts_with_its_gateway` asserts that.
 See [Stating doubt](../unconfirmed-sellers.md).
 
-## The lock as evidence
+## The lock as evidence, which was undone
 
-**Fix.** The `instance_id` is now a digest of the boot ID and of the device and inode of `node.lock`, followed by the monotonic time at which the process held that lock. A later holder of the same
-lock shows that the earlier one has ended, so its report is superseded. A copy has another inode or another kernel. The ID stays an opaque string to a gateway of 0.4.0.
+**Attempt.** The `instance_id` was a digest of the boot ID and of the device and inode of `node.lock`, followed by the monotonic time at which the process held that lock.
+A later holder superseded the earlier one's report, unless that report's gateway had seen both. With real processes, the approval then applied after 0.1 s.
 
-A clone of a running machine does keep all three. So a report stays valid once its own gateway has seen the other process, which is the second attempt above, now as a further condition.
-Keeping one ID across restarts was rejected: the new connection would adopt the old heartbeat, and be offered before its greeting.
+**Why it was undone.** A clone of a running machine keeps all three values. An independent model tester of the fix connected such a clone, with its old policy, to a second gateway.
+Until the original's gateway noticed it, the original's restriction did not count, and an excluded buyer's payment settled in 3 of 3 trials, without any fault.
+With another lock's ID, all 3 were voided. The sellers were scripted. By its code, a real clone pauses when it learns of the decision, but a pause stops only new quotes.
 
-With real processes, two trials each, the approval applied 0.1 s after `approve` returned, against 0.2 and 8.9 s. In the first of the latter, the old report had already lapsed.
+A late approval sells nothing that a clinic has refused, so it is the lesser bug.
 
-**Tests.** `test_approval_applies_at_once_after_a_restart_with_the_gateway`, `test_restriction_holds_beside_a_clone_that_has_the_same_lock` and `test_copied_or_replaced_lock_file_has_another_id`.
-
-**Cost.** The exchange can tell a restart from a reboot. If a running machine is cloned, the clone's node restarts and the original's gateway is killed, the original's restriction lapses until it has reconnected.
-
-**Open.** After a reboot the seller looks like a cloned disk, so the delay remains: `test_approval_applies_at_once_after_a_reboot_with_the_gateway` is an expected failure.
+**Tests.** `test_later_process_of_a_cloned_machine_cannot_override_the_original` fails with that attempt. `test_approval_applies_at_once_after_a_restart_with_the_gateway` is an expected failure again.

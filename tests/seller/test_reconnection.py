@@ -93,7 +93,7 @@ def test_next_gateway_is_dialled_sooner_if_no_machine_accepts_the_connection(
     config = msgspec.structs.replace(node.config, gateway_urls=tuple(f"wss://{x}" for x in "abcd"))
     dial_times = []
 
-    async def open_silent_outbox(_config, _state, _url, _context, on_tcp_connection, _instance_id):
+    async def open_silent_outbox(_config, _state, _url, _context, on_tcp_connection):
         dial_times.append(asyncio.get_running_loop().time())
         if is_accepting:
             on_tcp_connection()

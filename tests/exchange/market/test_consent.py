@@ -86,6 +86,18 @@ def test_copy_cannot_override_the_original_while_its_gateway_restarts():
     assert view.has_declined_buyer("seller", BUYER_ID)
 
 
+def test_later_process_of_a_cloned_machine_cannot_override_the_original():
+    """The instance IDs differ only in a start time, as after a restart on one machine."""
+    view = PresenceView("node", "")
+    original = build_report(build_heartbeat(EXCLUDING_POLICY, 1), instance_id="abc.1")
+    clone = build_report(build_heartbeat(NO_PILOTS, 2), instance_id="abc.2", connected_at=1.0)
+
+    view.set_report("running", "seller", original)
+    view.set_local("seller", clone)
+
+    assert view.has_declined_buyer("seller", BUYER_ID)
+
+
 def test_unknown_policy_approves_nobody():
     assert PresenceView("node", "").has_declined_buyer("seller", BUYER_ID)
 

@@ -14,11 +14,7 @@ from cachetools import TTLCache
 
 from lattice_exchange.exchange.gateway.consent import Consent
 from lattice_exchange.ledger.policy_rules import find_sale_objection
-from lattice_exchange.protocol.gateway.seller_handshake import (
-    REFUSAL_MESSAGES,
-    SECOND_NODE_MESSAGE,
-    is_predecessor,
-)
+from lattice_exchange.protocol.gateway.seller_handshake import REFUSAL_MESSAGES, SECOND_NODE_MESSAGE
 from lattice_exchange.protocol.gateway.seller_messages import DENY_ALL, Heartbeat, Policy
 from lattice_exchange.protocol.omission_reasons import PRESENCE_UNCONFIRMED
 
@@ -79,11 +75,9 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
         return Consent(self.heartbeat, self.key_hash, self.received_at)
 
     def is_superseded_by(self, other: "Presence") -> bool:
-        """Return whether the seller has left this connection for that of `other`."""
+        """Return whether the seller's process has left this connection for that of `other`."""
         if self.instance_id != other.instance_id:
-            # A clone of a running machine has the same lock. The original's gateway reports it.
-            has_seen_second_node = self.second_node_policy is not None
-            return not has_seen_second_node and is_predecessor(self.instance_id, other.instance_id)
+            return False
         if self.session_number or other.session_number:
             return self.session_number < other.session_number
         return self.connected_at < other.connected_at and self.heartbeat != other.heartbeat

@@ -4,7 +4,6 @@ A client names its oldest and newest protocol version, and the response names th
 A refusal is an HTTP response with a plain-text body, so a node of any version can log it.
 """
 
-import re
 from enum import StrEnum
 
 from websockets.http11 import Response
@@ -17,8 +16,6 @@ INSTANCE_HEADER = "Lattice-Instance"
 REFUSAL_HEADER = "Lattice-Refusal"
 # The websocket close code of a seller that has already opened a connection to another gateway.
 FAILOVER_CLOSE_CODE = 4000
-
-_INSTANCE_ID_PATTERN = re.compile(r"([0-9a-f]+)\.([0-9]+)")
 
 
 class ConnectionRefusal(StrEnum):
@@ -59,20 +56,6 @@ REFUSAL_MESSAGES: dict[str, str] = {
         "the gateway cannot reach its store; the node keeps trying every gateway"
     ),
 }
-
-
-def build_instance_id(lock_id: str, monotonic_nanoseconds: int) -> str:
-    """Identify the process that held the exclusive lock `lock_id` at `monotonic_nanoseconds`."""
-    return f"{lock_id}.{monotonic_nanoseconds}"
-
-
-def is_predecessor(instance_id: str, other_id: str) -> bool:
-    """Return whether `other_id` took its lock after `instance_id`, which has therefore ended.
-
-    The IDs of release 0.4.0 and earlier name no lock.
-    """
-    own, other = map(_INSTANCE_ID_PATTERN.fullmatch, (instance_id, other_id))
-    return bool(own and other and own[1] == other[1] and int(own[2]) < int(other[2]))
 
 
 def build_handshake_headers(instance_id: str) -> dict[str, str]:

@@ -17,7 +17,6 @@ from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.gateway.seller_handshake import (
     FAILOVER_CLOSE_CODE,
     SECOND_NODE_MESSAGE,
-    build_instance_id,
 )
 from lattice_exchange.protocol.gateway.seller_messages import GatewayNotice
 from lattice_exchange.protocol.network import certificates
@@ -27,7 +26,6 @@ from lattice_exchange.seller.node import diagnosis
 from lattice_exchange.seller.node.outbox import Outbox, open_outbox
 from lattice_exchange.seller.state.connection import ConnectionStatus, write_connection_status
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.locks import read_node_lock_id
 
 _MIN_RECONNECT_SECONDS = 0.1
 _MAX_RECONNECT_SECONDS = 3.0
@@ -48,7 +46,6 @@ class Dialer:
     gateway with too many sellers is left in the same way, for the one that it suggests.
 
     Args:
-        state: That of a directory for which the caller holds `lock_data_directory`.
         run_session: Serves a connection, and raises when it ends.
     """
 
@@ -61,9 +58,6 @@ class Dialer:
         self._config = config
         self._state = state
         self._run_session = run_session
-        self._instance_id = build_instance_id(
-            read_node_lock_id(state.directory), time.monotonic_ns()
-        )
         self._urls = random.sample(urls := list(set(config.gateway_urls)), len(urls))
         self._delays = iterate_backoff_delays(_MIN_RECONNECT_SECONDS, _MAX_RECONNECT_SECONDS)
         self._notice = GatewayNotice()
@@ -169,9 +163,7 @@ class Dialer:
             return None
         try:
             record_acceptance = partial(self._accepting_urls.add, url)
-            return await open_outbox(
-                self._config, self._state, url, context, record_acceptance, self._instance_id
-            )
+            return await open_outbox(self._config, self._state, url, context, record_acceptance)
         except Exception as error:
             problem = diagnosis.explain_dial_failure(self._config, url, error)
             if isinstance(error, InvalidMessage | ConnectionResetError):
@@ -187,9 +179,7 @@ class Dialer:
         previous_file = certificates.get_previous_file(Path(tls.certificate_file))
         with suppress(OSError, WebSocketException):
             context = create_client_context(replace(tls, certificate_file=str(previous_file)))
-            return await open_outbox(
-                self._config, self._state, url, context, instance_id=self._instance_id
-            )
+            return await open_outbox(self._config, self._state, url, context)
         return None
 
     def _record_problem(self, url: str, problem: str) -> None:

@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+import secrets
 import ssl
 import time
 from collections.abc import Callable
@@ -32,6 +33,8 @@ from lattice_exchange.seller.state.documents import SentMessage
 
 REQUEST_TIMEOUT_SECONDS = 30.0
 _OPEN_TIMEOUT_SECONDS = 5.0
+# It is not stored, so that a copy of the data directory runs under another one.
+_INSTANCE_ID = secrets.token_hex(16)
 
 _logger = logging.getLogger(__name__)
 
@@ -103,7 +106,6 @@ async def open_outbox(
     gateway_url: str,
     context: ssl.SSLContext,
     on_tcp_connection: Callable[[], object] = lambda: None,
-    instance_id: str = "",
 ) -> Outbox:
     """Dial `gateway_url`. This is the only function in which a node opens a network connection."""
 
@@ -115,7 +117,7 @@ async def open_outbox(
         gateway_url,
         ssl=context,
         proxy=config.find_proxy_url(gateway_url),
-        additional_headers=build_handshake_headers(instance_id),
+        additional_headers=build_handshake_headers(_INSTANCE_ID),
         compression=None,
         max_size=MAX_FRAME_BYTES,
         open_timeout=_OPEN_TIMEOUT_SECONDS,

@@ -1,9 +1,7 @@
 """File locks: one node and one writer per data directory, and a bound on concurrent enrollments."""
 
 import asyncio
-import hashlib
 import random
-import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -13,7 +11,6 @@ from filelock import BaseFileLock, FileLock, Timeout
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _NODE_LOCK_NAME = "node.lock"
-_BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 _MAX_POLL_SECONDS = 0.5
 # With thousands of waiting nodes, trying every slot on each poll would take a whole core.
 _ATTEMPTS_PER_POLL = 4
@@ -30,20 +27,6 @@ def lock_data_directory(data_directory: Path) -> BaseFileLock:
     if file_lock is None:
         raise LatticeError(ErrorCode.UNAVAILABLE, f"another node is using {data_directory}")
     return file_lock
-
-
-def read_node_lock_id(data_directory: Path) -> str:
-    """Identify the lock of `lock_data_directory`, which the caller holds.
-
-    Two running nodes cannot have one ID: a copy of the directory has another inode or another
-    kernel, and the inode of a deleted lock file is not reused while its holder runs.
-    """
-    try:
-        status = (data_directory / _NODE_LOCK_NAME).stat()
-        identity = f"{_BOOT_ID_FILE.read_text()} {status.st_dev} {status.st_ino}"
-    except OSError:
-        return secrets.token_hex(16)
-    return hashlib.sha256(identity.encode()).hexdigest()[:32]
 
 
 def is_node_running(data_directory: Path) -> bool:

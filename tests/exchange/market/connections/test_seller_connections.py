@@ -2,9 +2,8 @@
 
 import asyncio
 import base64
-import shutil
 import time
-from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from contextlib import asynccontextmanager, closing, suppress
 from datetime import timedelta
 from pathlib import Path
 from types import SimpleNamespace
@@ -20,18 +19,13 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.gateway import seller_messages as messages
-from lattice_exchange.protocol.gateway.seller_handshake import (
-    VERSION_HEADER,
-    build_handshake_headers,
-    build_instance_id,
-)
+from lattice_exchange.protocol.gateway.seller_handshake import VERSION_HEADER
 from lattice_exchange.protocol.gateway.training_messages import CloseTraining
 from lattice_exchange.protocol.network import certificates
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.node import diagnosis, membership
+from lattice_exchange.seller.node import diagnosis, membership, outbox
 from lattice_exchange.seller.node.dialer import Dialer
 from lattice_exchange.seller.node.joining import join_market
-from lattice_exchange.seller.state import locks
 from lattice_exchange.seller.state.connection import read_connection_status
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.locks import lock_data_directory
@@ -411,43 +405,8 @@ async def test_restriction_holds_while_a_copy_of_the_node_is_connected(market, n
     await market.wait_for_reason(copy, None)
 
 
-@pytest.mark.parametrize("node_index", [0, 1], ids=["same gateway", "other gateway"])
-@run_with_market(node_count=2)
-async def test_restriction_holds_beside_a_clone_that_has_the_same_lock(market, node_index):
-    """A clone of a running machine keeps the boot ID and the inode, and may restart its node."""
-    original = await market.add_listed_seller()
-    await original.close_connection()
-    clone = ScriptedSeller(market, original.seller_id, original.policy)
-    market.sellers.append(clone)
-    clone.commitment_id, clone.answer_honestly = original.commitment_id, original.answer_honestly
-    original.policy = messages.Policy(approved_buyer_ids=("another-buyer",), approved_purposes=())
-    for start_time, (seller, index) in enumerate([(original, 0), (clone, node_index)]):
-        seller.headers = build_handshake_headers(build_instance_id("abc", start_time))
-        await seller.connect_to_gateway(index)
-    node = market.nodes[0]
-    session = node.router.sessions[original.seller_id]
-    await wait_until(lambda: session.presence and session.presence.second_node_policy)
-
-    assert len(node.presence.list_connections(original.seller_id)) == 1 + node_index
-    market.configure_nodes(presence_timeout_seconds=1.0)
-    await market.wait_for_reason(original, "second_node")
-
-
-def test_copied_or_replaced_lock_file_has_another_id(tmp_path):
-    (original := tmp_path / "original").mkdir()
-    with ExitStack() as stack:
-        stack.callback(lock_data_directory(original).release)
-        lock_ids = [locks.read_node_lock_id(original)]
-        lock_ids.append(locks.read_node_lock_id(shutil.copytree(original, tmp_path / "copy")))
-        (original / "node.lock").unlink()
-        stack.callback(lock_data_directory(original).release)
-        lock_ids.append(locks.read_node_lock_id(original))
-
-    assert len(set(lock_ids)) == 3
-
-
 @asynccontextmanager
-async def approve_buyers_after_restart(market, monkeypatch, *, is_reboot):
+async def approve_buyers_after_restart(market, monkeypatch):
     """Yield the presence view, which still has the restrictive report of a killed gateway."""
     config, presence = await join_clinic(market), market.nodes[0].presence
     sessions = market.nodes[0].router.sessions
@@ -463,27 +422,17 @@ async def approve_buyers_after_restart(market, monkeypatch, *, is_reboot):
         stale_report = presence.sellers[SELLER_ID]
     await wait_until(lambda: SELLER_ID not in sessions)
     presence.set_report("killed gateway", SELLER_ID, stale_report)
-    if is_reboot:
-        (boot_id_file := market.directory / "boot_id").write_text("next boot")
-        monkeypatch.setattr(locks, "_BOOT_ID_FILE", boot_id_file)
+    monkeypatch.setattr(outbox, "_INSTANCE_ID", "restarted")
 
     async with run_dialer(config) as record:
         await apply_policy(record, NO_PILOTS)
         yield presence
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the old report is a second node")
 @run_with_market(presence_timeout_seconds=60.0)
 async def test_approval_applies_at_once_after_a_restart_with_the_gateway(market, monkeypatch):
-    async with approve_buyers_after_restart(market, monkeypatch, is_reboot=False) as presence:
-        policy = presence.get_policy(SELLER_ID)
-
-    assert policy == NO_PILOTS
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a reboot resembles a cloned disk")
-@run_with_market(presence_timeout_seconds=60.0)
-async def test_approval_applies_at_once_after_a_reboot_with_the_gateway(market, monkeypatch):
-    async with approve_buyers_after_restart(market, monkeypatch, is_reboot=True) as presence:
+    async with approve_buyers_after_restart(market, monkeypatch) as presence:
         policy = presence.get_policy(SELLER_ID)
 
     assert policy == NO_PILOTS
@@ -491,7 +440,7 @@ async def test_approval_applies_at_once_after_a_reboot_with_the_gateway(market, 
 
 @run_with_market(presence_timeout_seconds=60.0)
 async def test_approval_applies_after_a_seller_restarts_with_its_gateway(market, monkeypatch):
-    async with approve_buyers_after_restart(market, monkeypatch, is_reboot=True) as presence:
+    async with approve_buyers_after_restart(market, monkeypatch) as presence:
         reasons = [presence.get_unavailable_reason(SELLER_ID, None, "buyer")]
         presence.discard_report("killed gateway", SELLER_ID)
         while reasons[-1] is not None:
