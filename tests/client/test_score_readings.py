@@ -227,3 +227,31 @@ def test_index_in_a_column_name_must_agree_with_the_class_list(decode_model):
     np.testing.assert_array_equal(model.predictions, risks > 0.5)
     with pytest.raises(InputError, match="name the column by its label"):
         decode_model(names, table | {"class_names": names[::-1]}, {"proba_1": risks}, **options)
+
+
+@pytest.mark.parametrize("has_files", [False, True])
+@pytest.mark.parametrize("record_ids", [np.arange(ROW_COUNT), [f"I-{i}" for i in range(ROW_COUNT)]])
+def test_scores_whose_ids_have_another_order_are_refused(
+    decode_model, tmp_path, record_ids, has_files
+):
+    def convert_frame(frame, name):
+        frame.to_csv(tmp_path / name, index=False)
+        return tmp_path / name if has_files else frame
+
+    def predict_rows(frame):
+        source = convert_frame(frame, "scores.csv")
+        return decode_model([0, 1], table, source, label_column="finding").predictions
+
+    labels = np.resize([0, 1], ROW_COUNT)
+    rows = pd.DataFrame(FEATURES, columns=["f0", "f1"]).assign(image_id=record_ids, finding=labels)
+    table = convert_frame(rows, "table.csv")
+    scores = pd.DataFrame({"image_id": record_ids, "prediction": labels})
+
+    for frame in (
+        scores,
+        scores.assign(image_id=np.arange(ROW_COUNT) + 1),
+        scores.assign(scan_id=record_ids[::-1]),
+    ):
+        np.testing.assert_array_equal(predict_rows(frame), labels)
+    with pytest.raises(InputError, match="'image_id' differs from the validation set's"):
+        predict_rows(scores[::-1])

@@ -208,6 +208,22 @@ def test_upload_error_uses_the_terms_of_the_form(cluster, page, tmp_path, column
     expect(page.get_by_role("alert")).to_contain_text(expected_text)
 
 
+def test_scores_whose_ids_have_another_order_are_refused(cluster, page, tmp_path):
+    write_buyer_files(cluster.market, tmp_path)
+    frame = pd.read_csv(path := tmp_path / "validation.csv").rename_axis("scan_id")
+    frame.to_csv(path)
+    frame["label"].rename("prediction")[::-1].to_csv(tmp_path / "predictions.csv")
+    sign_in(page, cluster.state.buyer_api_keys["b0000"])
+    page.goto("/console/tasks/new")
+
+    page.get_by_label("Training set").set_input_files(tmp_path / "train.npz")
+    page.get_by_label("Validation set").set_input_files(path)
+    page.get_by_label("Current scores").set_input_files(tmp_path / "predictions.csv")
+    page.get_by_role("button", name="Create task").click()
+
+    expect(page.get_by_role("alert")).to_contain_text("order the rows as in the validation set")
+
+
 def test_operator_logs_show_display_names(cluster, page):
     with cluster.create_operator_client() as operator:
         operator.admit_party("named", "buyer", display_name="Acme")

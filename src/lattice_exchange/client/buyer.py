@@ -38,7 +38,7 @@ from lattice_exchange.client.provenance import Provenance, verify_provenance
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
 from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.label_groups import format_label_groups
-from lattice_exchange.datasets.uploads import DataSource, read_task_datasets
+from lattice_exchange.datasets.uploads import DataSource, read_task_datasets, read_validation_ids
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import CatalogueEntry
 from lattice_exchange.protocol.api_payments import Delivery, Payment, PaymentRequest
@@ -151,6 +151,7 @@ class Client(AccountHolderClient):
             get_schema=get_schema,
             has_text_labels=spelling.has_text_labels,
             class_lists=class_lists,
+            read_ids=partial(read_validation_ids, validation, label_column, excluded_columns),
         )
         query = {"has_text_labels": "true"} if spelling.has_text_labels else {}
         if spelling.feature_name_pattern:

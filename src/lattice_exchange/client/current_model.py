@@ -13,6 +13,7 @@ from lattice_exchange.client.errors import InputError, classify_errors
 from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.current_scores import CurrentScoreEncoder
 from lattice_exchange.datasets.feature_order import find_column_names, find_feature_order
+from lattice_exchange.datasets.score_order import ValidationIdReader
 from lattice_exchange.datasets.uploads import DataSource
 from lattice_exchange.protocol.api import SchemaInfo, decode_features
 from lattice_exchange.protocol.api_quotes import TaskRequest
@@ -41,6 +42,7 @@ def add_current_scores(
     get_schema: Callable[[], SchemaInfo],
     has_text_labels: bool,
     class_lists: Mapping[str, ClassList] | None = None,
+    read_ids: ValidationIdReader | None = None,
 ) -> TaskRequest:
     """Return `request` with the result of `select_current_model` as its `current_scores`."""
     if source is None:
@@ -51,7 +53,7 @@ def add_current_scores(
             request, schema.class_names, has_text_labels=has_text_labels, class_lists=class_lists
         )
         if not _is_estimator(source):
-            return replace(request, current_scores=encoder.encode_scores(source))
+            return replace(request, current_scores=encoder.encode_scores(source, read_ids))
     is_ranked, has_margins = request.metric in RANKING_METRICS, not hasattr(source, "predict_proba")
     if is_ranked and has_margins and _has_pairwise_scores(source):
         raise InputError(

@@ -17,6 +17,7 @@ from lattice_exchange.datasets.labels import encode_labels, normalize_label
 from lattice_exchange.datasets.score_files import NamedColumns, read_score_file
 from lattice_exchange.datasets.score_labels import ScoreLabels, normalize_labels
 from lattice_exchange.datasets.score_names import may_name_other_label
+from lattice_exchange.datasets.score_order import ValidationIdReader, require_validation_order
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.api_quotes import CurrentScores, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
@@ -52,19 +53,21 @@ class CurrentScoreEncoder:
             request, class_names, class_lists or {}, has_text_labels=has_text_labels
         )
 
-    def encode_scores(self, source: Any) -> CurrentScores:
+    def encode_scores(
+        self, source: Any, read_ids: ValidationIdReader | None = None
+    ) -> CurrentScores:
         """Encode an array, a series, a data frame, a mapping from labels to columns, or a file."""
         with prefix_errors("current_scores"):
             if isinstance(source, str | os.PathLike):
                 source = read_score_file(Path(source).expanduser(), self._row_count)
                 if isinstance(source, list):
-                    return self._encode_columns(source, may_be_default=True)
+                    return self._encode_columns(source, read_ids, may_be_default=True)
             if (names := find_column_names(source)) is not None or isinstance(source, Mapping):
                 # Only pandas has `items`, and only its column names can be other than text.
                 has_items = hasattr(source, "items")
                 items = source.items() if has_items else ((x, source[x]) for x in names or ())
                 columns = [(str(x), self._convert_array(y, 1)) for x, y in items]
-                return self._encode_columns(columns, may_be_default=names is not None)
+                return self._encode_columns(columns, read_ids, may_be_default=names is not None)
             values = self._convert_array(source, 2)
             if values.size == self._row_count:
                 name = "" if (name := getattr(source, "name", None)) is None else str(name)
@@ -114,11 +117,15 @@ class CurrentScoreEncoder:
             raise _build_error(f"expected numbers or labels, got dtype {values.dtype.str}")
         return values
 
-    def _encode_columns(self, columns: NamedColumns, *, may_be_default: bool) -> CurrentScores:
+    def _encode_columns(
+        self, columns: NamedColumns, read_ids: ValidationIdReader | None, *, may_be_default: bool
+    ) -> CurrentScores:
         """Ignore indices, identifiers and the true labels. Any other column must name a label."""
         is_label = self._labels.is_label
         indices = list_feature_indices([name for name, _ in columns], {}, ColumnNames())
         id_columns = [x for i, x in enumerate(columns) if not (i in indices or is_label(x[0]))]
+        if read_ids is not None:
+            require_validation_order(id_columns, read_ids)
         columns = [x for index, x in enumerate(columns) if index in indices or is_label(x[0])]
         label_columns = {
             name: values

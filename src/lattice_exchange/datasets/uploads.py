@@ -25,7 +25,8 @@ from lattice_exchange.datasets.labels import normalize_label
 from lattice_exchange.datasets.limits import require_at_most
 from lattice_exchange.datasets.name_lists import encode_name_list, has_integer_names
 from lattice_exchange.datasets.reader import has_separate_labels, read_table, stream_table
-from lattice_exchange.datasets.table import ColumnNames, ColumnUsage, Table
+from lattice_exchange.datasets.score_labels import normalize_labels
+from lattice_exchange.datasets.table import ROLES, ColumnNames, ColumnUsage, Table
 from lattice_exchange.protocol.api import (
     MAX_ROW_COUNT,
     MAX_TASK_BYTES,
@@ -129,6 +130,24 @@ def read_task_datasets(
             "train has a third array of groups, but gains by group need it in validation",
         )
     return train_dataset, validation_dataset, TaskSpelling(has_text_labels, name_pattern)
+
+
+def read_validation_ids(
+    validation: DataSource, label_column: str | None, excluded_columns: Iterable[str], name: str
+) -> list[str]:
+    """Return the normalized IDs in the column `name`, or none if `validation` has no valid ones."""
+    columns = replace(
+        _build_column_names(label_column, None, excluded_columns),
+        record=name,
+        has_optional_exclusions=True,
+        validated_roles=ROLES,
+    )
+    try:
+        blocks = stream_table(validation, columns=columns, keeps_float16=True)
+        ids = [block.record_ids for block in blocks]
+    except LatticeError:
+        return []
+    return [key for values in ids if values is not None for key in normalize_labels(values)]
 
 
 def _describe_columns(

@@ -342,8 +342,9 @@ async def _submit_task(page: PageContext) -> Task:
     model = page.convert_form(ModelSpec, **overrides)
     label_groups = parse_label_groups(str(page.form.get("label_groups", "")).splitlines())
     schema = await page.call_api(api_routes.GET_SCHEMA)
+    upload_files = [await _save_upload(page, name) for name in ("train", "validation")]
     # Only this node has the chunks, so they must stay referenced until the task is stored.
-    uploads, _chunk_files = await _read_datasets(page, schema)
+    uploads, _chunk_files = await _read_datasets(page, upload_files, schema)
     (train, validation), spelling = uploads.datasets, uploads.spelling
     page.reserve_decoded_bytes(count_dataset_bytes(train) + count_dataset_bytes(validation))
     request = page.convert_form(
@@ -355,7 +356,10 @@ async def _submit_task(page: PageContext) -> Task:
         current_scores=None,
     )
     if isinstance(page.form.get("current_scores"), UploadFile):
-        request = await _add_current_scores(page, request, schema.class_names, uploads)
+        request = await _add_current_scores(
+            page, request, schema.class_names, uploads, upload_files[1]
+        )
+    del upload_files  # Deletes the files before the wait for the task.
     while True:
         with suppress_error(ErrorCode.TASK_PENDING):
             return await page.call_api(
@@ -364,11 +368,10 @@ async def _submit_task(page: PageContext) -> Task:
 
 
 async def _read_datasets(
-    page: PageContext, schema: SchemaInfo
+    page: PageContext, upload_files: list[CacheFile], schema: SchemaInfo
 ) -> tuple[ParsedUploads, list[CacheFile]]:
     """Return the training and the validation set, with large features as this node's chunks."""
     services = page.call.services
-    upload_files = [await _save_upload(page, name) for name in ("train", "validation")]
     feature_files = [services.tasks.cache_directory.allocate_file("features") for _ in upload_files]
     async with admit_buyer_request(page.call) as buyer_id:
         uploads = await _parse_files(page, upload_files, feature_files, schema)
@@ -392,8 +395,7 @@ async def _parse_files(
     """Parse the files as a large task if they are large, or turn out to be when decompressed."""
     services, buyer_id = page.call.services, page.call.identity.party_id
     run_job, max_bytes = services.workers.run_upload_job, services.config.max_task_bytes
-    column_fields = {name: str(page.form.get(name, "")) for name in COLUMN_FIELD_NAMES}
-    arguments = upload_files, feature_files, schema, column_fields
+    arguments = upload_files, feature_files, schema, _get_column_fields(page)
     if sum(map(os.path.getsize, upload_files)) <= _LARGE_UPLOAD_BYTES:
         with suppress_error(ErrorCode.LIMIT_EXCEEDED):
             return await run_job(
@@ -403,8 +405,16 @@ async def _parse_files(
         return await run_job(buyer_id, parse_uploads, *arguments, max_bytes, is_large=True)
 
 
+def _get_column_fields(page: PageContext) -> dict[str, str]:
+    return {name: str(page.form.get(name, "")) for name in COLUMN_FIELD_NAMES}
+
+
 async def _add_current_scores(
-    page: PageContext, request: TaskRequest, class_names: Sequence[str], uploads: ParsedUploads
+    page: PageContext,
+    request: TaskRequest,
+    class_names: Sequence[str],
+    uploads: ParsedUploads,
+    validation_file: CacheFile,
 ) -> TaskRequest:
     file = await _save_upload(page, "current_scores")
     encoder = CurrentScoreEncoder(
@@ -415,7 +425,7 @@ async def _add_current_scores(
     )
     async with admit_buyer_request(page.call) as buyer_id:
         scores = await page.call.services.workers.run_upload_job(
-            buyer_id, parse_current_scores, file, encoder
+            buyer_id, parse_current_scores, file, encoder, validation_file, _get_column_fields(page)
         )
     dataset_bytes = count_dataset_bytes(request.train) + count_dataset_bytes(request.validation)
     page.reserve_decoded_bytes(dataset_bytes + len(scores.probabilities))

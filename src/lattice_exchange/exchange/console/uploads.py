@@ -1,6 +1,7 @@
 """Parsing of uploaded feature files in a worker process. Their content passes through files."""
 
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.datasets.class_lists import ClassList
 from lattice_exchange.datasets.current_scores import CurrentScoreEncoder
-from lattice_exchange.datasets.uploads import read_task_datasets
+from lattice_exchange.datasets.uploads import read_task_datasets, read_validation_ids
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.protocol.api import Dataset, SchemaInfo
 from lattice_exchange.protocol.api_quotes import CurrentScores, TaskSpelling
@@ -38,13 +39,14 @@ def parse_uploads(
     """
     train_file, validation_file = upload_files
     class_lists: dict[str, ClassList] = {}
+    label_column, excluded_columns = _parse_column_fields(column_fields)
     *datasets, spelling = read_task_datasets(
         train_file,
         validation_file,
         lambda: schema,
-        label_column=column_fields["label_column"].strip() or None,
+        label_column=label_column,
         group_column=column_fields["group_column"].strip() or None,
-        excluded_columns=filter(None, map(str.strip, column_fields["excluded_columns"].split(","))),
+        excluded_columns=excluded_columns,
         max_value_count=max_feature_bytes // 4,
         record_class_list=class_lists.__setitem__,
     )
@@ -55,9 +57,21 @@ def parse_uploads(
     return ParsedUploads(datasets, spelling, class_lists)
 
 
-def parse_current_scores(file: FilePath, encoder: CurrentScoreEncoder) -> CurrentScores:
+def parse_current_scores(
+    file: FilePath,
+    encoder: CurrentScoreEncoder,
+    validation_file: FilePath,
+    column_fields: dict[str, str],
+) -> CurrentScores:
     """Read a file of the predictions of the buyer's own model."""
-    return encoder.encode_scores(Path(file))
+    read_ids = partial(read_validation_ids, validation_file, *_parse_column_fields(column_fields))
+    return encoder.encode_scores(Path(file), read_ids)
+
+
+def _parse_column_fields(column_fields: dict[str, str]) -> tuple[str | None, list[str]]:
+    """Return the label column, if the form names one, and the excluded columns."""
+    names = map(str.strip, column_fields["excluded_columns"].split(","))
+    return column_fields["label_column"].strip() or None, list(filter(None, names))
 
 
 def count_dataset_bytes(dataset: Dataset) -> int:
