@@ -6,8 +6,9 @@
 
 **Cause.** Each name that ends in `_id` is an identifier, and a `label` column that is left alone holds the predictions.
 
-**Fix.** That column is refused if it equals the validation labels, or if an identifier with a name such as `pred_id` holds only labels.
+**Fix.** That column is refused if an identifier with a name such as `pred_id` holds only labels. If it equals the validation labels, such a name or such values are enough.
+The first fix refused every such equal column. A second model tester found that it refused a perfect model's file, and so failed the console's test of a purchase.
 
-**Test.** `test_true_labels_are_not_read_as_predictions`.
+**Tests.** `test_true_labels_are_not_read_as_predictions` and the test after it.
 
-**Cost.** A perfect model's column needs another name than `label`.
+**Cost.** Beside a column such as `class_id`, the predictions need another name than `label`.

@@ -297,7 +297,12 @@ def test_column_name_of_repeated_words_is_matched_without_exponential_backtracki
 
 @pytest.mark.parametrize(
     ("shift", "other_columns"),
-    [(0, {"predicted_class_id": PREDICTIONS}), (1, {"pred_id": PREDICTIONS}), (0, {})],
+    [
+        (0, {"predicted_class_id": PREDICTIONS}),
+        (1, {"pred_id": PREDICTIONS}),
+        (0, {"guess_id": PREDICTIONS}),
+        (0, {"output_id": 10 + PROBABILITIES.argmax(axis=1)}),
+    ],
 )
 def test_true_labels_are_not_read_as_predictions(shift, other_columns):
     frame = pd.DataFrame({"image_id": range(ROW_COUNT), **other_columns})
@@ -308,6 +313,15 @@ def test_true_labels_are_not_read_as_predictions(shift, other_columns):
 
     predictions = decode_scores(frame[["image_id"]].assign(label=PREDICTIONS)).predictions
     np.testing.assert_array_equal(predictions, PROBABILITIES.argmax(axis=1))
+
+
+@pytest.mark.parametrize("id_names", [[], [""], ["image_id", "patient_id"]])
+def test_perfect_predictions_may_be_named_label(id_names):
+    columns = dict.fromkeys(id_names, range(ROW_COUNT)) | {"label": np.resize(NAMES, ROW_COUNT)}
+
+    predictions = decode_scores(pd.DataFrame(columns)).predictions
+
+    np.testing.assert_array_equal(predictions, np.arange(ROW_COUNT) % len(NAMES))
 
 
 @pytest.mark.parametrize(("class_count", "decimals"), [(60, 2), (8, 1)])

@@ -158,8 +158,10 @@ class CurrentScoreEncoder:
         def has_labels(cells: NDArray[Any]) -> bool:
             return all(map(self._labels.is_label, set(normalize_labels(cells))))
 
-        rival_names = [x for x, y in id_columns if _PREDICTION_PATTERN.search(x) and has_labels(y)]
-        if rival_names or (has_labels(values) and self._labels.find_mismatched_row(values) is None):
+        is_perfect = has_labels(values) and self._labels.find_mismatched_row(values) is None
+        # Beside the exact validation labels, either a name or the values show other predictions.
+        combine = any if is_perfect else all
+        if any(combine((_PREDICTION_PATTERN.search(x), has_labels(y))) for x, y in id_columns):
             raise _build_error(
                 f"the column {column_name!r} may have the true labels, and the columns "
                 f"{[name for name, _ in id_columns][:10]} count as identifiers: name the column of "
