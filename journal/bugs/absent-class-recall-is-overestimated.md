@@ -31,3 +31,26 @@ These are 167 quotes on new seeds, for sellers that lack from one class to half 
 **Test.** `test_class_gains_allow_for_outliers_of_a_seller_that_lacks_the_classes`. Its mean error went from 28 points to 9.
 
 **Cost.** Class errors on `parts` and `factors` are up to a point larger. No image set but Fashion-MNIST was measured.
+
+## A second fit for the absent classes
+
+The surrogate's 4,096 rows miss the outermost of a seller's, even if those are Gaussian. `absent_recalls.py` draws up to 24,000 rows from the sketches,
+scales each by the norm of a validation row of its class, and fits the task's logistic model. Only the absent classes' `class_gains` read it, so no prediction or price changes.
+These are root mean square errors in points, on six new markets each:
+
+| Rows | Before | After |
+|---|---|---|
+| Gaussian | 6.0 | 3.8 |
+| Log-normal row scales of 0.2; of 0.4 | 12.0; 16.9 | 3.0; 5.1 |
+| `dermatology`; `histogram`; `imaging` | 3.5; 3.7; 6.8 | 3.2; 2.5; 5.1 |
+| Fashion-MNIST | 11.0 | 10.4 |
+
+**What failed.** Scaling all classes back to `predicted_gain` restored nearly all of the error, because that gain is itself up to 4.6 points too high here. Taking every class from this fit made the others worse on three sources.
+Fashion-MNIST's outliers have directions, not only norms: with the seller's exact covariance, four other markets still had an error of 5.9.
+
+**Still open.** That error, and MLPs, class weights, features that the projection drops, and tasks of over about 7,000 weights, which get no such fit.
+`test_the_interval_holds_for_a_buyer_that_lacks_classes` concerns `predicted_gain`, which is unchanged.
+
+**Test.** The limit of the test above went from 18 to 8 points. Its error is 3.7 to 4.5 under three BLAS kernels, too near the expected failure's 5 to remove that mark.
+
+**Cost.** A task's first quote of such a mix takes about 0.1 s longer at 64 features. Its `class_gains` no longer average to `predicted_gain`.

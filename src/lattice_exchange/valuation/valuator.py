@@ -9,6 +9,7 @@ from functools import cached_property
 from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE, NoSaleReason, OmittedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.explanations import COPY_REASONS
+from lattice_exchange.valuation.estimation.absent_recalls import include_absent_recalls
 from lattice_exchange.valuation.estimation.breakdown import Breakdown, build_breakdown
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate
@@ -18,6 +19,7 @@ from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.candidate_mixes import (
     CandidateMix,
     CandidateMixes,
+    can_enumerate_mixes,
     estimate_mix_bias,
     shortlist_sellers,
 )
@@ -165,7 +167,7 @@ class Valuator:
     ) -> CandidateMixes:
         """Price the mixes of the price curve of `request`. Its budget does not change them."""
         eligible_ids = _find_eligible_ids(builder, request)
-        if request.is_exact_mix or len(eligible_ids) <= MAX_ENUMERATED_SELLER_COUNT:
+        if request.is_exact_mix or can_enumerate_mixes(builder, len(eligible_ids)):
             return CandidateMixes(
                 builder, self.breakdown, frozenset(eligible_ids), is_exact=request.is_exact_mix
             )
@@ -265,7 +267,9 @@ class Valuator:
         is_final: bool,
     ) -> Valuation:
         if is_final:
-            estimate = self.session.estimate_mix(profiles, is_final=True).estimate
+            session, entry = self.session, self.session.estimate_mix(profiles, is_final=True)
+            mix = session.include_stored_rows(entry.mix)
+            estimate = include_absent_recalls(session.task, mix, entry.estimate, session.cache)
         else:
             estimate = self.session.estimate_ranking_entry(profiles, is_exact=True)
         valuation = replace(

@@ -232,11 +232,11 @@ def draw_heavy_tailed_records(row_count, seed, classes=None):
 
 
 UNKNOWN_OUTLIERS = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a sketch has no moments beyond the second"
+    raises=AssertionError, strict=False, reason="a sketch has no moments beyond the second"
 )
 
 
-@pytest.mark.parametrize("max_error", [18, pytest.param(5, marks=UNKNOWN_OUTLIERS)])
+@pytest.mark.parametrize("max_error", [8, pytest.param(5, marks=UNKNOWN_OUTLIERS)])
 def test_class_gains_allow_for_outliers_of_a_seller_that_lacks_the_classes(max_error):
     train, validation = draw_heavy_tailed_records(400, 2), draw_heavy_tailed_records(3_000, 3)
     records, absent_classes = draw_heavy_tailed_records(20_000, 10, range(4)), range(4, 8)

@@ -159,16 +159,18 @@ def test_budget_search_delivers_the_score_of_the_price_curve(market, valuator, s
         assert add_gain(quote.baseline_score, quote.deliverable_gain) >= point.delivered_score
 
 
-def test_curve_of_nine_sellers_has_most_points_of_their_enumeration(market, monkeypatch):
+@pytest.fixture(scope="module")
+def missed_point_count(market):
     larger = InProcessMarket(draw_records(120, 1), seed=1).add_evidence(**market.evidence)
     larger.add_sellers(s7=draw_records(3_000, 17, [1, 2, 3]), s8=draw_records(3_000, 18, [0, 3]))
     request, missed_count = ValuationRequest(tuple(larger.evidence)), 0
 
     def list_price_points(valuator, enumerated_count):
-        for module in (candidate_mixes, valuator_module):
-            monkeypatch.setattr(module, "MAX_ENUMERATED_SELLER_COUNT", enumerated_count)
-        search = TargetSearch(valuator, larger.snapshot, request, Tariff(), {}, {})
-        return {(x.price_cents, x.delivered_score) for x in search.list_price_points()}
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            for module in (candidate_mixes, valuator_module):
+                monkeypatch.setattr(module, "MAX_ENUMERATED_SELLER_COUNT", enumerated_count)
+            search = TargetSearch(valuator, larger.snapshot, request, Tariff(), {}, {})
+            return {(x.price_cents, x.delivered_score) for x in search.list_price_points()}
 
     for metric in METRICS:
         rows, point = (*draw_records(80, 2), *draw_records(600, 3)), OperatingPoint(1, 0.9)
@@ -176,13 +178,19 @@ def test_curve_of_nine_sellers_has_most_points_of_their_enumeration(market, monk
             TaskData(*rows, ModelSpec(), metric, operating_point=point)
         )
         missed_count += len(list_price_points(valuator, 9) - list_price_points(valuator, 6))
+    return missed_count
 
+
+def test_curve_of_nine_sellers_has_most_points_of_their_enumeration(missed_point_count):
     # Of about 110 points, five draws of the noise missed 4 to 17, and 32 to 51 with three rounds.
-    assert missed_count <= 34
+    assert missed_point_count <= 34
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only some mixes of 7 are priced")
-@pytest.mark.parametrize("valuator", ["sensitivity"], indirect=True)
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only some mixes of 9 are priced")
+def test_curve_of_nine_sellers_has_every_point_of_their_enumeration(missed_point_count):
+    assert missed_point_count == 0
+
+
 def test_seventh_candidate_does_not_worsen_the_price_curve(market, valuator):
     few_points, points = (
         TargetSearch(valuator, market.snapshot, request, Tariff(), {}, {}).list_price_points()

@@ -31,6 +31,8 @@ _LEADER_COUNT, _WEAKER_COUNT, _CREDITED_COUNT = 12, 12, 8
 _BEAM_WIDTH = 3
 _EXTENSION_ROUND_COUNT, _EXTENSION_COUNT = 3, 3
 _NEIGHBOR_ROUND_COUNT, _NEIGHBOR_COUNT = 8, 24
+# With up to this many validation rows times classes, this many sellers are still enumerated.
+_MAX_SMALL_LOGIT_COUNT, _MAX_SMALL_TASK_SELLER_COUNT = 50_000, 8
 
 SellerSet = frozenset[str]
 
@@ -63,6 +65,14 @@ def estimate_mix_bias(
     """
     cheaper = (x.row_values for x in mixes if x.price_cents <= mix.price_cents)
     return estimate_selection_bias(np.array([mix.row_values, *cheaper]), row_weights)
+
+
+def can_enumerate_mixes(builder: OfferBuilder, seller_count: int) -> bool:
+    """Return whether all mixes of `seller_count` sellers are priced within a few seconds."""
+    is_small = builder.free_fusion.logits.size <= _MAX_SMALL_LOGIT_COUNT
+    return seller_count <= MAX_ENUMERATED_SELLER_COUNT or (
+        is_small and seller_count <= _MAX_SMALL_TASK_SELLER_COUNT
+    )
 
 
 def shortlist_sellers(builder: OfferBuilder, eligible_ids: set[str]) -> set[str]:
@@ -99,7 +109,7 @@ class CandidateMixes:
         self._builder, self._breakdown = builder, breakdown
         self._mixes: dict[SellerSet, CandidateMix | None] = {}
         self._proxy_gains: dict[SellerSet, float] = {}
-        self._is_enumerated = is_exact or len(seller_ids) <= MAX_ENUMERATED_SELLER_COUNT
+        self._is_enumerated = is_exact or can_enumerate_mixes(builder, len(seller_ids))
         if is_exact:
             self._add_mixes([seller_ids])
             return
