@@ -107,6 +107,30 @@ def test_only_the_validation_set_needs_the_group_column(train):
     assert [(dataset.width, dataset.groups) for dataset in datasets] == [(3, None), (3, ["1", "2"])]
 
 
+MONTHS = pd.period_range("2026-01", periods=2, freq="M")
+
+
+@pytest.mark.parametrize(
+    ("groups", "expected"),
+    [
+        (pd.cut([20, 70], [0, 50, 100]), ["(0, 50]", "(50, 100]"]),
+        (pd.cut([20, 200], [0, 50, 100]), ["(0, 50]", "(missing)"]),
+        (pd.interval_range(0, 2), ["(0, 1]", "(1, 2]"]),
+        (MONTHS, ["2026-01", "2026-02"]),
+        (pd.Categorical(MONTHS), ["2026-01", "2026-02"]),
+    ],
+)
+def test_intervals_and_periods_name_their_groups(groups, expected):
+    assert read_datasets(FRAME, FRAME.assign(group=groups))[1].groups == expected
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only pandas can format a period")
+def test_periods_of_a_parquet_file_name_their_groups(tmp_path):
+    FRAME.assign(group=MONTHS).to_parquet(path := tmp_path / "validation.parquet")
+
+    assert read_datasets(FRAME, path)[1].groups == ["2026-01", "2026-02"]
+
+
 def test_groups_ignore_letter_case():
     assert read_datasets(FRAME, FRAME.assign(group=["North", "north"]))[1].groups == ["North"] * 2
 

@@ -21,6 +21,8 @@ from lattice_exchange.datasets.class_lists import (
 from lattice_exchange.datasets.columns import (
     find_role_indices,
     list_included_indices,
+    match_role,
+    normalize_name,
 )
 from lattice_exchange.datasets.labels import CLASS_LIST_NAME
 from lattice_exchange.datasets.sources.arrow_tables import MAX_COLUMN_COUNT, BatchConverter
@@ -82,9 +84,12 @@ def read_frame_blocks(frame: Any, columns: ColumnNames) -> Iterator[RawBlock]:
     try:
         if hasattr(frame, "iloc"):
             names = [str(name) for name in frame.columns]
-            table = pa.table(
-                [_convert_column(name, series) for name, series in frame.items()], names
-            )
+            group_indices = match_role(list(map(normalize_name, names)), "group", columns)
+            arrays = [
+                _convert_column(name, _format_ranges(series) if index in group_indices else series)
+                for index, (name, series) in enumerate(frame.items())
+            ]
+            table = pa.table(arrays, names)
         else:
             table = pa.table(frame)
         batches = table.to_batches(limits.get_block_row_count(table.num_columns))
@@ -137,6 +142,14 @@ def _decode_metadata(metadata: Mapping[bytes, bytes] | None) -> dict[str, Any]:
     with suppress(KeyError, TypeError, ValueError, RecursionError):
         entries |= json.loads(entries["PANDAS_ATTRS"])
     return entries
+
+
+def _format_ranges(series: Any) -> Any:
+    """Convert intervals and periods to text. Arrow stores their bounds and their ordinals."""
+    dtype = getattr(series.dtype, "categories", series).dtype
+    if not dtype.name.startswith(("interval", "period")):
+        return series
+    return series.astype(object).map(str, na_action="ignore")
 
 
 def _convert_column(name: object, series: Any) -> pa.Array:
