@@ -49,6 +49,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Site adaptation, and one score model](score-model.md)
 - [A direct model of the interval, and a reproducible fit](direct-intervals.md)
 - [Terms for overfitting, fitted beside fixed weights](overfitting-terms.md)
+- [Terms for what a sketch hides](hidden-gains.md)
 - [More evidence for the fast estimate, and its ablation](further-evidence.md)
 - [Scorings of the sealed sources](sealed-scorings.md)
 - [Inputs that broke similar software](known-failures.md)

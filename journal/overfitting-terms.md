@@ -75,6 +75,8 @@ The tests of the cheats pass. `calibration.price_cap` and the cheating benchmark
 
 ## Left open
 
+[The next fit](hidden-gains.md) took up the first two.
+
 - Small clinics with 11 to 16 classes and 1,024 features: on both synthetic held-out markets, half of the logistic intervals missed, at a bias of -10 and -13.
 - MLPs on periodic features: two of three held-out markets had under 70% coverage, at a bias of -12 and -18. No measurement tells them from markets without such a gain.
 - Screening reads no label counts, so it cannot tell a clean small table from a mislabelled one. A ranking's interval for such a table is up to 70 points wide.

@@ -11,6 +11,6 @@ On a running cluster with the benchmark's `spectra`, which no fit read, 90% of 4
 
 **Still open.** The bias stays. Nothing changed for a strong penalty: its six held-out markets held 96% of the time before and after, and the real set of that report is not in the corpus.
 
-**Tests.** `test_interval_allows_for_measured_class_shifts_and_distant_sites`. Two single quotes remain expected failures in the same file.
+**Tests.** `test_interval_allows_for_measured_class_shifts_and_distant_sites`. `test_interval_holds_if_sites_differ_strongly` passes since [a refit](../hidden-gains.md) of that weight. The quote with a strong penalty remains an expected failure.
 
 **Cost.** Logistic intervals are about 3% wider on the earlier layouts.

@@ -9,6 +9,8 @@
 **Fix.** That ratio, times the model's capacity and the scaling law's loss, is a [new defect](../overfitting-terms.md). An exact ranking entry's interval now always spans its quote's.
 Its gain and the order are unchanged. Held-out logistic coverage went from 88 to 96%.
 
-**Test.** `test_logistic_interval_holds_with_few_rows_for_each_feature`.
+**Still open.** A [defect for screening](../hidden-gains.md) raised the coverage of MLPs' approximate entries only from 78 to 81%.
+
+**Tests.** `test_logistic_interval_holds_with_few_rows_for_each_feature`. `test_approximate_mlp_ranking_interval_holds_with_few_rows_for_each_feature` is the expected failure.
 
 **Cost.** Each exact entry computes a final estimate: about 1 ms for logistic regression, and 14 ms for an MLP on 512 features. Approximate entries still read no label counts.

@@ -1,6 +1,6 @@
 # A small clinic's gain was far above its interval
 
-**Found by** an independent model tester of the tutorial. **Partly fixed.**
+**Found by** an independent model tester of the tutorial.
 
 **How it showed.** For clinics of 2,400 records, seven classes and 512 features, 12 of 12 intervals missed: +12 to +15 points of balanced accuracy for a true +29.
 
@@ -10,8 +10,10 @@ small tables with wrong labels. The corpus had almost no clean one.
 **Fix.** A stack of the surrogate and the free model measures what a recalibration gains. That gain and the scaling law's loss are [new terms](../overfitting-terms.md), scaled by the model's capacity,
 the labels' cleanness and the signal in the dropped columns. On three such markets the quotes went from 7 to 14 to 17 to 22, for a true 25 to 29, and their intervals hold.
 
-**Still open.** With many classes that no sketch lists, the gain can still be above the interval. The held-out variant has 74% logistic coverage. Defects for the unlisted share got no weight.
+With 11 to 16 classes, only 74% of the logistic intervals held after that. The labels' cleanness took a hard task for a mislabelled one, and sketch noise counted as a shift by class.
+[Further terms](../hidden-gains.md) correct both. On four new markets of that variant, coverage went from 60 to 89%. On 16 markets of the report's generator with 5 to 16 classes, it went from 69 to 100% for
+balanced accuracy, and from 78 to 100% for simulated quotes. Those gains are still 8 points too low.
 
-**Tests.** `test_intervals_hold_for_small_clinics_with_wide_features`. `test_interval_holds_for_small_clinics_with_several_unlisted_classes` is the expected failure.
+**Tests.** `test_intervals_hold_for_small_clinics_with_wide_features`, for rankings, fast and simulated quotes, and `test_interval_holds_for_small_clinics_with_several_unlisted_classes`.
 
-**Cost.** The stack adds 0.3 to 0.6 ms to each prediction. That doubles a screening prediction from cached parts, on 1,200 to 3,000 validation rows. These intervals are 35 to 40 points wide, for 25 to 30.
+**Cost.** The stack adds 0.3 to 0.6 ms to each prediction. That doubles a screening prediction from cached parts, on 1,200 to 3,000 validation rows. These intervals are 30 to 55 points wide, and simulated ones up to 70.

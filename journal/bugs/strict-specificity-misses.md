@@ -13,3 +13,6 @@ for MLPs (85 before). I chose the factors on half of these.
 **Test.** `test_intervals_cover_sensitivity_at_a_specificity_that_allows_no_false_positive`: 36 of 48 before, and 47 on each of three other seeds after.
 
 **Cost.** The mean logistic half-width is 7.6 points instead of 3.0 at 0.999, and 4.4 instead of 3.9 at 0.99. Nothing changes up to 0.97, and no price does.
+
+**After the fitted error model replaced that widening,** the test's market held [80 to 87%](tests-depend-on-noise-and-processor.md) of the time over other seeds. The corpus had few such tasks, and the threshold's leverage was only a covariate.
+It is now [a defect](../hidden-gains.md), fitted with the layout `strict_specificity`. On the test's seeds 0 to 7, coverage went from 87 to 92%, and the width from 12 to 14 points. Each of 12 seeds passes.

@@ -7,6 +7,10 @@ from benchmarks.unseen_markets.markets import create_phases
 from calibration.corpus.catalogue import load_market
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import TrueScores
+from calibration.coverage import describe_sample
+from calibration.requests import RequestBuilder
+from calibration.samples import list_samples
+from calibration.simulate import MarketSimulation
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.types import Tariff, TaskData
@@ -140,6 +144,18 @@ def test_mlp_interval_holds_for_wide_nonlinear_features():
 
     true_gain = measure_task_gain(task, [records])
     assert max(measure_misses(draw_rows(3, 2_000), task, [records], true_gain)) == 0
+
+
+# The ground truth is the model at its iteration limit.
+@pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")
+def test_interval_holds_if_wrong_labels_are_appended_to_a_small_clinic(tmp_path):
+    simulation = MarketSimulation(tmp_path, tmp_path, "modes-small_clinics2")
+    requests = RequestBuilder(simulation, TrueScores(), "relabelled_append").iterate_requests()
+
+    request = next(x for x in requests if x.classifiers.stage == "logistic")
+
+    (sample,) = (x for x in list_samples(request) if x.measurements.metric == "accuracy")
+    assert describe_sample(sample)["coverage"] == 100
 
 
 def test_calibration_has_schemas_of_over_128_classes():
