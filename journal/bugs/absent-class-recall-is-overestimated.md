@@ -48,7 +48,8 @@ These are root mean square errors in points, on six new markets each:
 **What failed.** Scaling all classes back to `predicted_gain` restored nearly all of the error, because that gain is itself up to 4.6 points too high here. Taking every class from this fit made the others worse on three sources.
 Fashion-MNIST's outliers have directions, not only norms: with the seller's exact covariance, four other markets still had an error of 5.9.
 
-**Still open.** That error, and MLPs, class weights, features that the projection drops, and tasks of over about 7,000 weights, which get no such fit.
+**Still open.** That error, and MLPs, class weights, features that the projection drops, and tasks of over about 2,700 weights or 12,000 training rows, which get no such fit.
+With only 5,000 drawn rows, two `spherical` markets went from 8.5 to 11.4 points.
 `test_the_interval_holds_for_a_buyer_that_lacks_classes` concerns `predicted_gain`, which is unchanged.
 
 **Test.** The limit of the test above went from 18 to 8 points. Its error is 3.7 to 4.5 under three BLAS kernels, too near the expected failure's 5 to remove that mark.

@@ -23,7 +23,7 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 
 _MIN_ABSENCE = 0.5
 # The second bounds a fit's rows times its weights. No fit is run with fewer rows than the third.
-_MAX_ROW_COUNT, _MAX_PRODUCT_COUNT, _MIN_ROW_COUNT = 24_000, 2**25, 4_096
+_MAX_ROW_COUNT, _MAX_PRODUCT_COUNT, _MIN_ROW_COUNT = 24_000, 2**25, 12_000
 _MIN_VALIDATION_ROW_COUNT = 20
 
 
