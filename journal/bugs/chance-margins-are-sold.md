@@ -22,10 +22,14 @@ Among those markets' 420 quotes for random labels, the only sale had 0.2 nats. W
 
 The test is [waived](likelihood-ratio-refuses-useful-sellers.md) for some sellers on small validation sets.
 
-**What is open.** With 8 features and two classes, 7 of 600 quotes for random labels were sales, and 4 still are. Their models are 61 to 68% accurate, because a random direction in few dimensions is often useful.
+**Random directions.** With 8 features and two classes, 7 of 600 quotes for random labels were sales, and 4 remained. Their models are 61 to 68% accurate, because a random direction in few dimensions is often useful.
 They add -0.2 to 0.8 points to the free ensemble on new rows, and 0.3 on average, for a mean priced gain of 0.25. The reserve raised one price to 7,000 cents. A threshold of 10 nats would stop them,
 but also most of the table's second row, whose gains are real.
 
-**Tests.** `test_chance_margins_are_not_sold_although_the_estimate_predicts_a_gain`. `test_seller_with_random_labels_is_not_sold_for_a_chance_margin` is an expected failure.
+So a logistic task needs 12 nats only from a table whose released class means differ by no more than sampling and privacy noise, within four standard deviations of a chi-squared statistic.
+It found all 100 tables with random labels, and none of 40 honest ones of 1,000 to 4,000 rows, whose 160 quotes kept their prices. With the estimate's veto removed, sales of random labels fell from 17 of 420 to 0.
+An MLP task keeps the 4 nats, because it can use classes with equal means. It was not measured.
+
+**Tests.** `test_chance_margins_are_not_sold_although_the_estimate_predicts_a_gain` and `test_seller_with_random_labels_is_not_sold_for_a_chance_margin`.
 
 **Cost.** Honest sellers lose the table's first row. Each seller that would be sold needs one more fit of two weights for each task; not timed. No format changes.

@@ -12,7 +12,6 @@ from testing.cheating.fabrication import Records
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="chance margins are not deducted")
 def test_seller_with_random_labels_is_not_sold_for_a_chance_margin():
     draw_records = GaussianClasses(class_count=2, width=8).draw_records
     features, labels = draw_records(2_000, 104)

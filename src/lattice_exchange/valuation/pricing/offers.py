@@ -41,6 +41,8 @@ _MIN_COMPLEMENT_GAIN = 1.5
 # In nats. Fitting a useless seller's models lowers the validation loss by about the first. A sale
 # needs the second beyond that, summed over its sellers (journal/bugs/chance-margins-are-sold.md).
 _CHANCE_LOSS_REDUCTION, _MIN_EXCESS_LOSS_REDUCTION = 2.0, 2.0
+# It replaces the first for a table without a linear signal, whose random direction can be useful.
+_RANDOM_MODEL_LOSS_REDUCTION = 10.0
 # With fewer validation rows outside the largest class, real gains of several points fail that test.
 _MIN_MINORITY_ROW_COUNT = 250
 
@@ -252,14 +254,21 @@ class OfferBuilder:
 
         Below `_MIN_MINORITY_ROW_COUNT`, a screening interval above `_MIN_PRICED_GAIN` suffices.
         """
-        reductions = map(self.session.fusion.get_own_loss_reduction, profiles)
-        totals = accumulate(max(x - _CHANCE_LOSS_REDUCTION, 0) for x in reductions)
+        totals = accumulate(map(self._compute_excess_reduction, profiles))
         if any(total > _MIN_EXCESS_LOSS_REDUCTION for total in totals):
             return True
         class_counts = np.bincount(self.session.task.scorer.labels)
         if class_counts.sum() - class_counts.max() >= _MIN_MINORITY_ROW_COUNT:
             return False
         return self.session.estimate_mix(profiles).estimate.gain_interval[0] >= _MIN_PRICED_GAIN
+
+    def _compute_excess_reduction(self, profile: SellerProfile) -> float:
+        """Return the nats beyond chance. A linear model learns nothing from equal class means."""
+        reduction = self.session.fusion.get_own_loss_reduction(profile)
+        is_linear = self.session.task.model.kind == "logistic_regression"
+        if is_linear and profile.fingerprint.has_equal_class_means():
+            return max(reduction - _RANDOM_MODEL_LOSS_REDUCTION, 0)
+        return max(reduction - _CHANCE_LOSS_REDUCTION, 0)
 
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
         """Return the gain beyond the free alternative that new rows will show.

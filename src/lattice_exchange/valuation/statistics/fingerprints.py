@@ -10,6 +10,7 @@ from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.statistics.sketch import NoisyMoments
 
 # Covariances matter where the means have few entries, so wider tables use their leading features.
+_MAX_CHANCE_DEVIATION_COUNT = 4.0
 _MAX_COVARIANCE_DIMENSION = 48
 MIN_VARIANCE = 1e-12
 # With less, even an exact copy is under five standard deviations from an independent table.
@@ -73,6 +74,16 @@ class Fingerprint:
     anisotropy: float
     sample_counts: FloatArray
     weighted_covariances: WeightedCovariances | None
+
+    def has_equal_class_means(self) -> bool:
+        """Return whether sampling and privacy noise explain how two or more classes differ."""
+        is_listed = self.means.counts[:, 0] > 0
+        means, weights = self.means.values[is_listed, 0], 1 / self.means.variances[is_listed, 0]
+        if (freedom := (len(means) - 1) * means.shape[1]) <= 0:
+            return False
+        statistic = weights @ np.square(means - weights @ means / weights.sum()).sum(axis=1)
+        deviation = np.sqrt(2 * freedom * self.anisotropy)
+        return bool(statistic < freedom + _MAX_CHANCE_DEVIATION_COUNT * deviation)
 
     def remove_covariances(self) -> Self:
         """Return the fingerprint without the entries that only the clone test reads."""
