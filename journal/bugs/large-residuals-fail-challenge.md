@@ -17,10 +17,12 @@ The test of the direction then still failed such tables, whose pilots were mostl
 | An offset of 100, in two tables | 0.1, -0.4 | 19.8, 20.6 |
 | 30 times the scale | 1.6 | 13.4 |
 
-**Still open.** At an offset of 100, neither pilot converges, and the audit trails by 5 to 7 points. One of four such audits fell short on the operator's task. Clipping at a third of that norm left 3 to 4 points,
-but would change the pilots of less unusual tables, and so their calibration. A node of 0.4.0 has neither fix.
+**What failed.** The first fix also clipped the residuals in the logits, which a delivered model does not. An independent model tester found that a table of 30 times the scale then scored 53% on its own site, instead of 76%,
+and fell short of its pilot from 0.4.0. Now only the gradient of the residual weights reads the clipped ones. That table scores 80%, and the alignments of six tables were 11 to 21.
+
+A node of 0.4.0 has neither fix, and nor has a pilot that it trained. The shortfall at an offset of 100 had [another cause](shifted-table-fails-honest-audit.md).
 
 **Tests.** `test_wide_table_has_a_challenge_unless_its_rows_are_clipped`, `test_honest_seller_with_a_large_offset_in_dropped_directions_fails_no_challenge` and `test_only_faked_updates_fail_with_large_residuals`.
-The open case is `test_honest_seller_with_an_extreme_offset_has_no_shortfall`.
+`test_pilot_with_large_residuals_scores_its_own_site_like_the_reference_set` covers the logits.
 
 **Cost.** A seller with a saturated table can replay its solo model again. Each training step reads the residuals twice more, which was not timed. No format changes.

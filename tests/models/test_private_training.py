@@ -64,6 +64,25 @@ def test_one_row_moves_the_clipped_sum_by_at_most_its_weight_times_the_clip_norm
             assert np.linalg.norm(total - rest) <= 0.5 * (weight + 1e-4)
 
 
+@pytest.mark.parametrize("hidden_units", [0, 16])
+@pytest.mark.parametrize("scale", [0.0, 1.0, 100.0, 1e18, 1e30, np.inf])
+def test_row_with_a_clipped_residual_moves_the_sum_by_at_most_the_clip_norm(hidden_units, scale):
+    architecture = Architecture(10, hidden_units, 3, residual_width=40)
+    rows = draw_rows(architecture, 12)
+    rows.inputs.residual[::2] *= np.float32(scale)
+    parameters = np.random.default_rng(0).standard_normal(architecture.parameter_count, np.float32)
+
+    def sum_gradients(selected_rows):
+        return sum_clipped_gradients(
+            parameters, architecture, selected_rows, 0.5, max_residual_norm=8.0
+        )
+
+    with np.errstate(all="ignore"):
+        for index in range(12):
+            change = sum_gradients(rows) - sum_gradients(remove_row(rows, index))
+            assert np.linalg.norm(change) <= 0.5 * (1 + 1e-4)
+
+
 @pytest.mark.parametrize("hidden_units", [0, 128])
 @pytest.mark.parametrize("residual_width", [0, 2048])
 @pytest.mark.parametrize("row_count", [2, 17, 100, 512])

@@ -72,10 +72,16 @@ def sum_clipped_gradients(
     rows: TrainingRows,
     clip_norm: float,
     multiply: MatrixProduct = multiply_each_row,
+    *,
+    max_residual_norm: float | None = None,
 ) -> FloatArray:
     """Sum the units' cross-entropy gradients, each clipped to `clip_norm` and then weighted.
 
     A row whose gradient is not finite contributes zero, so the bound holds for any `parameters`.
+
+    Args:
+        max_residual_norm: Clips each residual in the gradient of the residual weights. The logits
+            read the whole residual, as those of a delivered model do.
     """
     activations, logits = run_forward_pass(parameters, architecture, rows.inputs, multiply)
     # The summation order along the trailing axis does not depend on the row count.
@@ -83,6 +89,10 @@ def sum_clipped_gradients(
     errors[np.arange(len(errors)), rows.labels] -= 1
     deltas = propagate_errors(split_layers(parameters, architecture), activations, errors, multiply)
     residual = rows.inputs.residual[:, : architecture.residual_width]
+    if max_residual_norm is not None:
+        max_norm = np.float32(max_residual_norm)
+        factors = max_norm / np.maximum(np.sqrt(_sum_squares(residual)), max_norm)
+        residual = residual * factors[:, None]
     norms = _compute_gradient_norms(activations, residual, deltas)
     is_finite = np.isfinite(norms)[:, None]
     scales = rows.compute_scales(np.where(is_finite[:, 0], norms, 0), clip_norm)[:, None]

@@ -1,6 +1,6 @@
 """The releases of a training session: private SGD (Abadi et al., 2016) and label counts."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -83,15 +83,21 @@ class PrivateTrainer:
         momentum = compute_momentum(len(learning_rates))
         velocity = np.zeros_like(parameters)
         is_challenge = _has_shared_residual_weights(parameters, self.architecture)
+        max_residual_norm = _MAX_RESIDUAL_DEVIATION * self.architecture.dimension**0.5
         for step, learning_rate in enumerate(learning_rates, start=1):
             # No gradient overflows within this range. An overflow takes a slower branch, which
             # would let a round's duration reveal the record that caused it.
             np.clip(parameters, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=parameters)
             gradients = (
                 sum_clipped_gradients(
-                    parameters, self.architecture, rows, self.clip_norm, self.multiply
+                    parameters,
+                    self.architecture,
+                    _omit_residuals(rows) if is_challenge else rows,
+                    self.clip_norm,
+                    self.multiply,
+                    max_residual_norm=max_residual_norm,
                 )
-                for rows in self._sample_rows(0.0 if is_challenge else _MAX_RESIDUAL_DEVIATION)
+                for rows in self.sample_batch()
             )
             gradient = self._release_sum(gradients, parameters.shape, self.clip_norm)
             parameters *= np.float32(1 - learning_rate * weight_decay)
@@ -107,18 +113,8 @@ class PrivateTrainer:
 
         counts = np.zeros(LABEL_COUNT_SHAPE, np.float32)
         for _ in range(self.label_step_count):
-            chunks = self._sample_rows(_MAX_RESIDUAL_DEVIATION)
-            counts += self._release_sum(map(count_chunk, chunks), counts.shape, 1.0)
+            counts += self._release_sum(map(count_chunk, self.sample_batch()), counts.shape, 1.0)
         return counts.ravel()
-
-    def _sample_rows(self, max_deviation: float) -> Iterator[TrainingRows]:
-        """Clip each residual to the norm of a row whose columns have `max_deviation`."""
-        max_norm = np.float32(max_deviation * self.architecture.dimension**0.5)
-        for rows in self.sample_batch():
-            residual = rows.inputs.residual
-            norms = np.sqrt(np.einsum("ij,ij->i", residual, residual))
-            factors = max_norm / np.maximum(norms, max(max_norm, np.float32(1)))
-            yield rows._replace(inputs=rows.inputs._replace(residual=residual * factors[:, None]))
 
     def _release_sum(
         self, terms: Iterable[FloatArray], shape: tuple[int, ...], sensitivity: float
@@ -130,6 +126,10 @@ class PrivateTrainer:
         noise_deviation = self.noise_multiplier * sensitivity
         total += noise_deviation * self.sample_noise(total.size).reshape(shape)
         return snap_to_grid(total, noise_deviation)
+
+
+def _omit_residuals(rows: TrainingRows) -> TrainingRows:
+    return rows._replace(inputs=rows.inputs._replace(residual=np.zeros_like(rows.inputs.residual)))
 
 
 def _has_shared_residual_weights(parameters: FloatArray, architecture: Architecture) -> bool:

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from lattice_exchange.simulation.tables import build_table
-from lattice_exchange.valuation.pilots.shortfall import has_operator_shortfall
+from lattice_exchange.valuation.pilots.models import PilotModel
+from lattice_exchange.valuation.pilots.shortfall import has_sketch_shortfall, is_table_shifted
 from testing.cheating.audit_histories import FAKES, simulate_trials
 from testing.cheating.fabrication import Records
 from testing.cheating.simulated_evidence import build_market_context
@@ -29,19 +30,29 @@ def simulate_linear_audit(deviation, offset_count):
     offsets -= compute_residuals(np.zeros((1, WIDTH)))
     table = build_table(context.transform, features + deviation * offsets, labels)
     (trial,) = simulate_trials(context, table, table, "unchanged", rng, has_challenge=True)
-    return context, trial
+    return context, trial, Records(features, labels), deviation * offsets
 
 
 @pytest.mark.parametrize("offset_count", [1, ROW_COUNT], ids=["offset", "scale"])
 def test_only_faked_updates_fail_with_large_residuals(offset_count):
-    context, trial = simulate_linear_audit(50, offset_count)
+    context, trial, *_ = simulate_linear_audit(50, offset_count)
 
     assert list_failures(context, trial) == set(FAKES)
 
 
-# Other BLAS kernels draw other noise, and most draws have no shortfall.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the offset slows the audit most")
-def test_honest_seller_with_an_extreme_offset_has_no_shortfall():
-    context, trial = simulate_linear_audit(100, 1)
+def test_pilot_with_large_residuals_scores_its_own_site_like_the_reference_set():
+    context, trial, (features, labels), offsets = simulate_linear_audit(30, ROW_COUNT)
 
-    assert not has_operator_shortfall(context, trial.audits["honest"], trial.solo)
+    def measure_accuracy(rows):
+        logits = PilotModel.from_result(trial.solo).compute_logits(context.build_input_rows(rows))
+        return np.mean(logits.argmax(axis=0) == labels)
+
+    assert measure_accuracy(features + offsets) > measure_accuracy(features) - 0.05
+
+
+def test_honest_seller_with_an_extreme_offset_has_no_shortfall():
+    context, trial, *_ = simulate_linear_audit(100, 1)
+
+    assert is_table_shifted(context, trial.sketch)
+    assert not has_sketch_shortfall(context, trial.sketch, trial.audits["honest"], trial.solo, {})
+    assert list_failures(context, trial) == set(FAKES)

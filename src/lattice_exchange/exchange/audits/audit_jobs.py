@@ -26,6 +26,7 @@ from lattice_exchange.valuation.pilots.shortfall import (
     has_operator_shortfall,
     has_shortfall,
     has_sketch_shortfall,
+    is_table_shifted,
     list_depleted_class_ids,
 )
 
@@ -62,12 +63,14 @@ def compare_pilots(
     audit: PilotResult,
     solo: PilotResult,
     erased_shares: Mapping[int, float],
-    erased_sketch: ListingSketch | None,
+    sketch: ListingSketch,
+    may_have_erasures: bool,
 ) -> Literal["passed", "shortfall", "confirmed_shortfall"]:
     """Return whether `audit` falls short of `solo` on the buyer's task, and on the operator's.
 
     Args:
-        erased_sketch: That of the table of `solo`, if the seller may have erased rows since.
+        sketch: That of the table of `solo`.
+        may_have_erasures: The seller may have erased rows since `solo`.
     """
     task = worker_state.load_task(task_file)
     rows = task.restore_validation_rows()
@@ -76,10 +79,12 @@ def compare_pilots(
     if not has_shortfall(task.scorer, rows, audit, solo, task.merge_classes, unsold_class_ids):
         return "passed"
     context = worker_state.load_shared_object(context_file)
-    if erased_sketch is not None:
-        released = build_released_sketch(erased_sketch, context.class_count)
-        if not has_sketch_shortfall(context, released, audit, solo, erased_shares):
-            return "passed"
+    released = build_released_sketch(sketch, context.class_count)
+    may_lack_task_rows = may_have_erasures or is_table_shifted(context, released)
+    if may_lack_task_rows and not has_sketch_shortfall(
+        context, released, audit, solo, erased_shares
+    ):
+        return "passed"
     depleted_class_ids = list_depleted_class_ids(erased_shares)
     is_confirmed = has_operator_shortfall(context, audit, solo, depleted_class_ids)
     return "confirmed_shortfall" if is_confirmed else "shortfall"

@@ -17,7 +17,6 @@ from enum import StrEnum, auto
 
 import msgspec
 
-from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.exchange.audits.audit_jobs import compare_pilots, is_audit_useless
 from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.audits.locks import OUTCOME_AUDIT_FAILED_REASON, delist_if_locked
@@ -212,7 +211,8 @@ class OutcomeAuditor:
             result,
             solo,
             erased_shares,
-            await self._find_erased_sketch(solo, commitment_id),
+            await self.evidence.get_sketch(solo.commitment_ids[0]),
+            await self._may_have_erasures(solo, commitment_id),
         )
         verdict = _Verdict(comparison)
         is_same_table = result.commitment_ids == solo.commitment_ids
@@ -248,19 +248,15 @@ class OutcomeAuditor:
         entry = self.evidence.get_pilot_entry(solo.pilot_id)
         return (entry and entry.listed_commitment_id) or solo.commitment_ids[0]
 
-    async def _find_erased_sketch(
-        self, solo: PilotResult, commitment_id: str
-    ) -> ListingSketch | None:
-        """Return the sketch of `solo`, unless the seller still has every row that it trained on.
+    async def _may_have_erasures(self, solo: PilotResult, commitment_id: str) -> bool:
+        """Return False if the seller still has every row that `solo` trained on.
 
         No segment shows an erasure of training-only rows, which stored counts can stand for.
         """
         piloted = await self.evidence.get_commitment(self._get_piloted_commitment_id(solo))
         listed = await self.evidence.get_commitment(commitment_id)
-        has_stored_counts = piloted.stored_counts or listed.stored_counts
-        if set(piloted.segments).issubset(listed.segments) and not has_stored_counts:
-            return None
-        return await self.evidence.get_sketch(solo.commitment_ids[0])
+        has_stored_counts = bool(piloted.stored_counts or listed.stored_counts)
+        return has_stored_counts or not set(piloted.segments).issubset(listed.segments)
 
     async def _compute_erased_shares(
         self, solo: PilotResult, commitment_id: str

@@ -40,6 +40,9 @@ _MIN_EFFECTIVE_SIZE = 16_000
 # An honest seller that has erased more of a class cannot repeat its earlier pilots on that class.
 _MAX_ERASED_SHARE = 1 / 3
 _DEPLETED_LOGIT_OFFSET = 30.0
+# A table's squared distance from the reference set, over its own total variance. From about 1, no
+# row constrains its pilots on that set (journal/bugs/shifted-table-fails-honest-audit.md).
+_MAX_SHIFT_RATIO = 0.5
 
 ClassMerger = Callable[[FloatArray], FloatArray]
 
@@ -109,6 +112,13 @@ def has_operator_shortfall(
     scorer = Scorer.from_sorted_labels(context.reference_labels[order], "balanced_accuracy")
     inputs = context.build_input_rows(context.reference_features[order])
     return has_shortfall(scorer, inputs, audit, solo, depleted_class_ids=depleted_class_ids)
+
+
+def is_table_shifted(context: MarketContext, sketch: ReleasedSketch) -> bool:
+    """Return whether the pilots of `sketch` must extrapolate to score the reference set."""
+    mean, covariance = estimate_moments(context, sketch).compute_total_moments()
+    shift = mean - context.reference_moments.compute_total_moments()[0]
+    return bool(shift @ shift > _MAX_SHIFT_RATIO * np.trace(covariance))
 
 
 def has_sketch_shortfall(

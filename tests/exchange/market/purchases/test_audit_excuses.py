@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.audits import audit_jobs
 from lattice_exchange.protocol.gateway.seller_messages import (
     ListingState,
     PublishListing,
@@ -12,6 +13,7 @@ from lattice_exchange.protocol.gateway.seller_messages import (
     TrainingRevision,
 )
 from lattice_exchange.valuation.pilots import shortfall
+from tests.audit.harness import generate_records
 from tests.exchange.market import harness
 from tests.exchange.market.harness import build_references, run_with_market
 from tests.exchange.market.purchases.test_delivery import (
@@ -77,6 +79,33 @@ async def test_erasure_excuses_a_loss_on_other_rows_than_the_sketch_has(
     payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
 
     assert payment.void_reason == expected_reason
+
+
+@pytest.mark.parametrize(
+    ("offset", "has_sketch_shortfall", "expected_status"),
+    [(0.0, False, "voided"), (60.0, False, "settled"), (60.0, True, "voided")],
+)
+@run_with_market(outcome_audit_share=1.0)
+async def test_shifted_table_excuses_a_loss_on_other_rows_than_the_sketch_has(
+    market, monkeypatch, offset, has_sketch_shortfall, expected_status
+):
+    def generate_shifted_records(*arguments, **options):
+        features, labels = generate_records(*arguments, **options)
+        return features + offset, labels
+
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
+    # The unseeded noise of so small a sketch would decide the scores.
+    monkeypatch.setattr(audit_jobs, "has_shortfall", lambda *_: True)
+    monkeypatch.setattr(audit_jobs, "has_sketch_shortfall", lambda *_: has_sketch_shortfall)
+    task_id = await create_task(market)
+    monkeypatch.setattr(harness, "generate_records", generate_shifted_records)
+    seller = await market.add_listed_seller()
+    seller.logistic_step = 30 * build_step(market)
+    await wait_for_solo_pilots(market, seller)
+
+    payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert payment.status == expected_status
 
 
 @run_with_market(outcome_audit_share=1.0)
