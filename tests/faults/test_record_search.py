@@ -64,22 +64,36 @@ def test_round_has_one_answer_and_a_settled_payment(job_id, second_answer, expec
 
 
 @pytest.mark.parametrize(
-    ("kind", "target", "charge_count", "expected_count"),
+    ("kind", "target", "charge_counts", "expected_count"),
     [
-        ("old_disk_seller", "s", 2, 0),
-        ("old_disk_seller", "s", 1, 1),
-        ("old_disk_seller", "other", 2, 1),
-        ("kill_seller", "s", 2, 1),
+        ("old_disk_seller", "s", {0: 2}, 0),
+        ("old_disk_seller", "s", {0: 1}, 1),
+        ("old_disk_seller", "other", {0: 2}, 1),
+        ("kill_seller", "s", {0: 2}, 1),
     ],
 )
 def test_round_has_a_second_answer_only_if_a_restored_disk_has_paid_again(
-    kind, target, charge_count, expected_count
+    kind, target, charge_counts, expected_count
 ):
     request, history = TrainingRound(PAID_JOB_ID, 0, b"", (), 0.0), build_history()
     history.faults.append(FaultRecord(fault_id="f", kind=kind, target=target, start=2.0, end=3.0))
     replies = [
-        Reply("s", request, TrainingUpdate(b"a"), 1.0, 1),
-        Reply("s", request, TrainingUpdate(b"b"), 4.0, charge_count),
+        Reply("s", request, TrainingUpdate(b"a"), 1.0, {0: 1}),
+        Reply("s", request, TrainingUpdate(b"b"), 4.0, charge_counts),
     ]
 
     assert len(list(check_releases(replies, history))) == expected_count
+
+
+def test_charges_of_two_batches_for_one_session_do_not_pay_for_another():
+    request, history = TrainingRound(PAID_JOB_ID, 0, b"", (), 0.0), build_history()
+    fault = FaultRecord(fault_id="f", kind="old_disk_seller", target="s", start=2.0, end=3.0)
+    history.faults.append(fault)
+    other_request = TrainingRound("solo-other", 0, b"", (), 0.0)
+    replies = [
+        Reply("s", request, TrainingUpdate(b"a"), 1.0, {0: 1, 1: 1}),
+        Reply("s", other_request, TrainingUpdate(b"a"), 3.5, {0: 2, 1: 2}),
+        Reply("s", request, TrainingUpdate(b"b"), 4.0, {0: 2, 1: 2}),
+    ]
+
+    assert len(list(check_releases(replies, history))) == 1

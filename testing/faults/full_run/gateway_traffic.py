@@ -2,7 +2,7 @@
 
 import hashlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -32,14 +32,14 @@ class Reply(NamedTuple):
     """A seller's answer to a gateway's request.
 
     Attributes:
-        charge_count: The pilot and training charges in the seller's checkpoints until `time`.
+        charge_counts: Each batch's pilot and training charges in the checkpoints until `time`.
     """
 
     seller_id: str
     request: Message
     message: Message
     time: float = 0.0
-    charge_count: int = 0
+    charge_counts: Mapping[int, int] = {}
 
 
 def iterate_frames(state_directory: Path) -> Iterator[GatewayFrame]:
@@ -52,7 +52,7 @@ def iterate_frames(state_directory: Path) -> Iterator[GatewayFrame]:
 
 def iterate_replies(frames: Iterable[GatewayFrame]) -> Iterator[Reply]:
     """Pair the gateways' requests with the sellers' replies."""
-    requests, charge_counts = {}, Counter[str]()
+    requests, charge_counts = {}, defaultdict(Counter)
     for frame in sorted(frames, key=lambda frame: frame.time):
         try:
             envelope = msgspec.msgpack.decode(frame.content, type=Frame)
@@ -61,13 +61,15 @@ def iterate_replies(frames: Iterable[GatewayFrame]) -> Iterator[Reply]:
             continue  # It is a handshake or a control frame.
         key = (frame.connection_id, envelope.request_id)
         if frame.is_incoming and isinstance(message, seller_messages.Checkpoint):
-            count = sum(x.release_count for x in message.spending if x.purpose != "sketch")
-            charge_counts[frame.seller_id] = max(charge_counts[frame.seller_id], count)
+            counts = Counter()
+            for entry in message.spending:
+                counts[entry.batch_id] += entry.release_count * (entry.purpose != "sketch")
+            charge_counts[frame.seller_id] = charge_counts[frame.seller_id] | counts
         if envelope.kind == "request" and not frame.is_incoming:
             requests[key] = message
         elif envelope.kind == "reply" and frame.is_incoming and key in requests:
-            charge_count = charge_counts[frame.seller_id]
-            yield Reply(frame.seller_id, requests.pop(key), message, frame.time, charge_count)
+            counts = charge_counts[frame.seller_id]
+            yield Reply(frame.seller_id, requests.pop(key), message, frame.time, counts)
 
 
 def check_releases(replies: list[Reply], history: History) -> Iterator[Violation]:
@@ -112,10 +114,11 @@ def _find_paid_repetition(reply: Reply, replies: list[Reply], history: History) 
     times = [x.start for x in restores if x.target == reply.seller_id and x.start < reply.time]
     for time in sorted(times, reverse=True):
         own = [x for x in replies if x.seller_id == reply.seller_id and x.time <= reply.time]
-        earlier_count = max((x.charge_count for x in own if x.time < time), default=0)
+        earlier_counts = next((x.charge_counts for x in reversed(own) if x.time < time), {})
+        new_counts = Counter(reply.charge_counts) - Counter(earlier_counts)
         updates = (x for x in own if isinstance(x.message, training_messages.TrainingUpdate))
         session_ids = {x.request.pilot_id for x in updates if x.time > time}
-        if reply.charge_count - earlier_count >= len(session_ids):
+        if max(new_counts.values(), default=0) >= len(session_ids):
             return time
     return 0.0
 
