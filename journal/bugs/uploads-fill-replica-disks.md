@@ -28,3 +28,14 @@ Equal shares were rejected, because idle buyers would keep most of a disk empty.
 
 **Cost.** A buyer's uploads end up to 4 GiB earlier. Below that figure, each chunk needs one more read. The count is the quota's, so it includes up to 32 MiB for each further node that the buyer has used.
 Several buyers together can still fill the store.
+
+## The headroom refused uploads that fitted
+
+**Found by** an independent model tester of that fix, by reading it. Tests with stated disk sizes confirmed both cases.
+
+| Case | Fix | Test |
+| --- | --- | --- |
+| A store's only buyer left half of a small disk to buyers that did not exist | The headroom applies only if the store has another buyer that is not revoked | `test_only_buyer_of_a_store_can_use_all_of_its_spare_space` |
+| The third replica was read only below 256 MiB. One disk with 1 GiB left then counted for the store, although two had 80 | It is also read below 8 GiB, if the first two differ by over 256 MiB | `test_spare_bytes_are_those_of_a_majority` |
+
+**Cost.** A store's second buyer can find it full at its admission. If two such disks differ while the third replica is down, a reading waits 1 s for it.

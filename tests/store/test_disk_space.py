@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from lattice_exchange.exchange.tasks.store_space import MAX_HEADROOM_BYTES
 from lattice_exchange.store import disk_space
 from lattice_exchange.store.mongodb_store import replica_group
 
@@ -29,7 +30,14 @@ def test_reserve_fits_the_disk_and_purged_pages_replace_half_of_it(
 
 
 @pytest.mark.parametrize(
-    ("replica_bytes", "expected_bytes"), [((-1, 5, 7), 5), ((5, -1, 7), 5), ((7, -2, -1), -1)]
+    ("replica_bytes", "expected_bytes"),
+    [
+        ((-1, 5, 7), 5),
+        ((5, -1, 7), 5),
+        ((7, -2, -1), -1),
+        ((GIBIBYTE, 90 * GIBIBYTE, 80 * GIBIBYTE), 80 * GIBIBYTE),
+        ((MAX_HEADROOM_BYTES + GIBIBYTE, 90 * GIBIBYTE, 80 * GIBIBYTE), 80 * GIBIBYTE),
+    ],
 )
 def test_spare_bytes_are_those_of_a_majority(monkeypatch, replica_bytes, expected_bytes):
     monkeypatch.setattr(replica_group, "_THIRD_REPLICA_TIMEOUT_SECONDS", 600.0)

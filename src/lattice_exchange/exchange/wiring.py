@@ -262,7 +262,12 @@ class ExchangeNode:
 
     def _build_chunk_storage(self, get_store: StoreLookup) -> None:
         chunk_store = ChunkStore(get_store)
-        budget = StoreBudget(get_store, self.config.store_upload_bytes_per_second, self.clock)
+        budget = StoreBudget(
+            get_store,
+            self.config.store_upload_bytes_per_second,
+            self.clock,
+            self.directory.is_store_shared,
+        )
         files = ChunkDirectory(Path(self.config.data_directory) / "chunks")
         holders = ChunkHolders(
             files, self.config.failure_domain, self.presence, self.peer_transfers, self.peers

@@ -410,10 +410,25 @@ async def test_uploads_are_refused_while_the_store_lacks_disk_space(market, monk
 
 
 @run_with_market()
+async def test_only_buyer_of_a_store_can_use_all_of_its_spare_space(market, monkeypatch):
+    await market.start_node()
+    node, byte_count = market.nodes[1], len(CONTENT)
+    await node.directory.admit_party(AdmissionRequest("clinic", "seller"))
+    await node.tasks._storage_quota.charge_bytes(BUYER_ID, 2**30)
+    monkeypatch.setattr(node.store, "read_spare_bytes", AsyncMock(return_value=byte_count))
+
+    await node.chunk_replicator.budget._space.require_space(BUYER_ID, byte_count)
+    await upload_chunk(node)
+
+    assert await read_chunk(node) == CONTENT
+
+
+@run_with_market()
 async def test_one_buyer_leaves_store_space_to_the_others(market, monkeypatch):
     monkeypatch.setattr(store_space, "_MAX_READING_AGE_SECONDS", 0.0)
     await market.start_node()
     node, disk_bytes, task_bytes, used_bytes = market.nodes[1], 2**31, 2**27, 0
+    await node.directory.admit_party(AdmissionRequest("other", "buyer"))
     quota, budget = node.tasks._storage_quota, node.chunk_replicator.budget
     monkeypatch.setattr(
         node.store, "read_spare_bytes", AsyncMock(side_effect=lambda: disk_bytes - used_bytes)
@@ -426,7 +441,6 @@ async def test_one_buyer_leaves_store_space_to_the_others(market, monkeypatch):
     assert used_bytes == disk_bytes // 2
     with pytest.raises(RateLimitError, match="is kept for other buyers"):
         await budget.take_spare_bytes(BUYER_ID, task_bytes)
-    await node.directory.admit_party(AdmissionRequest("other", "buyer"))
     await node.tasks.chunks.receive_chunk("other", CONTENT, write_behind=False)
 
 
@@ -434,6 +448,7 @@ async def test_one_buyer_leaves_store_space_to_the_others(market, monkeypatch):
 async def test_buyer_leaves_at_most_a_fixed_headroom(market, monkeypatch):
     await market.start_node()
     node, byte_count = market.nodes[1], len(CONTENT)
+    await node.directory.admit_party(AdmissionRequest("other", "buyer"))
     await node.tasks._storage_quota.charge_bytes(BUYER_ID, 3 * store_space.MAX_HEADROOM_BYTES)
     spare_bytes = store_space.MAX_HEADROOM_BYTES + byte_count
     monkeypatch.setattr(node.store, "read_spare_bytes", AsyncMock(return_value=spare_bytes))

@@ -305,6 +305,15 @@ class Directory:
         record = self._records.get(party_id)
         return None if record is None else record.store_name
 
+    def is_store_shared(self, buyer_id: str) -> bool:
+        """Return whether another buyer that is not revoked has the store of `buyer_id`."""
+        store_name = self.get_store_name(buyer_id)
+        return any(
+            record.party.role == "buyer" and record.party.status != "revoked"
+            for party_id, record in self._records.items()
+            if party_id != buyer_id and record.store_name == store_name
+        )
+
     def find_key_owner(self, api_key: str) -> Party | None:
         """Return the party of `api_key`. Only `authenticate_key` may grant access."""
         identity = self.find_identity(hash_secret(api_key))

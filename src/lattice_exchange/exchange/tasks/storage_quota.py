@@ -54,7 +54,9 @@ class StorageQuota:
         self._directory = directory
         self._retention_seconds = retention_seconds
         self._clock = clock
-        self._space = StoreSpace(get_store, partial(read_uploaded_bytes, clock))
+        self._space = StoreSpace(
+            get_store, partial(read_uploaded_bytes, clock), directory.is_store_shared
+        )
         self._prepaid_bytes: Counter[str] = Counter()
         self._undecided_writes = LRUCache[tuple[str, str, int], bool](_MAX_UNDECIDED_WRITE_COUNT)
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -31,11 +32,17 @@ class _Budget(msgspec.Struct, frozen=True):
 class StoreBudget:
     """Each store has its own budget. A node reads an empty one only once it can have refilled."""
 
-    def __init__(self, get_store: StoreLookup, bytes_per_second: float, clock: MarketClock) -> None:
+    def __init__(
+        self,
+        get_store: StoreLookup,
+        bytes_per_second: float,
+        clock: MarketClock,
+        is_store_shared: Callable[[str], bool] = lambda _: True,
+    ) -> None:
         self._get_store = get_store
         self._bytes_per_second = bytes_per_second
         self._clock = clock
-        self._space = StoreSpace(get_store, partial(read_uploaded_bytes, clock))
+        self._space = StoreSpace(get_store, partial(read_uploaded_bytes, clock), is_store_shared)
         self._known_full_at = defaultdict[Store, float](lambda: -math.inf)
         self._locks = defaultdict[Store, asyncio.Lock](asyncio.Lock)
 

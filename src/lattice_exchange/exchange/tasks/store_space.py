@@ -22,14 +22,18 @@ _MAX_STORE_COUNT = 1_024
 class StoreSpace:
     """Reads each store's `read_spare_bytes` while uploads arrive.
 
-    A buyer must leave the others as many bytes as it has uploaded, up to `MAX_HEADROOM_BYTES`.
+    A buyer must leave any others as many bytes as it has uploaded, up to `MAX_HEADROOM_BYTES`.
     """
 
     def __init__(
-        self, get_store: StoreLookup, read_uploaded_bytes: Callable[[Store, str], Awaitable[int]]
+        self,
+        get_store: StoreLookup,
+        read_uploaded_bytes: Callable[[Store, str], Awaitable[int]],
+        is_store_shared: Callable[[str], bool],
     ) -> None:
         self._get_store = get_store
         self._read_uploaded_bytes = read_uploaded_bytes
+        self._is_store_shared = is_store_shared
         self._spare_bytes: TTLCache[Store, int] = TTLCache(
             _MAX_STORE_COUNT, _MAX_READING_AGE_SECONDS
         )
@@ -46,7 +50,7 @@ class StoreSpace:
             raise RateLimitError(message, _RETRY_AFTER_SECONDS)
         if (headroom_bytes := spare_bytes - byte_count) < MAX_HEADROOM_BYTES:
             uploaded_bytes = await self._read_uploaded_bytes(store, buyer_id)
-            if headroom_bytes < uploaded_bytes:
+            if headroom_bytes < uploaded_bytes and self._is_store_shared(buyer_id):
                 raise RateLimitError(
                     f"the store's remaining disk space is kept for other buyers, since {buyer_id=} "
                     f"has {uploaded_bytes=:,}; ask the operator to enlarge it",

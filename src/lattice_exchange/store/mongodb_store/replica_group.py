@@ -31,6 +31,8 @@ _PRIMARY_PENALTY_SECONDS = 0.02
 _MAX_LAG_SECONDS = 1.5
 # Below this, the spare bytes of two replicas are compared with those of the third.
 _LOW_SPARE_BYTES = 2**28
+# Two that differ are also compared below this, which exceeds a buyer's headroom and the alert's.
+_AMPLE_SPARE_BYTES = 2**33
 _THIRD_REPLICA_TIMEOUT_SECONDS = 1.0
 
 
@@ -146,7 +148,9 @@ class ReplicaGroup:
             return spare_bytes[link]
 
         spare_bytes: dict[ReplicaLink, int] = {}
-        if min(await self.call_quorum(read_replica)) < _LOW_SPARE_BYTES:
+        min_bytes, max_bytes = sorted(await self.call_quorum(read_replica))
+        may_understate = min_bytes + _LOW_SPARE_BYTES < min(max_bytes, _AMPLE_SPARE_BYTES)
+        if min_bytes < _LOW_SPARE_BYTES or may_understate:
             with contextlib.suppress(StoreError):
                 await self._call_replicas(
                     read_replica, 1, Hedger(0), _THIRD_REPLICA_TIMEOUT_SECONDS, [*spare_bytes]
