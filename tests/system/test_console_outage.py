@@ -40,6 +40,12 @@ def test_only_the_configured_operator_key_sees_the_replicas_without_a_majority(c
     api_keys = [reader_key, cluster.state.buyer_api_keys["b0000"]]
     sessions = [open_http_session(cluster, api_key) for api_key in api_keys]
     assert "lattice_workers" in send_request("/metrics", reader_key).text
+    wait_until(
+        lambda: (
+            'lattice_store_spare_bytes{store="main"}' in send_request("/metrics", reader_key).text
+        ),
+        "the series that LatticeStoreSpaceLow reads is exported",
+    )
     for replica in cluster.state.list_processes("replica")[:2]:
         cluster.kill_process(replica.id)
     wait_until(lambda: send_request("/ready", "none").is_error, "the node is not ready")
