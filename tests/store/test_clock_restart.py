@@ -1,11 +1,13 @@
 """A server whose clock has stepped back stops, if the other two replicas can continue."""
 
 import asyncio
-from unittest.mock import AsyncMock, Mock
+import time
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
 from lattice_exchange.store.replication import maintenance
+from lattice_exchange.store.replication import supervisor as supervisor_module
 from lattice_exchange.store.replication.supervisor import Supervisor
 
 
@@ -13,20 +15,16 @@ class StepEndedError(Exception):
     """Ends a maintenance step once it has read the members."""
 
 
-@pytest.mark.parametrize(
-    ("peer_health", "peer_votes", "should_stop"), [(1, 1, True), (0, 1, False), (1, 0, False)]
-)
-def test_primary_that_opens_no_connection_stops_if_both_peers_vote(
-    peer_health, peer_votes, should_stop
-):
-    """No supervisor answers, as for a clock that precedes the certificates' start."""
+def build_supervisor(index, peer_health, peer_votes, answering_indexes=()):
+    """Return supervisor `index` and its state. Replica 0 is the primary, and 2 is the peer."""
     members = [
-        {"_id": index, "stateStr": state, "health": health, "votes": votes}
-        for index, (state, health, votes) in enumerate(
+        {"_id": member_id, "stateStr": state, "health": health, "votes": votes}
+        for member_id, (state, health, votes) in enumerate(
             [("PRIMARY", 1, 1), ("SECONDARY", 1, 1), ("SECONDARY", peer_health, peer_votes)]
         )
     ]
-    config, peers = Mock(index=0), Mock(collect_statuses=AsyncMock(return_value={}))
+    statuses = dict.fromkeys(answering_indexes, Mock())
+    config, peers = Mock(index=index), Mock(collect_statuses=AsyncMock(return_value=statuses))
     replies = [{"members": members}, {"config": {"members": members}}]
     server = Mock(run_command=AsyncMock(side_effect=replies))
     state = maintenance.ReplicaMaintenance(
@@ -37,5 +35,58 @@ def test_primary_that_opens_no_connection_stops_if_both_peers_vote(
         asyncio.run(state.run_step())
     supervisor = Supervisor.__new__(Supervisor)
     supervisor._config, supervisor._peers = config, peers
+    supervisor._deferral_time = supervisor._peer_wait_start_time = None
+    return supervisor, state
 
-    assert asyncio.run(supervisor._can_restart_server(state)) == should_stop
+
+def can_restart_server(supervisor, state):
+    return asyncio.run(supervisor._can_restart_server(state))
+
+
+@pytest.mark.parametrize(
+    ("peer_health", "peer_votes", "should_stop"), [(1, 1, True), (0, 1, False), (1, 0, False)]
+)
+def test_primary_that_opens_no_connection_stops_if_both_peers_vote(
+    peer_health, peer_votes, should_stop
+):
+    """No supervisor answers, as for a clock that precedes the certificates' start."""
+    assert can_restart_server(*build_supervisor(0, peer_health, peer_votes)) == should_stop
+
+
+def test_secondary_that_opens_no_connection_keeps_running():
+    """The other secondary may have the same clock, and the primary needs one of them."""
+    assert not can_restart_server(*build_supervisor(1, peer_health=1, peer_votes=1))
+
+
+@pytest.mark.parametrize(
+    ("index", "wait_seconds", "should_stop"),
+    [(0, 0, True), (1, 0, False), (1, 4, True), (2, 4, False), (2, 7, True)],
+)
+def test_servers_restart_in_turn_after_an_early_clock_is_corrected(
+    index, wait_seconds, should_stop
+):
+    supervisor, state = build_supervisor(index, peer_health=1, peer_votes=1)
+    supervisor._wall_clock = Mock(has_delayed_timers=False)
+    assert not supervisor._needs_restart(state)
+    with patch.object(supervisor_module, "time", wraps=time) as clock:
+        clock.monotonic.return_value = 1.0
+        can_restart_server(supervisor, state)
+        clock.monotonic.return_value += wait_seconds
+
+        assert supervisor._needs_restart(state) == should_stop
+
+
+@pytest.mark.parametrize("index", [0, 1])
+@pytest.mark.parametrize(
+    ("peer_votes", "wait_seconds", "should_stop"), [(1, 0, True), (0, 0, False), (0, 60, True)]
+)
+def test_restart_waits_briefly_for_the_vote_of_a_running_peer(
+    index, peer_votes, wait_seconds, should_stop
+):
+    supervisor, state = build_supervisor(index, 1, peer_votes, answering_indexes=range(3))
+    with patch.object(supervisor_module, "time", wraps=time) as clock:
+        clock.monotonic.return_value = 1.0
+        can_restart_server(supervisor, state)
+        clock.monotonic.return_value += wait_seconds
+
+        assert can_restart_server(supervisor, state) == should_stop

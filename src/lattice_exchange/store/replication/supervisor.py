@@ -55,6 +55,10 @@ _COORDINATION_INTERVAL_SECONDS = 0.5
 _ROUND_IDLE_SECONDS = 1.5
 _FAILED_ROUND_MEMORY_SECONDS = 5.0
 _STABLE_UPTIME_SECONDS = 60.0
+# How long a restart after a clock step waits for a running peer to regain its vote.
+_PEER_ADMISSION_TIMEOUT_SECONDS = 15.0
+# Times the replica's index, so that two secondaries do not make up a deferred restart together.
+_RESTART_STAGGER_SECONDS = 3.0
 _RETRYABLE_ERRORS = (ReplicationError, LatticeError, PyMongoError, OSError)
 
 _logger = structlog.get_logger()
@@ -87,6 +91,9 @@ class Supervisor:
         self._start_time = 0.0
         self._is_too_stale = False
         self._was_unreadable = False
+        # When a restart after a clock step was last deferred because no peer answered.
+        self._deferral_time: float | None = None
+        self._peer_wait_start_time: float | None = None
         # The other starter of the latest plan, until the set has a primary.
         self._partner_index: int | None = None
         self._errors: dict[str, str] = {}
@@ -317,6 +324,7 @@ class Supervisor:
         self._is_too_stale = False
         _logger.info("server_starting", is_voter=is_voter)
         self._wall_clock.reset_maximum()
+        self._deferral_time = self._peer_wait_start_time = None
         await self._server.start()
         self._start_time = time.monotonic()
         self._maintenance = ReplicaMaintenance(
@@ -331,14 +339,27 @@ class Supervisor:
     async def _can_restart_server(self, maintenance: ReplicaMaintenance) -> bool:
         """Return whether every replica that a recovery round could need is running."""
         statuses = await self._peers.collect_statuses()
+        if statuses.keys() == ALL_INDEXES and not maintenance.has_voting_peers:
+            self._peer_wait_start_time = self._peer_wait_start_time or time.monotonic()
+            return time.monotonic() - self._peer_wait_start_time > _PEER_ADMISSION_TIMEOUT_SECONDS
+        self._peer_wait_start_time = None
         if statuses.keys() <= {self._config.index}:
             # A clock before the certificates' start fails every new connection, also the nodes'.
             # The heartbeats use open ones, and a server ends with its supervisor.
-            return maintenance.has_voting_peers
+            # Secondaries still replicate over those, and two that stopped would end the majority.
+            self._deferral_time = time.monotonic()
+            return maintenance.is_primary and maintenance.has_voting_peers
         return ALL_INDEXES - statuses.keys() <= {maintenance.excluded_index}
 
+    def _needs_restart(self, maintenance: ReplicaMaintenance) -> bool:
+        """Return whether a timer may be late. One can stay so after the clock's correction."""
+        if self._deferral_time is None or maintenance.is_primary:
+            return self._deferral_time is not None or self._wall_clock.has_delayed_timers
+        delay_seconds = self._config.index * _RESTART_STAGGER_SECONDS
+        return time.monotonic() - self._deferral_time >= delay_seconds
+
     async def _run_maintenance(self, maintenance: ReplicaMaintenance) -> None:
-        if self._wall_clock.has_delayed_timers and await self._can_restart_server(maintenance):
+        if self._needs_restart(maintenance) and await self._can_restart_server(maintenance):
             _logger.warning("server_restarting", cause="the wall clock stepped back")
             await self._stop_server()
             return
