@@ -18,7 +18,7 @@ The test of the direction then still failed such tables, whose pilots were mostl
 | 30 times the scale | 1.6 | 13.4 |
 
 **What failed.** The first fix also clipped the residuals in the logits, which a delivered model does not. An independent model tester found that a table of 30 times the scale then scored 53% on its own site, instead of 76%,
-and fell short of its pilot from 0.4.0. Now only the gradient of the residual weights reads the clipped ones. That table scores 80%, and the alignments of six tables were 11 to 21.
+and fell short of its pilot from 0.4.0. In a cluster, that voided the payment to an upgraded clinic of 20 times the scale. Now only the gradient of the residual weights reads the clipped ones. That table scores 80%, and the alignments of six tables were 11 to 21.
 
 A node of 0.4.0 has neither fix, and nor has a pilot that it trained. The shortfall at an offset of 100 had [another cause](shifted-table-fails-honest-audit.md).
 

@@ -14,7 +14,7 @@ from tests.valuation.pricing.test_alignment import list_failures
 WIDTH, CLASS_COUNT, ROW_COUNT = 384, 4, 60_000
 
 
-def simulate_linear_audit(deviation, offset_count):
+def simulate_linear_audit(deviation, offset_count, common_deviation=0):
     """Add `offset_count` random offsets in the dropped directions: 1, or one for each row."""
     rng = np.random.default_rng(1)
     means = rng.normal(0, 2 / WIDTH**0.5, (CLASS_COUNT, WIDTH))
@@ -28,6 +28,8 @@ def simulate_linear_audit(deviation, offset_count):
     compute_residuals = context.transform.compute_residuals
     offsets = compute_residuals(rng.normal(size=(offset_count, WIDTH)))
     offsets -= compute_residuals(np.zeros((1, WIDTH)))
+    if common_deviation:
+        features = features + rng.normal(0, common_deviation, WIDTH)
     table = build_table(context.transform, features + deviation * offsets, labels)
     (trial,) = simulate_trials(context, table, table, "unchanged", rng, has_challenge=True)
     return context, trial, Records(features, labels), deviation * offsets
@@ -56,3 +58,11 @@ def test_honest_seller_with_an_extreme_offset_has_no_shortfall():
     assert is_table_shifted(context, trial.sketch)
     assert not has_sketch_shortfall(context, trial.sketch, trial.audits["honest"], trial.solo, {})
     assert list_failures(context, trial) == set(FAKES)
+
+
+# Other BLAS kernels draw other noise, and some draws pass.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the clipped rows have no signal")
+def test_honest_seller_with_an_extreme_offset_in_every_feature_has_useful_updates():
+    context, trial, *_ = simulate_linear_audit(0, 1, common_deviation=100)
+
+    assert "honest" not in list_failures(context, trial)
