@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import structlog
 from prometheus_client import Gauge
 
@@ -48,6 +49,7 @@ class NodeRegistry:
     def __post_init__(self) -> None:
         self._published_at = self._outage_started_at = math.inf
         self._outage_ended_at = -math.inf
+        self._revision: str | None = None
         # The process keeps the certificates that it started with, even if their files change.
         self._expires_at, self._expiring_file = min(
             (get_expiry_time(Path(file)), file) for file in _list_certificate_files(self.config)
@@ -76,8 +78,27 @@ class NodeRegistry:
             _logger.warning("certificate_expiring", message=warning)
 
     async def publish_heartbeat(self) -> None:
-        """Store this node's status."""
-        status = NodeStatus(
+        """Store this node's status. A delayed write cannot restore the key of before a rotation."""
+        key = _NODE_PREFIX + self.config.node_id
+        while True:
+            status = self._build_status()
+            if revision := await self.store.compare_and_swap(
+                key,
+                self._revision,
+                msgspec.msgpack.encode(status),
+                expires_at=status.heartbeat_at + _OFFLINE_RETENTION_SECONDS,
+            ):
+                break
+            document = await self.store.get_document(key)
+            self._revision = document.revision if document else None
+        self._revision = revision
+        now = self.clock()
+        if now - self._published_at > _MIN_OUTAGE_SECONDS:
+            self._outage_started_at, self._outage_ended_at = self._published_at, now
+        self._published_at = now
+
+    def _build_status(self) -> NodeStatus:
+        return NodeStatus(
             node_id=self.config.node_id,
             api_url=self.config.api_url,
             gateway_url=self.config.gateway_url,
@@ -90,15 +111,6 @@ class NodeRegistry:
             cluster_version=self.cluster_version.value,
             latest_version=self.cluster_version.latest_version,
         )
-        await self.store.put_object(
-            _NODE_PREFIX + status.node_id,
-            status,
-            expires_at=status.heartbeat_at + _OFFLINE_RETENTION_SECONDS,
-        )
-        now = self.clock()
-        if now - self._published_at > _MIN_OUTAGE_SECONDS:
-            self._outage_started_at, self._outage_ended_at = self._published_at, now
-        self._published_at = now
 
     def _get_observation_time(self) -> float:
         """Return the start of an outage until every node has had time to publish, or else now."""
