@@ -22,7 +22,7 @@ These are prototypes on simulated evidence. None was kept.
 
 | Cheat | Attempt | Result |
 | --- | --- | --- |
-| A copy under another schema | Map its sketch to the original's schema by the two public transforms, and run the usual test | With the same encoder, it found 20 of 20 copies of 30,000 rows and excluded 0 of 20 honest tables, half of them real embeddings. **This part can be fixed**, but needs an index across schemas, which was not built. With another encoder and a linear map fitted on shared reference images, it found 0 of 10 |
+| A copy under another encoder | Map its sketch to the original's schema by a linear map that is fitted on shared reference images | It found 0 of 10. With the same encoder, [the exchange finds it](bugs/schema-change-swaps-original-and-copy.md) |
 | Forged stored counts | Extend the interval to the one without the counts | It holds for the forger. The honest clinic with the same releases gets 0.8 to 37.7 points instead of 34.2 to 37.7. Forged mixtures were not attempted |
 | A table that is split | Weight the Shapley orders by rows | Three parts take 49% of a mix instead of 74%, and the whole table 51%. But an honest table of a third of the other's size falls from 44% to 21%, and padding it tenfold then raises that to 76%, instead of 48% |
 | A jittered part of a narrow reference set | Test how concentrated the nonnegative weights of the reference rows are | The heaviest quarter has 88 to 91% of the weight for a padded quarter, and 82 to 94% for honest tables of that site, in three markets |

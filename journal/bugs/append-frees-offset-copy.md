@@ -12,6 +12,6 @@ In three families, it found 26 of 30 such copies of 30,000 rows, against 0 befor
 **Test.** `test_copy_with_offsets_by_class_stays_a_duplicate_after_its_original_appends`, `test_selected_tables_keep_their_earlier_versions`.
 
 **Still open.** A copy is sold once its original has erased as many other rows. The erasure's proof hides which rows went, so a copy of the remaining rows has the same evidence as a transfer of the erased ones.
-Keeping the earlier verdict would exclude every clinic that listed transferred rows before their source erased them. A copy under another schema has [a prototype](../undetected-cheats.md#further-attempts).
+Keeping the earlier verdict would exclude every clinic that listed transferred rows before their source erased them. A copy under another schema is [partly fixed](schema-change-swaps-original-and-copy.md).
 
 **Cost.** An index entry grows by a byte for each covariance entry and append, which is 17 kB for 8 classes of 64 features. Nodes rebuild entries after any upgrade. Not timed.

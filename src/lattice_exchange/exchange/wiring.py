@@ -47,6 +47,7 @@ from lattice_exchange.exchange.market.mixture_store import MixtureStore
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
 from lattice_exchange.exchange.market.profile_builder import ProfileBuilder
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
+from lattice_exchange.exchange.market.schema_copies import SchemaCopyTester
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY, SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties import directory
@@ -223,6 +224,13 @@ class ExchangeNode:
             self.config.profile_cache_bytes,
             self.metrics,
         )
+        schema_copy_tester = SchemaCopyTester(
+            self.evidence,
+            self.schemas,
+            self.workers,
+            lambda commitment_id: self.market_caches.get_context_file(commitment_id),
+            schema_version,
+        )
         return MarketCache(
             self.store,
             self.ledger,
@@ -232,6 +240,7 @@ class ExchangeNode:
             directory,
             profile_cache,
             PilotOffers(self.evidence, self.presence),
+            schema_copy_tester,
             schema_version,
         )
 

@@ -9,7 +9,7 @@ from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import SchemaRequest
 from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
-from tests.audit.harness import generate_records
+from tests.audit.harness import create_noise_sampler, generate_records
 from tests.exchange.market import harness
 from tests.exchange.market.harness import DIMENSION, run_with_market
 
@@ -71,17 +71,17 @@ def wide_schema(monkeypatch):
     monkeypatch.setattr(harness, "DIMENSION", 128)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each schema has its own index")
 @pytest.mark.usefixtures("wide_schema")
 @run_with_market()
 async def test_copy_under_another_schema_of_its_encoder_is_a_duplicate(market):
     node, (original, copier) = market.nodes[0], [await market.add_seller() for _ in range(2)]
-    await original.enroll_table(original.commit_table(slice(12_000)))
+    sample_noise = create_noise_sampler(0)
+    await original.enroll_table(original.commit_table(slice(12_000), sample_noise=sample_noise))
     reference = encode_dataset(*generate_records(300, dimension=harness.DIMENSION))
     request = SchemaRequest(reference, ["0", "1"], schema_version=2)
     market.schema = await node.schemas.publish_schema(request)
 
-    await copier.enroll_table(copier.commit_table(slice(12_000)))
+    await copier.enroll_table(copier.commit_table(slice(12_000), sample_noise=sample_noise))
 
     snapshot = await node.market_caches.get_cache(2).refresh_snapshot()
     assert snapshot.summary.original_ids == {copier.seller_id: original.seller_id}

@@ -47,7 +47,7 @@ PilotKind = Literal["solo", "joint", "outcome", "training_job"]
 
 LOG_PREFIX = "evidence/log/"
 # A table that has grown still matches a copy of at least this share of its rows.
-_MIN_COPIED_SHARE = 1 / 3
+MIN_COPIED_SHARE = 1 / 3
 # A class outdates evidence beyond both. The noise of an erased count stays below the row count.
 _MAX_ERASED_CLASS_SHARE, _MAX_ERASED_CLASS_ROW_COUNT = 1 / 3, 250
 # A class has outgrown a pilot at this factor, plus this many deviations of its stored counts.
@@ -205,6 +205,7 @@ class EvidenceStore:
         piloted_segment_ids: The first segment of each usable solo pilot, in the order of the log.
         stalled_seller_ids: The sellers that have ever left an outcome pilot unanswered.
         later_schema_versions: Those of all segments, without the first.
+        latest_commitment_ids: The last one that began with each segment, by segment ID.
     """
 
     def __init__(self, store: Store) -> None:
@@ -217,6 +218,7 @@ class EvidenceStore:
         # By segment ID. The first schema's segments have no entry.
         self._schema_versions: dict[str, int] = {}
         self.later_schema_versions: set[int] = set()
+        self.latest_commitment_ids: dict[str, str] = {}
         self._missing_log_key: str | None = None
         self._pilots: dict[str, PilotEntry] = {}
         # By kind and first segment ID: (pilot ID, table ID).
@@ -274,7 +276,7 @@ class EvidenceStore:
         erased_counts, row_count = self._estimate_erased_rows(commitment_id), 0.0
         for segment_id in self._commitments[commitment_id].credited_segment_ids:
             row_count += self.get_row_count(segment_id) - erased_counts.get(segment_id, 0)
-            if row_count >= _MIN_COPIED_SHARE * self.get_row_count(commitment_id):
+            if row_count >= MIN_COPIED_SHARE * self.get_row_count(commitment_id):
                 break
         return self._segment_sequences[segment_id]
 
@@ -686,6 +688,8 @@ class EvidenceStore:
                 self._commitments[segment_id] = CommitmentEntry(
                     segment_id, segments, entry.row_count
                 )
+                if entry.sequence is None:  # Release 0.1.0 listed a segment under its own ID.
+                    self.latest_commitment_ids.setdefault(segment_id, segment_id)
             case ReissueEntry():
                 enrolled = self._commitments[entry.original_id]
                 self._index_commitment(replace(enrolled, commitment_id=entry.commitment_id))
@@ -704,6 +708,7 @@ class EvidenceStore:
 
     def _index_commitment(self, entry: CommitmentEntry) -> None:
         self._commitments[entry.commitment_id] = entry
+        self.latest_commitment_ids[entry.segments[0].segment_id] = entry.commitment_id
         table_id = derive_table_id(entry.segment_ids)
         self._commitments[table_id] = CommitmentEntry(
             table_id,

@@ -26,6 +26,7 @@ from lattice_exchange.exchange.market.pilot_offers import PilotOffers
 from lattice_exchange.exchange.market.profile_builder import LazyPrior, Prior, ProfileBuildError
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.profile_prefetch import ProfilePrefetcher
+from lattice_exchange.exchange.market.schema_copies import SchemaCopyTester
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
@@ -72,6 +73,7 @@ class MarketCache:
         directory: CacheDirectory,
         profile_cache: ProfileCache,
         pilot_offers: PilotOffers,
+        schema_copy_tester: SchemaCopyTester,
         schema_version: int,
     ) -> None:
         self.schema_version = schema_version
@@ -84,6 +86,7 @@ class MarketCache:
         self._directory = directory
         self._profile_cache = profile_cache
         self._pilot_offers = pilot_offers
+        self._schema_copy_tester = schema_copy_tester
         self.index_builder = IndexBuilder(store, profile_cache, workers, directory)
         self.copy_tester = CopyTester(
             store, profile_cache.builder, profile_cache.peers, workers, directory
@@ -205,6 +208,11 @@ class MarketCache:
         if previous is not None and previous.index is index and not self.has_lost_files:
             return previous
         copies = await self.copy_tester.list_copies(index)
+        if self._evidence.later_schema_versions:
+            catalogue = await self._ledger.get_catalogue()
+            await self._evidence.refresh_index()
+            listings = {**catalogue.listings, **index.catalogue.listings}
+            copies = await self._schema_copy_tester.revise_copies(copies, listings)
         snapshot = self.snapshot = await build_snapshot(
             previous, index, copies, await self.get_context_file(), cache, self._directory
         )

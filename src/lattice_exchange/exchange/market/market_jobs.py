@@ -22,6 +22,7 @@ from lattice_exchange.exchange.workers.cache_files import (
 )
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.gateway.seller_messages import derive_table_id
+from lattice_exchange.valuation.market.copy_evidence import CopyEvidence
 from lattice_exchange.valuation.market.market import (
     Copy,
     SellerPair,
@@ -35,6 +36,7 @@ from lattice_exchange.valuation.market.stored_counts import build_profile_with_c
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.statistics.segments import add_sketches, find_copied_segments
+from lattice_exchange.valuation.statistics.shared_coordinates import CoordinateMap
 from lattice_exchange.valuation.types import ReleasedSketch
 
 
@@ -115,6 +117,22 @@ def confirm_copies(pairs: Sequence[SellerPair], files: Mapping[str, FilePath]) -
     """Return the copies among `pairs`, given each seller's file from `write_whole_profile`."""
     profiles = {seller_id: read_object(file) for seller_id, file in files.items()}
     return list(filter(None, (find_copy(profiles[x], profiles[y]) for x, y in pairs)))
+
+
+def build_copy_evidence(
+    context_file: FilePath,
+    seller_id: str,
+    listing_sequence: int,
+    sketch: ListingSketch,
+    coordinate_map: CoordinateMap | None,
+) -> CopyEvidence:
+    """Return what `find_copy` needs of a table outside the index."""
+    context = load_shared_object(context_file)
+    sketches = build_segment_sketches(sketch, context.class_count)
+    segments = list(zip(sketch.segment_sequences, sketches, strict=True))
+    return CopyEvidence.from_segments(
+        seller_id, listing_sequence, segments, context.reference_moments, coordinate_map
+    )
 
 
 def _build_profile(sources: ProfileSources) -> SellerProfile:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.valuation.market.copy_evidence import CopyEvidence
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split_into_blocks
 from lattice_exchange.valuation.statistics.clones import (
@@ -19,13 +20,15 @@ from lattice_exchange.valuation.statistics.copy_screen import screen_pairs
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint
 
 SellerPair = tuple[str, str]
+_Table = SellerProfile | CopyEvidence
 
 
 class Copy(NamedTuple):
     """Two sellers whose tables were made from the same records.
 
     Attributes:
-        is_appended: The seller `copy_id` enrolled first, but appended those records later.
+        is_appended: The seller `copy_id` enrolled first, but appended those records later. It
+            is also set if the order of the two sellers comes from another schema.
     """
 
     copy_id: str
@@ -99,7 +102,7 @@ def list_candidate_pairs(tested: ProfileBlock, blocks: Iterable[ProfileBlock]) -
     return {(min(pair), max(pair)) for pair in pairs if pair[0] != pair[1]}
 
 
-def find_copy(first: SellerProfile, second: SellerProfile) -> Copy | None:
+def find_copy(first: _Table, second: _Table) -> Copy | None:
     """Decide which of two sellers is a copy of the other, if either is."""
     earlier, later = sorted((first, second), key=lambda x: (x.listing_sequence, x.seller_id))
     if are_copies(first.fingerprint, second.fingerprint):
@@ -131,7 +134,7 @@ def summarize_market(
     return MarketSummary(original_ids, reference_copy_ids)
 
 
-def _has_appended_copy(profile: SellerProfile, source: SellerProfile) -> bool:
+def _has_appended_copy(profile: _Table, source: _Table) -> bool:
     """Return whether `profile` matches `source` only in rows that `source` had enrolled before."""
     for split in profile.table_splits:
         if split.sequence < source.listing_sequence:
@@ -142,13 +145,13 @@ def _has_appended_copy(profile: SellerProfile, source: SellerProfile) -> bool:
     return False
 
 
-def _get_enrolled_rows(profile: SellerProfile, sequence: int) -> Fingerprint:
+def _get_enrolled_rows(profile: _Table, sequence: int) -> Fingerprint:
     """Return the fingerprint of the table without the segments that followed `sequence`."""
     prefixes = (split.prefix for split in profile.table_splits if split.sequence > sequence)
     return next(prefixes, profile.fingerprint)
 
 
-def _repeats_listed_rows(copy: SellerProfile, original: SellerProfile) -> bool:
+def _repeats_listed_rows(copy: _Table, original: _Table) -> bool:
     erased_share = original.erased_share
     erased_count = original.class_row_counts.sum() * erased_share / (1 - erased_share)
     return repeats_listed_rows(copy.fingerprint, original.fingerprint, erased_count)
