@@ -21,9 +21,11 @@ Of tables from one site, in five families and on Fashion-MNIST embeddings, it ma
 **What was rejected.** A seller cannot simply keep its former rank: one with any old table could move with a copy, and exclude the original.
 The former verdict cannot simply stay either: a clinic can erase or replace the shared rows while it is unlisted, and would be excluded for good.
 
-**Still open.** A copy is sold under another encoder, or if a move makes its sketch or its original's too noisy. Transforms of wide encoders drop different directions, which hides copies too.
+**Still open.** A copy is sold under another encoder, or if a move makes its sketch or its original's too noisy. Transforms of over 256 features drop different directions:
+four simulated pairs of schemas of 384 features shared at most 9 of 128, and no copy was found.
 
 **Cost.** A seller can give up an older table, move, and list a copy of a newer one: both are now sold, where it was a `duplicate`. A clinic that followed its copy to another encoder has the same evidence.
-If two schemas in use have one feature count, each node reads all their sketches when it starts. That was not timed. No format changed, and a node of 0.4.0 keeps its own verdicts until it is upgraded.
+If two schemas in use have one feature count, each node reads all their sketches once for each schema before its first snapshot. At 128 features and 10 classes, that takes 60 ms of CPU a table and 15 microseconds a pair.
+No format changed, and a node of 0.4.0 keeps its own verdicts until it is upgraded.
 
 **Tests.** `tests/exchange/market/test_schema_copies.py`, `tests/valuation/test_shared_coordinates.py`, `test_copy_under_another_schema_of_its_encoder_is_a_duplicate`.
