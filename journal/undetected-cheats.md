@@ -23,7 +23,8 @@ These are prototypes on simulated evidence. None was kept.
 | Cheat | Attempt | Result |
 | --- | --- | --- |
 | A copy under another encoder | Map its sketch to the original's schema by a linear map that is fitted on shared reference images | It found 0 of 10. With the same encoder, [the exchange finds it](bugs/schema-change-swaps-original-and-copy.md) |
-| Forged stored counts | Extend the interval to the one without the counts | It holds for the forger. The honest clinic with the same releases gets 0.8 to 37.7 points instead of 34.2 to 37.7. Forged mixtures were not attempted |
+| Forged stored counts | Extend the interval to the one without the counts | It holds for the forger. The honest clinic with the same releases gets 0.8 to 37.7 points instead of 34.2 to 37.7. |
+| A forged mixture | None. We measured a seller that pairs its own sketch and pilots with the mixture of its rows under clean or random labels | In 12 simulated logistic trainings on Gaussian classes, the accuracy moved by -1.2 to 3.5 points, where the labels make about 35. MLP tasks were not measured |
 | A table that is split | Weight the Shapley orders by rows | Three parts take 49% of a mix instead of 74%, and the whole table 51%. But an honest table of a third of the other's size falls from 44% to 21%, and padding it tenfold then raises that to 76%, instead of 48% |
 | A jittered part of a narrow reference set | Test how concentrated the nonnegative weights of the reference rows are | The heaviest quarter has 88 to 91% of the weight for a padded quarter, and 82 to 94% for honest tables of that site, in three markets |
 | Validation labels from the free model | Charge the whole margin that the delivered model implies, instead of half | On three tasks, the crafted prices rise from 14-58% of the margin to 27-65%, and one honest price by 6%. The test requires 80% |
