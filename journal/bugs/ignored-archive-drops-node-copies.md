@@ -9,6 +9,9 @@ and with it exited with 0 without either write. The node did not import them whe
 
 **Fix.** With that option, `restore` reads the configured archive's last state. Unless that is intact, it imports the node's copies and requests the other nodes' imports.
 
-**Test.** `test_ignoring_a_lost_archive_keeps_the_nodes_copies`.
+A second model tester showed that an archive without its last commits counted as intact. The node's `archive-end` now shows that loss.
+A stalled archive cannot be told from a choice of the backup's state, so `restore` then imports nothing, names each copy that the archive lacks, and exits with 1.
 
-**Cost.** One read of an intact archive's last state, not timed. To return to a backup while the archive is lost, the operator must first delete `receipts/`.
+**Tests.** `test_ignoring_a_lost_archive_keeps_the_nodes_copies` and `test_ignoring_an_archive_names_the_confirmed_writes_that_it_lacks`.
+
+**Cost.** One read of an intact archive's last state, and a look-up for each copy, not timed. To return to a backup while the archive is lost, the operator must first delete `receipts/`.

@@ -26,6 +26,7 @@ from lattice_exchange.exchange.recovery.node_import import (
     import_writes,
     read_given_writes,
     read_own_writes,
+    select_unarchived_writes,
 )
 from lattice_exchange.exchange.recovery.receipt_import import ImportResult
 from lattice_exchange.exchange.settlement.archive_end import describe_lost_archive_end
@@ -33,6 +34,7 @@ from lattice_exchange.exchange.settlement.sold_documents import (
     describe_missing_documents,
     repair_buyer_store,
 )
+from lattice_exchange.exchange.settlement.transfer_copies import count_lost_transfers
 from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.journal_replay import VerificationReport
@@ -183,12 +185,12 @@ def restore_backup(
     archive_location = load_archive_location(config_file)
     restores_latest = until is None and not ignores_archive
     # Nodes keep copies while the archive fails, so its loss is no choice of an earlier state.
-    imports_copies = restores_latest or (
-        until is None
-        and buyer_store_name is None
-        and archive_location is not None
-        and not _is_archive_intact(archive_location)
-    )
+    imports_copies, unarchived_writes = restores_latest, ConfirmedWrites()
+    if ignores_archive and until is None and buyer_store_name is None and archive_location:
+        if (ignored := _read_intact_archive(config_file, archive_location)) is None:
+            imports_copies = True
+        else:  # The operator abandons what the archive has, but may not know of later writes.
+            unarchived_writes = select_unarchived_writes(ignored, read_own_writes(config_file))
     sources = [saved]
     if location and archive_location and restores_latest:
         with _suggest_ignoring_archive(saved):
@@ -201,7 +203,10 @@ def restore_backup(
     async def load_stores(stores: Stores) -> VerificationReport:
         if (name := buyer_store_name) is None:
             writes = read_own_writes(config_file) if imports_copies else None
-            return await _restore_market(config_file, stores, saved, writes)
+            report = await _restore_market(config_file, stores, saved, writes)
+            losses = await describe_lost_writes(stores[""], unarchived_writes)
+            remedy = "the archive lacks it too, so run import-receipts, or delete receipts/"
+            return add_problems(report, [f"{loss}; {remedy}" for loss in losses])
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
         repair_store = partial(_migrate_and_repair_store, stores[""], name, stores[name])
@@ -236,12 +241,13 @@ def import_receipts(
     files = KeyFiles.locate_files(config := load_config(config_file))
     saved_ring = read_key_ring(key_ring_file) if key_ring_file else None
 
-    async def import_files(stores: Stores) -> tuple[list[ImportResult], list[str]]:
+    async def import_files(stores: Stores) -> tuple[list[ImportResult], list[str], int]:
         verifier = await DocumentVerifier.load_keys(stores[""], files, saved_ring)
-        return await import_writes(stores, read_given_writes(paths, config, verifier))
+        return await _import_and_count_transfers(stores, read_given_writes(paths, config, verifier))
 
-    results, problems = _run_on_stores(config_file, import_files)
-    print_result(results, as_json=as_json)
+    results, problems, transfer_count = _run_on_stores(config_file, import_files)
+    if results or as_json or not transfer_count:
+        print_result(results, as_json=as_json)
     for problem in problems:
         print(f"error: {problem}", file=sys.stderr)
     if problems or any(result.outcome == "refused" for result in results):
@@ -283,9 +289,20 @@ async def _restore_market(
     return await restore_stores(stores, saved, finish_restore)
 
 
+async def _import_and_count_transfers(
+    stores: Stores, writes: ConfirmedWrites
+) -> tuple[list[ImportResult], list[str], int]:
+    """Like `import_writes`, but also print and return the number of imported transfers."""
+    lost_count = await count_lost_transfers(stores[""], writes.transfers)
+    results, problems = await import_writes(stores, writes)
+    if transfer_count := lost_count - await count_lost_transfers(stores[""], writes.transfers):
+        print(f"imported {transfer_count} deposits and withdrawals", file=sys.stderr)
+    return results, problems, transfer_count
+
+
 async def _import_lost_writes(stores: Stores, writes: ConfirmedWrites) -> list[str]:
     """Return a problem for each refusal and each unreadable file."""
-    results, problems = await import_writes(stores, writes)
+    results, problems, _ = await _import_and_count_transfers(stores, writes)
     if imported_count := sum(result.outcome == "imported" for result in results):
         print(f"imported {imported_count} later payments from their receipts", file=sys.stderr)
     for result in results:
@@ -302,12 +319,14 @@ def _open_saved_stores(location: str, until: str | None) -> SavedStores:
     return read_snapshot(open_objects(location), None if until is None else _parse_time(until))
 
 
-def _is_archive_intact(location: str) -> bool:
+def _read_intact_archive(config_file: Path, location: str) -> Snapshot | None:
+    """Return None if the archive is absent, is damaged or has lost its last commits."""
     try:
-        results = scrub_snapshot(read_snapshot(open_objects(location)))
-        return not any(isinstance(result, Damage) for result in results)
+        archive = read_snapshot(open_objects(location))
+        is_damaged = any(isinstance(result, Damage) for result in scrub_snapshot(archive))
+        return None if is_damaged or describe_lost_archive_end(config_file, archive) else archive
     except (LatticeError, OSError):
-        return False
+        return None
 
 
 @contextmanager

@@ -14,20 +14,24 @@ from lattice_exchange.exchange.recovery.receipt_import import (
 from lattice_exchange.exchange.settlement.copy_files import has_node_copies, has_origin_proof
 from lattice_exchange.exchange.settlement.receipt_copies import (
     get_receipt_directory,
+    is_receipt_lost,
     read_receipt_copies,
 )
 from lattice_exchange.exchange.settlement.transfer_copies import (
     describe_transfer,
     find_lost_transfers,
     import_transfers,
+    is_transfer_saved,
     read_transfer_copies,
 )
 from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
-from lattice_exchange.ledger.types import EntryKind, JournalEntry
+from lattice_exchange.ledger.keys import PAYMENT_PREFIX
+from lattice_exchange.ledger.types import EntryKind, JournalEntry, Payment
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.archive.snapshot import SavedStores, find_saved_document
 from lattice_exchange.store.base import Store
 
 
@@ -96,6 +100,19 @@ def read_given_writes(
         else:
             writes.receipts += iterate_receipts([path], verifier)
     return writes
+
+
+def select_unarchived_writes(archive: SavedStores, writes: ConfirmedWrites) -> ConfirmedWrites:
+    """Return the payments and transfers of `writes` that `archive` lacks. It blocks."""
+
+    def is_unarchived(receipt: Receipt) -> bool:
+        document = find_saved_document(archive, "", PAYMENT_PREFIX + receipt.payment_id)
+        return is_receipt_lost(receipt, None if document is None else document.decode(Payment))
+
+    return ConfirmedWrites(
+        receipts=list(filter(is_unarchived, writes.receipts)),
+        transfers=[entry for entry in writes.transfers if not is_transfer_saved(archive, entry)],
+    )
 
 
 async def describe_lost_writes(store: Store, writes: ConfirmedWrites) -> list[str]:

@@ -11,6 +11,7 @@ from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.archive.snapshot import SavedStores, find_saved_document
 from lattice_exchange.store.base import Store, StoreError
 
 
@@ -42,6 +43,17 @@ async def has_transfer(store: Store, account_id: str, idempotency_key: str) -> b
     key = keys.build_transfer_outcome_key(account_id, idempotency_key)
     outcome = await store.get_object(key, Outcome)
     return outcome is not None and outcome.transfer is not None
+
+
+def is_transfer_saved(saved: SavedStores, entry: JournalEntry) -> bool:
+    """Return whether the ledger in `saved` has the transfer of `entry`. It blocks."""
+    document = find_saved_document(saved, "", _build_outcome_key(entry))
+    return document is not None and document.decode(Outcome).transfer is not None
+
+
+async def count_lost_transfers(store: Store, entries: Iterable[JournalEntry]) -> int:
+    """Count the transfers that `store` lacks. Several of `entries` can be copies of one."""
+    return len(set(map(_build_outcome_key, await find_lost_transfers(store, entries))))
 
 
 async def find_lost_transfers(store: Store, entries: Iterable[JournalEntry]) -> list[JournalEntry]:

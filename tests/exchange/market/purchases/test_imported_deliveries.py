@@ -4,22 +4,24 @@ import asyncio
 import shutil
 from contextlib import asynccontextmanager
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
 from lattice_exchange.exchange.recovery import node_import
 from lattice_exchange.exchange.settlement import purchases
+from lattice_exchange.exchange.settlement.archive_end import ArchiveEndRecorder
 from lattice_exchange.exchange.settlement.issued_documents import build_receipt
 from lattice_exchange.exchange.settlement.purchase_copies import read_final_purchase
 from lattice_exchange.ledger.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.archive.commits import build_commit_name
 from lattice_exchange.store.base import DamagedStoreError
 from lattice_exchange.store.sqlite import SqliteStore
-from testing.archives import write_backup
+from testing.archives import open_backup, write_backup
 from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, LINE_CENTS, run_with_market
 from tests.exchange.market.purchases import test_delivery
 from tests.exchange.market.purchases.test_delivery import (
@@ -269,7 +271,7 @@ async def test_lost_rows_of_an_imported_payment_cause_no_refund(
     assert (await invoke_command("verify", "--config", config_file)).exit_code == 0
 
 
-@pytest.mark.parametrize("archive_state", ["absent", "damaged", "intact"])
+@pytest.mark.parametrize("archive_state", ["absent", "damaged", "truncated", "intact"])
 @run_with_market()
 async def test_ignoring_a_lost_archive_keeps_the_nodes_copies(market, archive_state):
     store, archive = market.nodes[0].store, market.directory / "archive"
@@ -279,6 +281,14 @@ async def test_ignoring_a_lost_archive_keeps_the_nodes_copies(market, archive_st
     if archive_state == "damaged":
         await asyncio.to_thread(shutil.rmtree, archive / "objects")
     await confirm_transfer(market, market.ledger.record_deposit, 7)
+    if archive_state in ("truncated", "intact"):
+        last_number = open_backup(archive).commit.number
+        entry_count = (await write_backup(store, archive)).entry_count
+        monitor = Mock(get_archived_sequence=lambda: entry_count)
+        await ArchiveEndRecorder(monitor, market.nodes[0].config.data_directory).save_end()
+    if archive_state == "truncated":
+        for number in range(open_backup(archive).commit.number, last_number, -1):
+            (archive / build_commit_name(number)).unlink()
     config = write_restore_config(market, archive=str(archive))
 
     restore = await invoke_command(
@@ -290,3 +300,43 @@ async def test_ignoring_a_lost_archive_keeps_the_nodes_copies(market, archive_st
         account = await Ledger(restored).get_account(BUYER_ACCOUNT_ID)
         assert (await restored.get_document(RECOVERY_ID_KEY) is not None) == is_imported
     assert (restore.exit_code, account.available_cents) == (0, DEPOSIT_CENTS + 7 * is_imported)
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+@run_with_market()
+async def test_ignoring_an_archive_names_the_confirmed_writes_that_it_lacks(market, is_archived):
+    store, archive = market.nodes[0].store, market.directory / "archive"
+    await write_backup(store, archive)
+    payment = await purchase_after_backup(market)
+    await confirm_transfer(market, market.ledger.record_deposit, 7)
+    if is_archived:
+        await write_backup(store, archive)
+    config = write_restore_config(market, archive=str(archive))
+
+    restore = await invoke_command(
+        "restore", market.directory / "backup", "--ignore-archive", *config, "--json"
+    )
+
+    problems = " ".join(msgspec.json.decode(restore.stdout)["problems"])
+    assert restore.exit_code == (0 if is_archived else 1)
+    assert [name in problems for name in (payment.payment_id, "transfer-7")] == [
+        not is_archived
+    ] * 2
+    assert (
+        await invoke_command("import-receipts", get_receipt_directory(market), *config)
+    ).exit_code == 0
+    assert (await invoke_command("verify", "--ignore-archive", *config)).exit_code == 0
+
+
+@run_with_market()
+async def test_import_counts_its_transfers(market):
+    await write_backup(market.nodes[0].store, backup := market.directory / "backup")
+    await confirm_transfer(market, market.ledger.record_deposit, 7)
+    await confirm_transfer(market, market.ledger.record_withdrawal, 3)
+    config = write_restore_config(market, is_other_node=True)
+    await invoke_command("restore", backup, *config)
+    arguments = ("import-receipts", *[get_receipt_directory(market)] * 2, *config)
+
+    outputs = [(await invoke_command(*arguments)).output for _ in range(2)]
+
+    assert outputs == ["imported 2 deposits and withdrawals\n", "No entries.\n"]
