@@ -255,3 +255,34 @@ def test_scores_whose_ids_have_another_order_are_refused(
         np.testing.assert_array_equal(predict_rows(frame), labels)
     with pytest.raises(InputError, match="'image_id' differs from the validation set's"):
         predict_rows(scores[::-1])
+
+
+@pytest.mark.parametrize("is_table_indexed", [False, True])
+@pytest.mark.parametrize("score_form", ["columns", "frame", "series", "levels"])
+def test_ids_in_a_pandas_index_show_another_order(decode_model, is_table_indexed, score_form):
+    labels, record_ids = np.resize([0, 1], ROW_COUNT), np.arange(ROW_COUNT)
+    table = pd.DataFrame(FEATURES, columns=["f0", "f1"]).assign(image_id=record_ids, label=labels)
+    table = table.set_index("image_id") if is_table_indexed else table
+    frame = pd.DataFrame({"image_id": record_ids, "prediction": labels})
+    scores = {
+        "columns": frame,
+        "frame": frame.set_index("image_id"),
+        "series": frame.set_index("image_id")["prediction"],
+        "levels": frame.set_index([record_ids // 2, "image_id"]),
+    }[score_form]
+
+    np.testing.assert_array_equal(decode_model([0, 1], table, scores).predictions, labels)
+    with pytest.raises(InputError, match="'image_id' differs from the validation set's"):
+        decode_model([0, 1], table, scores.iloc[::-1])
+
+
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_scores_may_have_binary_ids(decode_model, is_indexed):
+    labels, record_ids = np.resize([0, 1], ROW_COUNT), [bytes([255, i]) for i in range(ROW_COUNT)]
+    table = pd.DataFrame(FEATURES, pd.Index(record_ids, name="image_id"), ["f0", "f1"])
+    scores = pd.DataFrame({"prediction": labels}, table.index)
+    scores = scores if is_indexed else scores.reset_index()
+
+    model = decode_model([0, 1], table.assign(label=labels), scores)
+
+    np.testing.assert_array_equal(model.predictions, labels)

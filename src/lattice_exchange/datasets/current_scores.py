@@ -17,7 +17,11 @@ from lattice_exchange.datasets.labels import encode_labels, normalize_label
 from lattice_exchange.datasets.score_files import NamedColumns, read_score_file
 from lattice_exchange.datasets.score_labels import ScoreLabels, normalize_labels
 from lattice_exchange.datasets.score_names import may_name_other_label
-from lattice_exchange.datasets.score_order import ValidationIdReader, require_validation_order
+from lattice_exchange.datasets.score_order import (
+    ValidationIdReader,
+    list_index_columns,
+    require_validation_order,
+)
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.api_quotes import CurrentScores, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
@@ -62,6 +66,8 @@ class CurrentScoreEncoder:
                 source = read_score_file(Path(source).expanduser(), self._row_count)
                 if isinstance(source, list):
                     return self._encode_columns(source, read_ids, may_be_default=True)
+            if read_ids is not None:
+                require_validation_order(list_index_columns(source), read_ids)
             if (names := find_column_names(source)) is not None or isinstance(source, Mapping):
                 # Only pandas has `items`, and only its column names can be other than text.
                 has_items = hasattr(source, "items")

@@ -14,6 +14,7 @@ from lattice_exchange.datasets.column_checks import (
     require_enough_features,
     require_excluded_columns,
 )
+from lattice_exchange.datasets.columns import normalize_name
 from lattice_exchange.datasets.encoder_ids import require_encoder
 from lattice_exchange.datasets.feature_order import (
     INTEGER_COLUMN_PATTERN,
@@ -25,7 +26,7 @@ from lattice_exchange.datasets.labels import normalize_label
 from lattice_exchange.datasets.limits import require_at_most
 from lattice_exchange.datasets.name_lists import encode_name_list, has_integer_names
 from lattice_exchange.datasets.reader import has_separate_labels, read_table, stream_table
-from lattice_exchange.datasets.score_labels import normalize_labels
+from lattice_exchange.datasets.score_order import list_index_columns, normalize_ids
 from lattice_exchange.datasets.table import ROLES, ColumnNames, ColumnUsage, Table
 from lattice_exchange.protocol.api import (
     MAX_ROW_COUNT,
@@ -146,8 +147,12 @@ def read_validation_ids(
         blocks = stream_table(validation, columns=columns, keeps_float16=True)
         ids = [block.record_ids for block in blocks]
     except LatticeError:
-        return []
-    return [key for values in ids if values is not None for key in normalize_labels(values)]
+        ids = []
+    levels = [
+        x for y, x in list_index_columns(validation) if normalize_name(y) == normalize_name(name)
+    ]
+    arrays = [values for values in ids if values is not None] or levels[:1]
+    return [key for values in arrays for key in normalize_ids(values)]
 
 
 def _describe_columns(
