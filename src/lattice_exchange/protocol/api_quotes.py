@@ -39,7 +39,7 @@ MIN_CLASS_ROW_COUNT = 20
 MIN_GROUP_ROW_COUNT = 100
 MAX_REPORTED_GROUP_COUNT = 8
 # A class or subgroup is withheld if one row has this many near copies, which are also this percent
-# of its rows. Below 7, a sum of whole weights identifies the predictions for at most three rows.
+# of its rows. Below 7, a figure in whole points identifies the predictions for about four rows.
 MIN_DOMINANT_ROW_WEIGHT = 7
 
 NoSaleReason = Literal[

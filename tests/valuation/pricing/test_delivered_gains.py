@@ -291,19 +291,33 @@ def test_class_is_withheld_if_one_row_has_seven_percent_of_its_weight(
     assert ("7% or more" in text) == bool(expected_reason)
 
 
-def test_class_that_is_also_dense_in_the_reference_set_is_not_withheld():
-    def draw_dense_records(row_count, seed):
-        features, labels = POPULATION.draw_records(row_count, seed)
-        features[np.flatnonzero(labels == RARE_CLASS)[::4]] *= 0.1
-        return features, labels
+def draw_dense_records(row_count, seed):
+    features, labels = POPULATION.draw_records(row_count, seed)
+    features[np.flatnonzero(labels == RARE_CLASS)[::4]] *= 0.1
+    return features, labels
 
+
+@pytest.fixture(scope="module")
+def dense_market():
     market = InProcessMarket(draw_dense_records(400, 4))
-    market.add_sellers(seller=draw_dense_records(12_000, 5))
+    return market.add_sellers(seller=draw_dense_records(12_000, 5))
 
-    quote = market.quote_task(TaskData(*TRAIN, *draw_dense_records(2_000, 6), ModelSpec()))
+
+def test_class_that_is_also_dense_in_the_reference_set_is_not_withheld(dense_market):
+    quote = dense_market.quote_task(TaskData(*TRAIN, *draw_dense_records(2_000, 6), ModelSpec()))
 
     assert list_withheld_reasons(quote.delivered_class_gains) == [None] * 4
     assert quote.delivered_class_gains[RARE_CLASS].row_count == 500
+
+
+def test_copies_outside_the_dense_region_of_their_class_are_withheld(dense_market):
+    features, labels = draw_dense_records(2_000, 6)
+    indices = np.flatnonzero(labels == RARE_CLASS)[1::4]
+    features[indices] = features[indices[0]]
+
+    quote = dense_market.quote_task(TaskData(*TRAIN, features, labels, ModelSpec()))
+
+    assert list_withheld_reasons(quote.delivered_class_gains) == [None] * 3 + ["repeated_rows"]
 
 
 def test_subgroup_is_withheld_if_copies_dominate_only_its_positive_rows(market):

@@ -10,7 +10,7 @@ from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import InputRows
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_moments
-from lattice_exchange.valuation.statistics.near_copies import measure_copy_share
+from lattice_exchange.valuation.statistics.near_copies import SAMPLE_SIZE, measure_copy_shares
 from lattice_exchange.valuation.statistics.operator_task import OperatorTask, build_operator_task
 from lattice_exchange.valuation.statistics.reference_span import ClassSpan, build_class_spans
 from lattice_exchange.valuation.statistics.reserve_task import ReserveTask, build_reserve_task
@@ -49,12 +49,21 @@ class MarketContext:
         moments = self.reference_moments
         return float(moments.shares @ np.einsum("cii->c", moments.covariances)) / self.dimension
 
+    def measure_reference_copy_shares(self, inputs: FloatArray, classes: IntArray) -> FloatArray:
+        """Apply `measure_copy_shares` by class. With few features, a class can be dense."""
+        shares = np.zeros(len(inputs), np.float32)
+        for label in np.unique(classes):
+            shares[classes == label] = measure_copy_shares(
+                inputs[classes == label], self._reference_samples[label], self.reference_variance
+            )
+        return shares
+
     @cached_property
-    def reference_copy_shares(self) -> FloatArray:
-        """The `measure_copy_share` of each class. With few features, a class can be dense."""
+    def _reference_samples(self) -> list[FloatArray]:
+        """Up to `SAMPLE_SIZE` model inputs of each class."""
         inputs, labels = self.project_features(self.reference_features), self.reference_labels
         classes = (inputs[labels == label] for label in range(self.class_count))
-        return np.array([measure_copy_share(rows, self.reference_variance) for rows in classes])
+        return [rows[:: len(rows) // SAMPLE_SIZE + 1].copy() for rows in classes]
 
     @cached_property
     def reserve_task(self) -> ReserveTask:

@@ -9,6 +9,8 @@ _MAX_MEAN_SQUARED_DIFFERENCE = 0.2
 # A point with too few copies in a sample of this size has under 1% of its class or subgroup.
 SAMPLE_SIZE = 512
 _BLOCK_ROW_COUNT = 4_096
+# A dense region of another site lies within this multiple of a near copy's squared distance.
+_NEIGHBOR_DISTANCE_FACTOR = 3.0
 
 
 def count_sampled_copies(rows: FloatArray, reference_variance: float) -> IntArray:
@@ -17,7 +19,11 @@ def count_sampled_copies(rows: FloatArray, reference_variance: float) -> IntArra
     # The seed depends on the rows, so that copies cannot be placed at unsampled indices.
     rng = np.random.default_rng(np.frombuffer(rows[0].tobytes(), dtype=np.uint32))
     sample = rng.choice(rows, min(len(rows), SAMPLE_SIZE), replace=False)
-    max_squared_distance = _MAX_MEAN_SQUARED_DIFFERENCE * reference_variance * rows.shape[1]
+    return _count_neighbors(rows, sample, reference_variance)
+
+
+def _count_neighbors(rows: FloatArray, sample: FloatArray, variance: float) -> IntArray:
+    max_squared_distance = _MAX_MEAN_SQUARED_DIFFERENCE * variance * rows.shape[1]
     margins = (np.vecdot(sample, sample) - max_squared_distance) / 2
     counts = [
         np.count_nonzero(block @ sample.T - margins > np.vecdot(block, block)[:, None] / 2, axis=1)
@@ -26,8 +32,16 @@ def count_sampled_copies(rows: FloatArray, reference_variance: float) -> IntArra
     return np.concatenate(counts)
 
 
-def measure_copy_share(rows: FloatArray, reference_variance: float) -> float:
-    """Return the largest share of `rows` that are near copies of one further row of them."""
-    if not len(sample := rows[:: len(rows) // SAMPLE_SIZE + 1]):
-        return 0.0
-    return max(int(count_sampled_copies(sample, reference_variance).max()) - 1, 0) / len(sample)
+def measure_copy_shares(
+    rows: FloatArray, sample: FloatArray, reference_variance: float
+) -> FloatArray:
+    """Return the share of near copies that a `sample` of reference rows explains, for each row.
+
+    It is at most that of the densest reference row, and the share of reference rows near the row.
+    """
+    max_count = count_sampled_copies(sample, reference_variance).max() - 1 if len(sample) else 0
+    if max_count <= 0:
+        return np.zeros(len(rows))
+    center, variance = sample.mean(axis=0), _NEIGHBOR_DISTANCE_FACTOR * reference_variance
+    counts = _count_neighbors(rows - center, sample - center, variance)
+    return np.asarray(np.minimum(counts, max_count) / len(sample))

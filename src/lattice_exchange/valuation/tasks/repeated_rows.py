@@ -30,10 +30,10 @@ def find_repeated_rows(task: PreparedTask) -> BoolArray:
 def has_dominant_row(task: PreparedTask, indices: IntArray) -> bool:
     """Return whether one of the validation rows at `indices` has `MIN_DOMINANT_ROW_WEIGHT`.
 
-    The near copies that the row's class also has in the reference set add no weight.
+    The near copies that the reference set has for the row's class and region add no weight.
     """
     classes, sample_size = task.validation_classes[indices], min(len(indices), SAMPLE_SIZE)
-    shares = task.reference_copy_shares[classes] * np.bincount(classes)[classes] / len(indices)
+    shares = task.reference_copy_shares[indices] * np.bincount(classes)[classes] / len(indices)
     count = float(np.max(_count_copies(task, indices) - _MAX_DENSITY_RATIO * sample_size * shares))
     return min(count, 100 * count / sample_size) >= MIN_DOMINANT_ROW_WEIGHT
 

@@ -76,7 +76,7 @@ class PreparedTask:
         validation_defect: See `compare_with_training_rows`.
         design_effect: See `estimate_design_effect`.
         reference_variance: See `MarketContext`. It is below 1 if the classes are well separated.
-        reference_copy_shares: See `MarketContext`.
+        reference_copy_shares: By validation row. See `MarketContext.measure_reference_copy_shares`.
         scale_imbalance: See `measure_scale_imbalance`.
         dropped_leverage: See `MarketContext.measure_dropped_leverage`.
         current_model: A buyer can forge it, so no price may read it.
@@ -240,7 +240,7 @@ def prepare_task(
             (train_inputs, task.train_labels), (validation_inputs, scorer.labels)
         ),
         reference_variance=context.reference_variance,
-        reference_copy_shares=context.reference_copy_shares,
+        reference_copy_shares=context.measure_reference_copy_shares(validation_inputs, classes),
         scale_imbalance=measure_scale_imbalance(rows[True].features[len(task.train_labels) :]),
         dropped_leverage=context.measure_dropped_leverage(
             task.validation_features,
