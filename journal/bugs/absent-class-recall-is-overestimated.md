@@ -52,6 +52,14 @@ Fashion-MNIST's outliers have directions, not only norms: with the seller's exac
 With only 5,000 drawn rows, two `spherical` markets went from 8.5 to 11.4 points.
 `test_the_interval_holds_for_a_buyer_that_lacks_classes` concerns `predicted_gain`, which is unchanged.
 
-**Test.** The limit of the test above went from 18 to 8 points. Its error is 3.7 to 4.5 under three BLAS kernels, too near the expected failure's 5 to remove that mark.
+**Test.** The limit of the test above went from 18 to 8 points. Its error is 3.7 to 4.5 under three BLAS kernels.
+An independent model tester found two cases that miss 5 points by far, which `test_gains_are_accurate_for_a_seller_with_outliers_that_lacks_classes` marks as strict expected failures:
+
+| Case | Class error | `predicted_gain` and its interval | True gain |
+|---|---|---|---|
+| 3% of the rows lie around another class's mean | 21 | -6.3 (-10.0 to -3.8) | -20.0 |
+| Log-normal row scales, with balanced class weights | 22.5 | -10.3 (-17.3 to -3.7) | +1.2 |
+
+An MLP's class error was 12.7. With row scales of 0.7, the class error was 0.9, but the true gain of -29.3 was 5 points below the interval. No fix was tried.
 
 **Cost.** A task's first quote of such a mix takes about 0.1 s longer at 64 features. Its `class_gains` no longer average to `predicted_gain`.

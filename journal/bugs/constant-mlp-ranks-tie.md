@@ -11,6 +11,6 @@ On 12 tasks of Gaussians and Fashion-MNIST features, the mean distance from nine
 
 **What is open.** The ranks are the residue of Adam's last steps, so two sets of scikit-learn's own seeds differ by up to 8 points. The one binary task was 12 points too high, and 10 too low before.
 
-**Tests.** `test_nearly_constant_mlp_ranks_its_rows_and_predicts_one_class`. `test_auroc_of_a_nearly_constant_mlp_matches_scikit_learn` passes on some processors, and remains an expected failure.
+**Tests.** `test_nearly_constant_mlp_ranks_its_rows_and_predicts_one_class`. `test_auroc_of_a_nearly_constant_mlp_matches_scikit_learn` is a strict expected failure: its first binary task is 10 points off under three BLAS kernels.
 
 **Cost.** Such a network is trained twice. Any other is unchanged, after one evaluation of up to 256 rows.

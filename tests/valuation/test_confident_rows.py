@@ -73,8 +73,8 @@ def test_baseline_score_matches_scikit_learn(metric, l2_penalty):
     assert task.baseline_score == pytest.approx(expected_score, abs=0.5)
 
 
-def measure_constant_mlp_error(seed, metric):
-    draw_records = GaussianClasses(class_count=4).draw_records
+def measure_constant_mlp_error(seed, metric, class_count=4):
+    draw_records = GaussianClasses(class_count).draw_records
     train, validation = draw_records(300, seed), draw_records(1_000, 30)
     model = ModelSpec("mlp", l2_penalty=1_000, hidden_units=16)
     data = TaskData(*train, *validation, model, metric)
@@ -89,6 +89,7 @@ def test_nearly_constant_mlp_ranks_its_rows_and_predicts_one_class():
     assert measure_constant_mlp_error(2, "accuracy") == pytest.approx(0, abs=0.05)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it ranks the residue of Adam")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it ranks the residue of Adam")
 def test_auroc_of_a_nearly_constant_mlp_matches_scikit_learn():
-    assert abs(measure_constant_mlp_error(2, "auroc")) <= 5
+    for class_count, seed in [(2, 2), (2, 3), (2, 4), (4, 2), (4, 3), (4, 5)]:
+        assert abs(measure_constant_mlp_error(seed, "auroc", class_count)) <= 5

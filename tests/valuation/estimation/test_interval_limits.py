@@ -231,26 +231,53 @@ def draw_heavy_tailed_records(row_count, seed, classes=None):
     return Records((means + scales * (features - means)).astype(np.float32), labels)
 
 
-UNKNOWN_OUTLIERS = pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="a sketch has no moments beyond the second"
-)
+def draw_records_with_directed_outliers(row_count, seed, classes=None):
+    """3% of the rows lie around the mean of a random class."""
+    population, rng = GaussianClasses(8, width=64, separation=0.4), np.random.default_rng(seed + 99)
+    features, labels = population.draw_records(row_count, seed, classes)
+    is_outlier = rng.random((row_count, 1)) < 0.03
+    offsets = population.means[rng.integers(8, size=row_count)] - population.means[labels]
+    return Records((features + is_outlier * offsets).astype(np.float32), labels)
 
 
-@pytest.mark.parametrize("max_error", [8, pytest.param(5, marks=UNKNOWN_OUTLIERS)])
-def test_class_gains_allow_for_outliers_of_a_seller_that_lacks_the_classes(max_error):
-    train, validation = draw_heavy_tailed_records(400, 2), draw_heavy_tailed_records(3_000, 3)
-    records, absent_classes = draw_heavy_tailed_records(20_000, 10, range(4)), range(4, 8)
-    market = InProcessMarket(draw_heavy_tailed_records(2_000, 1)).add_sellers(clinic=records)
+def measure_absent_class_errors(draw_rows, model):
+    """Return the interval's miss, and the root mean square error of the absent classes' gains."""
+    train, validation = draw_rows(400, 2), draw_rows(3_000, 3)
+    records, absent_classes = draw_rows(20_000, 10, range(4)), range(4, 8)
+    market = InProcessMarket(draw_rows(2_000, 1)).add_sellers(clinic=records)
 
-    quote = market.quote_task(TaskData(*train, *validation, ModelSpec()))
+    quote = market.quote_task(TaskData(*train, *validation, model))
 
-    truth = measure_true_gain(train, validation, [records], ModelSpec())
+    truth = measure_true_gain(train, validation, [records], model)
     errors = [
         quote.class_gains[x] - (truth.combined.class_recalls[x] - truth.baseline.class_recalls[x])
         for x in absent_classes
     ]
-    assert measure_interval_miss(quote.gain_interval, truth.get_gain("accuracy")) < MAX_MISS
-    assert np.linalg.norm(errors) / len(errors) ** 0.5 < max_error
+    miss = measure_interval_miss(quote.gain_interval, truth.get_gain("accuracy"))
+    return miss, np.linalg.norm(errors) / len(errors) ** 0.5
+
+
+def test_class_gains_allow_for_outliers_of_a_seller_that_lacks_the_classes():
+    miss, class_error = measure_absent_class_errors(draw_heavy_tailed_records, ModelSpec())
+
+    assert miss < MAX_MISS
+    assert class_error < 8
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no sketch shows a seller's outliers")
+@pytest.mark.parametrize(
+    ("draw_rows", "model"),
+    [
+        (draw_records_with_directed_outliers, ModelSpec()),
+        (draw_heavy_tailed_records, ModelSpec(class_weight="balanced")),
+    ],
+    ids=["directed_outliers", "class_weights"],
+)
+def test_gains_are_accurate_for_a_seller_with_outliers_that_lacks_classes(draw_rows, model):
+    miss, class_error = measure_absent_class_errors(draw_rows, model)
+
+    assert class_error < 5
+    assert miss < MAX_MISS
 
 
 def test_interval_holds_for_many_classes_with_few_rows_each():

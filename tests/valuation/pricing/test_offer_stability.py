@@ -186,7 +186,7 @@ def test_curve_of_nine_sellers_has_most_points_of_their_enumeration(missed_point
     assert missed_point_count <= 34
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only some mixes of 9 are priced")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only some mixes of 9 are priced")
 def test_curve_of_nine_sellers_has_every_point_of_their_enumeration(missed_point_count):
     assert missed_point_count == 0
 
