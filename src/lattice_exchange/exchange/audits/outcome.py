@@ -58,7 +58,9 @@ class _Verdict(StrEnum):
     OUTDATED = auto()
     SHORTFALL = auto()
     CONFIRMED_SHORTFALL = auto()
-    USELESS = auto()  # It is stored as `DECLINED`, whose effects it has.
+    # These two are stored as `DECLINED`, and differ from it only in their report.
+    USELESS = auto()
+    UNAFFORDABLE = auto()
 
 
 class _Selection(msgspec.Struct, frozen=True):
@@ -76,11 +78,13 @@ _VERDICTS_WITHOUT_PILOT = {
     MissingPilot.UNANSWERED: _Verdict.UNANSWERED,
     MissingPilot.NOT_APPROVED: _Verdict.NOT_APPROVED,
     MissingPilot.DECLINED: _Verdict.DECLINED,
+    MissingPilot.UNAFFORDABLE: _Verdict.UNAFFORDABLE,
 }
+_STORED_VERDICTS = dict.fromkeys((_Verdict.USELESS, _Verdict.UNAFFORDABLE), _Verdict.DECLINED)
 # The other verdicts get no report. Sellers read these, so none has a figure from the buyer's task.
 _REPORT_REASONS = {
     _Verdict.PASSED: "",
-    _Verdict.DECLINED: "the seller refused the pilot, or reported too little budget for it",
+    _Verdict.DECLINED: "the seller refused the pilot",
     _Verdict.USELESS: USELESS_UPDATES_REASON,
     _Verdict.SHORTFALL: "the pilot fell clearly short of the solo pilot on the buyer's task",
     _Verdict.CONFIRMED_SHORTFALL: (
@@ -179,7 +183,7 @@ class OutcomeAuditor:
         while (stored := await self.store.get_object(key, _StoredVerdict)) is None:
             verdict = await self._reach_verdict(quote, line, kind)
             expires_at = self._compute_expiry_time()
-            record = _StoredVerdict(_Verdict.DECLINED if verdict is _Verdict.USELESS else verdict)
+            record = _StoredVerdict(_STORED_VERDICTS.get(verdict, verdict))
             puts = [Put(key, msgspec.msgpack.encode(record), expires_at)]
             if report := self._build_report(payment, line, verdict):
                 # A buyer chose its task, so only the operator's task marks a seller.
@@ -195,7 +199,8 @@ class OutcomeAuditor:
         if (solo := select_best_result(results, is_mlp=kind == "mlp")) is None:
             return _Verdict.NOT_REQUIRED  # No pilot was priced.
         result = await self._pilots.get_pilot(line, solo)
-        if result in (MissingPilot.DECLINED, MissingPilot.UNANSWERED) and self._is_withdrawn(line):
+        causes = MissingPilot.DECLINED, MissingPilot.UNAFFORDABLE, MissingPilot.UNANSWERED
+        if result in causes and self._is_withdrawn(line):
             return _Verdict.OUTDATED  # The audit stays due.
         if isinstance(result, MissingPilot):
             return _VERDICTS_WITHOUT_PILOT[result]

@@ -40,6 +40,7 @@ class MissingPilot(Enum):
     """Why an audit has no pilot to score."""
 
     TOO_SMALL = auto()  # By the exchange's own record too, the seller cannot afford one.
+    UNAFFORDABLE = auto()  # Only by its reported budget, as after a lowered ceiling.
     NOT_APPROVED = auto()
     DECLINED = auto()
     UNANSWERED = auto()
@@ -131,7 +132,8 @@ class OutcomePilots:
             if not is_repetition and self._is_excused(line, solo):
                 return MissingPilot.TOO_SMALL
             if not is_affordable:
-                return await self._record_refusal(line, solo, candidate)
+                cause = await self._record_refusal(line, solo, candidate)
+                return MissingPilot.UNAFFORDABLE if cause is MissingPilot.DECLINED else cause
         await self.record_state(line, solo, is_due=True)
         if not self._are_pilots_approved(line):
             return MissingPilot.NOT_APPROVED

@@ -16,14 +16,16 @@ from lattice_exchange.valuation.pilots import shortfall
 from tests.audit.harness import generate_records
 from tests.exchange.market import harness
 from tests.exchange.market.harness import build_references, run_with_market
+from tests.exchange.market.purchases.test_audit_verdicts import count_offered_pilots
 from tests.exchange.market.purchases.test_delivery import (
     JOB_LABELS,
     RELIES_ON_PILOTS,
     build_step,
     create_task,
+    wait_for_heartbeat,
     wait_for_solo_pilots,
 )
-from tests.exchange.market.test_listings import append_segment, publish_erasure
+from tests.exchange.market.test_listings import append_segment, list_failures, publish_erasure
 from tests.exchange.market.test_revisions import publish_revision
 
 UNPROVEN_UNITS = pytest.mark.xfail(
@@ -53,6 +55,31 @@ async def test_low_reported_budget_waives_no_audit(market, monkeypatch, change):
     payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
 
     assert payment.void_reason == "outcome_audit_failed"
+
+
+@pytest.mark.parametrize("has_erasure", [False, True])
+@run_with_market(outcome_audit_share=1.0)
+async def test_lowered_ceiling_withholds_pilots_without_a_failed_report(
+    market, monkeypatch, has_erasure
+):
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 40)
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    if not has_erasure:
+        await wait_for_solo_pilots(market, seller)
+    budget = replace(harness.BUDGET, pilot_rho=0.03, fresh_pilot_rho=0.03, unit_count=400)
+    monkeypatch.setattr(harness, "BUDGET", budget)
+    await wait_for_heartbeat(market, seller)
+    if has_erasure:
+        seller.segments = [await asyncio.to_thread(seller.segments[0].erase_rows, [], (40, 40))]
+        await publish_erasure(seller)
+        await wait_for_solo_pilots(market, seller)
+
+    payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert payment.status == "voided"
+    assert await list_failures(market) == []
+    await market.nodes[0].market_caches.get_cache().refresh_snapshot()
+    assert await count_offered_pilots(market, seller) == 0
 
 
 @pytest.mark.parametrize(

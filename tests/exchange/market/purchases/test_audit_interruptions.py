@@ -333,7 +333,7 @@ async def test_audit_that_exceeds_a_lowered_ceiling_is_planned_again(
     await wait_for_heartbeat(market, seller)
 
     assert (await market.wait_for_payment(payment)).void_reason == expected_void_reason
-    assert len(await list_failures(market)) == (expected_void_reason is not None)
+    assert await list_failures(market) == []
 
 
 @run_with_market(outcome_audit_share=1.0)
