@@ -87,3 +87,19 @@ At the shipped share of 0.45, `calibration.price_cap` gave a cheat's excess of 0
 - Simulated MLP gains of small clinics are 7 to 9 points too low, within their intervals.
 - No narrower interval was tried for a larger feature scale or a site's own signal. Both come from weights that the price cap reads.
 - After an erasure that leaves wrong labels, 86 / 94% of the intervals held on 21 markets.
+
+## An independent check
+
+An independent model tester wrote new generators, and compared fast quotes before and after these terms with scikit-learn. All ran in one process, with simulated privacy noise and new seeds.
+Each mix was quoted for accuracy, balanced accuracy and AUROC, so the quotes of one market are correlated. MLP scores are means of two seeds. No sealed source was used.
+
+| Kind | Markets | Quotes | Coverage, before and after | Width | MAE |
+| --- | --- | --- | --- | --- | --- |
+| Small clinics, 8 to 18 classes, 320 to 768 synthetic features | 7 | 84 | 96%, 100% | 19.0, 20.2 | 3.9, 2.5 |
+| Small clinics, 10 long-tailed classes, 128 Fashion-MNIST features | 9 | 81 | 80%, 85% | 15.1, 15.1 | 4.2, 4.1 |
+| The same, for balanced accuracy only | 9 | 27 | **41%, 56%** | 22.6, 22.7 | 9.7, 9.4 |
+| MLPs on 384 to 640 nonlinear features | 19 | 114 | 89%, 96% | 9.8, 10.8 | 3.1, 2.5 |
+| Ordinary Fashion-MNIST markets, logistic regression | 5 | 45 | 93%, 93% | 4.5, 4.5 | 0.7, 0.7 |
+| The same, MLP | 5 | 45 | 100%, 100% | 9.6, 9.6 | 0.9, 0.9 |
+
+In every miss, the true gain was above the interval. The terms help wide features and leave ordinary widths alone, but [small clinics with fewer features still miss](bugs/narrow-small-clinic-interval-misses.md).

@@ -70,3 +70,22 @@ def misses(request):
 @pytest.mark.parametrize("kind", ["ranking", "fast", "simulated"])
 def test_intervals_hold_for_small_clinics_with_wide_features(misses, kind):
     assert misses[kind] == [0, 0, 0]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="unlisted classes' gain is too low")
+def test_interval_holds_for_small_clinics_with_rare_classes_and_few_features():
+    random, shares = np.random.default_rng(1), 0.65 ** np.arange(10)
+    means = 0.5 * random.normal(size=(10, 64))
+
+    def draw_rows(row_count):
+        labels = random.choice(10, row_count, p=shares / shares.sum())
+        return Records(random.normal(means[labels]).astype(np.float32), labels)
+
+    market = InProcessMarket(draw_rows(2_000))
+    task = TaskData(*draw_rows(500), *draw_rows(2_000), ModelSpec(), "balanced_accuracy")
+    tables = {f"clinic{index}": draw_rows(2_500) for index in range(3)}
+    valuator = market.add_sellers(**tables).create_valuator(task)
+
+    for seller_id, records in tables.items():
+        interval = market.request_quote(valuator, [seller_id]).gain_interval
+        assert measure_interval_miss(interval, measure_task_gain(task, [records])) == 0
