@@ -236,3 +236,13 @@ def test_new_records_near_one_stored_outlier_are_no_coarse_export(state):
     add_selection(state, np.arange(300), features=features[:300])
 
     assert add_selection(state, np.arange(300, 600), features=features[300:]).record_count == 300
+
+
+@pytest.mark.xfail(raises=LatticeError, strict=True, reason="the matches have 12 different records")
+def test_new_records_near_many_stored_outliers_are_no_coarse_export(state):
+    features = FEATURES[:600].copy()
+    site_offsets = 5 * np.random.default_rng(0).normal(size=(12, features.shape[1]))
+    features[288:] += site_offsets[np.arange(312) % 12]
+    add_selection(state, np.arange(300), features=features[:300])
+
+    assert add_selection(state, np.arange(300, 600), features=features[300:]).record_count == 300
