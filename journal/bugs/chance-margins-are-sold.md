@@ -28,7 +28,7 @@ but also most of the table's second row, whose gains are real.
 
 So a logistic task needs 12 nats only from a table whose released class means differ by no more than sampling and privacy noise, within four standard deviations of a chi-squared statistic.
 It found all 100 tables with random labels, and none of 40 honest ones of 1,000 to 4,000 rows, whose 160 quotes kept their prices. With the estimate's veto removed, sales of random labels fell from 17 of 420 to 0.
-An MLP task keeps the 4 nats, because it can use classes with equal means. It was not measured.
+An MLP task keeps the 4 nats, because it can use classes with equal means. It was not measured. [Tables of 32 or more features](weak-sellers-count-as-random-labels.md) keep them too.
 
 **Tests.** `test_chance_margins_are_not_sold_although_the_estimate_predicts_a_gain` and `test_seller_with_random_labels_is_not_sold_for_a_chance_margin`.
 

@@ -13,3 +13,5 @@ Of 218 further sales with 128 to 512 units, 2 would have been refunded, and none
 **Test.** `test_student_is_trained_further_until_it_meets_the_requirements`.
 
 **Cost.** Only a delivery that would have been refunded changes. Each continuation is a quarter of a training: the slower one took 18 s instead of 13.
+An independent model tester forced all 16 for 768 features and 1,024 units: 165 core-seconds instead of 42. A training job can double that, against a worker's timeout of 600 s.
+On three tasks of 64 Fashion-MNIST features, every continuation's score on 30,000 test rows was inside `delivered_score_interval`, and they differed by at most 0.5 points.

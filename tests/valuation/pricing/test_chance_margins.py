@@ -7,6 +7,7 @@ import pytest
 
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.statistics.fingerprints import Fingerprint
 from lattice_exchange.valuation.types import TaskData
 from testing.cheating.fabrication import Records
 from testing.in_process_market import GaussianClasses, InProcessMarket
@@ -60,3 +61,18 @@ def test_useful_seller_is_sold_if_the_validation_set_has_few_minority_rows(
 
     # It is 12 and 10, and 0 if every sale needs the likelihood ratio.
     assert underpowered_sale_count >= 3
+
+
+def test_weak_seller_with_many_features_is_sold_although_noise_hides_its_class_means(monkeypatch):
+    draw_records = GaussianClasses(class_count=2, width=64, separation=0.07).draw_records
+    market = InProcessMarket(draw_records(200, 1)).add_sellers(weak=draw_records(1_000, 2))
+    monkeypatch.setattr(Fingerprint, "has_equal_class_means", lambda _: True)
+    profile, sale_count = market.snapshot.profiles["weak"], 0
+
+    for seed in range(40):
+        rows = *draw_records(60, 100 + seed), *draw_records(600, 200 + seed)
+        valuator = market.create_valuator(TaskData(*rows, ModelSpec()))
+        is_weak = valuator.session.fusion.get_own_loss_reduction(profile) < 12
+        sale_count += is_weak and bool(market.request_quote(valuator).lines)
+
+    assert sale_count >= 3

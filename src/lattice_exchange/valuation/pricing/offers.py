@@ -43,6 +43,8 @@ _MIN_COMPLEMENT_GAIN = 1.5
 _CHANCE_LOSS_REDUCTION, _MIN_EXCESS_LOSS_REDUCTION = 2.0, 2.0
 # It replaces the first for a table without a linear signal, whose random direction can be useful.
 _RANDOM_MODEL_LOSS_REDUCTION = 10.0
+# From this dimension, a random direction is rarely useful, and noise hides weak honest signals.
+_MIN_WIDE_DIMENSION = 32
 # With fewer validation rows outside the largest class, real gains of several points fail that test.
 _MIN_MINORITY_ROW_COUNT = 250
 
@@ -266,7 +268,8 @@ class OfferBuilder:
         """Return the nats beyond chance. A linear model learns nothing from equal class means."""
         reduction = self.session.fusion.get_own_loss_reduction(profile)
         is_linear = self.session.task.model.kind == "logistic_regression"
-        if is_linear and profile.fingerprint.has_equal_class_means():
+        is_narrow = profile.moments.means.shape[1] < _MIN_WIDE_DIMENSION
+        if is_linear and is_narrow and profile.fingerprint.has_equal_class_means():
             return max(reduction - _RANDOM_MODEL_LOSS_REDUCTION, 0)
         return max(reduction - _CHANCE_LOSS_REDUCTION, 0)
 
