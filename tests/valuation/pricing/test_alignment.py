@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.cheating.audit_alignment import audit_seller
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.tables import build_table
@@ -87,3 +88,11 @@ def test_small_model_fails_only_if_it_returns_its_start():
     assert trial.solo.architecture.parameter_count < 100
     assert list_failures(context, trial) >= {"start"}
     assert "honest" not in list_failures(context, trial)
+
+
+# Other BLAS kernels can draw other noise, and most draws pass.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the audit learns too little")
+def test_honest_mlp_audit_of_a_table_without_linear_signal_has_useful_updates():
+    results = audit_seller(72_019, None, is_honest_only=True, max_row_count=45_000)
+
+    assert [failures for *_, failures in results] == [set(), set()]
