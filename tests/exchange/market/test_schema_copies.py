@@ -1,5 +1,7 @@
 """A copy is found under any schema of its encoder, and a change of schema keeps the original."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -12,8 +14,11 @@ from lattice_exchange.audit.primitives.curve import POINT_SIZE
 from lattice_exchange.audit.segment import build_enrolled_version
 from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, build_sketch
 from lattice_exchange.datasets.transform import quantize_rows
+from lattice_exchange.exchange.errors import WorkerCrashError
+from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import SchemaRequest
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.evidence import simulate_sketch
 from tests.audit.harness import RHO, Segment, generate_records
 from tests.exchange.market import harness
@@ -208,3 +213,19 @@ async def test_former_table_of_other_rows_does_not_exempt_a_copy(market):
     await enroll_rows(market, copier)
 
     assert await find_original_ids(market) == {copier.seller_id: original.seller_id}
+
+
+@pytest.mark.parametrize(
+    "error", [LatticeError(ErrorCode.INTERNAL_ERROR, "a worker raised"), WorkerCrashError("killed")]
+)
+@run_with_market()
+async def test_failed_job_on_a_table_blocks_no_snapshot(market, monkeypatch, error):
+    monkeypatch.setattr(market_jobs, "build_copy_evidence", job := Mock(side_effect=error))
+    first, second = [await market.add_seller() for _ in range(2)]
+    await enroll_rows(market, first)
+    await publish_second_schema(market)
+
+    await enroll_rows(market, second, OTHER_ROWS)
+
+    assert await find_original_ids(market) == {}
+    assert job.called

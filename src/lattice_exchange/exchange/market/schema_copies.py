@@ -220,7 +220,7 @@ class SchemaCopyTester:
         try:
             evidence = await run_job(market_jobs.build_copy_evidence, *arguments)
         except LatticeError as error:
-            if error.code is not ErrorCode.NUMERICAL_FAILURE:
+            if error.code is ErrorCode.UNAVAILABLE:
                 raise
             # One seller's evidence must not block the market's other quotes.
             _logger.error("copy_evidence_failed", seller_id=table.seller_id, error=str(error))

@@ -53,7 +53,7 @@ class CopyEvidence:
         def map_fingerprint(fingerprint: Fingerprint) -> Fingerprint:
             if coordinate_map is None:
                 return fingerprint
-            return coordinate_map.map_fingerprint(fingerprint, moments.covariances)
+            return coordinate_map.map_fingerprint(fingerprint, noisy, moments)
 
         splits = tuple(
             TableSplit(x.sequence, map_fingerprint(x.prefix), map_fingerprint(x.suffix))

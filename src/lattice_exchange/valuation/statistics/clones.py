@@ -16,6 +16,7 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.valuation.statistics.fingerprints import (
+    MIN_VARIANCE,
     Fingerprint,
     MomentDifferences,
     build_fingerprint,
@@ -44,6 +45,8 @@ _MAX_CONFIRMABLE_RATIO = 0.25
 _MIN_MEAN_PRECISION = 1.0
 # A ratio this many deviations below 0 shows a sketch that lacks its noise, instead of a copy.
 _MAX_NOISE_DEFICIT = 3.5
+# The limits tolerate a ratio of the means whose variance is this multiple of the isotropic one.
+_TOLERATED_VARIANCE_FACTOR = 2.0
 # A seller's erased counts can lag behind its erasures.
 _ERASED_COUNT_FACTOR = 1.1
 
@@ -173,7 +176,10 @@ def _match_means(first: Fingerprint, second: Fingerprint, limits: _Limits) -> bo
         covariances.remove_shift_and_scale().compute_ratios()
     )
     covariance_precision /= max(first.anisotropy, second.anisotropy) ** 2
-    for (ratio,), (precision,) in _compute_mean_ratios(means):
+    # The smaller anisotropy counts, because a copy can raise its own.
+    variance_factor = _compute_variance_factor(means, min(first.anisotropy, second.anisotropy))
+    for (ratio,), (isotropic_precision,) in _compute_mean_ratios(means):
+        precision = isotropic_precision / max(variance_factor / _TOLERATED_VARIANCE_FACTOR, 1)
         significance = (1 - ratio) * precision**0.5
         if ratio < _MAX_CONFIRMABLE_RATIO:
             shortfall = precision * (1 - ratio) + covariance_precision * (1 - covariance_ratio)
@@ -181,6 +187,17 @@ def _match_means(first: Fingerprint, second: Fingerprint, limits: _Limits) -> bo
         if _is_similar(ratio, precision, limits) and significance > limits.min_significance:
             return True
     return False
+
+
+def _compute_variance_factor(means: MomentDifferences, anisotropy: float) -> float:
+    """Return the factor by which `anisotropy` raises the variance of one pair's ratio.
+
+    It applies only to the sampling error, because the privacy noise is isotropic.
+    """
+    precisions = means.compute_class_precisions()
+    squared_shares = 2 * precisions / means.values.shape[2]
+    squared_share = (precisions * squared_shares).sum() / max(precisions.sum(), MIN_VARIANCE)
+    return float(1 + (anisotropy - 1) * squared_share)
 
 
 def _compute_mean_ratios(means: MomentDifferences) -> list[tuple[FloatArray, FloatArray]]:

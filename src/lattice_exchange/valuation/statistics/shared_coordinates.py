@@ -13,6 +13,8 @@ from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, MomentEstimates
+from lattice_exchange.valuation.statistics.moments import ClassMoments
+from lattice_exchange.valuation.statistics.sketch import NoisyMoments
 
 # A direction is shared if both transforms keep it up to this cosine. What one of them drops adds
 # to the difference of two tables, so it can hide a copy but cannot feign one.
@@ -32,12 +34,19 @@ class CoordinateMap:
     offset: FloatArray
     class_matrix: FloatArray
 
-    def map_fingerprint(self, fingerprint: Fingerprint, covariances: FloatArray) -> Fingerprint:
-        """Return the means of `fingerprint`, whose table has the denoised `covariances`."""
+    def map_fingerprint(
+        self, fingerprint: Fingerprint, released: NoisyMoments, denoised: ClassMoments
+    ) -> Fingerprint:
+        """Return the means of `fingerprint`. The moments are those of its whole table."""
         means, matrix, classes = fingerprint.means, self.matrix, self.class_matrix
         dimension, shared_dimension = matrix.shape
-        variances = np.einsum("cij,ij->c", covariances @ matrix, matrix) / shared_dimension
-        sampling_factors = variances / (np.einsum("cii->c", covariances) / dimension)
+        covariances = matrix.T @ denoised.covariances @ matrix
+        traces = np.einsum("cii->c", covariances)
+        # Denoising inflates rows that vary less than the reference set, which would feign a copy.
+        released_traces = np.einsum("cij,ij->c", released.covariances @ matrix, matrix)
+        variances = released_traces.clip(0, traces) / shared_dimension
+        sampling_factors = variances / (np.einsum("cii->c", denoised.covariances) / dimension)
+        squared_norms = denoised.shares @ np.einsum("cij,cij->c", covariances, covariances)
         values = classes @ (means.values[:, 0] @ matrix + self.offset)
         zeros = np.zeros((len(classes), 1))
         return replace(
@@ -49,6 +58,7 @@ class CoordinateMap:
                 classes @ (means.sampling_variances * sampling_factors[:, None]),
             ),
             covariances=MomentEstimates(zeros[..., None], zeros, zeros, zeros),
+            anisotropy=float(shared_dimension * squared_norms / (denoised.shares @ traces**2)),
             sample_counts=classes @ fingerprint.sample_counts,
             weighted_covariances=None,
         )
