@@ -26,5 +26,7 @@ An independent model tester of the fix measured the longest gap between deposits
 A secondary that was left running could not be trusted after the correction. As the next primary it sometimes confirmed no write, for over 45 s in one of four trials, and
 for over 120 s in the one trial without any of these fixes. A timer that stays late is the likely cause, perhaps only under `libfaketime`. So it restarts once a peer answers again,
 3 s later for each index: `test_servers_restart_in_turn_after_an_early_clock_is_corrected`.
+A second tester found, with a simulated clock only, that those delays were polling periods, so both secondaries could stop in the same step. They now begin at the correction:
+`test_secondaries_count_their_delays_from_the_correction`.
 
 **Cost.** The server's timers stay late during those waits. If all three clocks precede the certificates, writes stop until they are corrected, as without these fixes, and resumed 10 s later in one trial.

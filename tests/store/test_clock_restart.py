@@ -90,3 +90,26 @@ def test_restart_waits_briefly_for_the_vote_of_a_running_peer(
         clock.monotonic.return_value += wait_seconds
 
         assert can_restart_server(supervisor, state) == should_stop
+
+
+@pytest.mark.parametrize("correction_time", [2.0, 5.0, 11.5])
+def test_secondaries_count_their_delays_from_the_correction(correction_time):
+    def simulate_until_stop(index):
+        supervisor, _ = build_supervisor(index, peer_health=1, peer_votes=1)
+        state = Mock(is_primary=False, is_removed=False, has_voting_peers=True)
+        state.run_step = AsyncMock()
+        state.is_too_stale = False
+        supervisor._stop_server, supervisor._start_time = AsyncMock(), 0.0
+        supervisor._directory = supervisor._maintenance = supervisor._server = Mock()
+        with patch.object(supervisor_module, "time", wraps=time) as clock:
+            for step in range(1, 60):
+                now = clock.monotonic.return_value = step / 2
+                supervisor._wall_clock = Mock(has_delayed_timers=now < correction_time)
+                answering_indexes = () if now < correction_time else range(3)
+                supervisor._peers.collect_statuses.return_value = dict.fromkeys(answering_indexes)
+                asyncio.run(supervisor._run_maintenance(state))
+                if supervisor._stop_server.called:
+                    return now
+        raise AssertionError(f"server {index=} did not stop")
+
+    assert simulate_until_stop(2) - simulate_until_stop(1) == 3.0

@@ -359,7 +359,12 @@ class Supervisor:
         return time.monotonic() - self._deferral_time >= delay_seconds
 
     async def _run_maintenance(self, maintenance: ReplicaMaintenance) -> None:
-        if self._needs_restart(maintenance) and await self._can_restart_server(maintenance):
+        # Every step asks the peers, so that both secondaries' delays begin at the correction.
+        if (
+            (self._deferral_time is not None or self._wall_clock.has_delayed_timers)
+            and await self._can_restart_server(maintenance)
+            and self._needs_restart(maintenance)
+        ):
             _logger.warning("server_restarting", cause="the wall clock stepped back")
             await self._stop_server()
             return
