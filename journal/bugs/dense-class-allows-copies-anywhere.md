@@ -13,6 +13,6 @@ Of 400 honest classes with 4 to 32 features and one to eight cameras, 6 are with
 **What remains.** Four of those seven figures are still stated, because their heaviest rows lie near the dense region. Without any allowance, 3, 6, 7 and 8 copies gave 28 of 28 correct answers at best.
 Copies with a jitter were [never detected](../pricing.md#what-quotes-leak), so only the quota of tasks bounds the total.
 
-**Test.** `test_copies_outside_the_dense_region_of_their_class_are_withheld`.
+**Test.** `test_copies_outside_the_dense_region_of_their_class_are_withheld`. `test_exact_copies_inside_the_dense_region_of_their_class_are_withheld` is an expected failure.
 
 **Cost.** Preparing a task compares each validation row of a dense class with up to 512 reference rows. Not timed.

@@ -16,10 +16,12 @@ from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, build_sketch
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.market import market_jobs
+from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import SchemaRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.evidence import simulate_sketch
+from lattice_exchange.store.base import DamagedStoreError
 from tests.audit.harness import RHO, Segment, generate_records
 from tests.exchange.market import harness
 from tests.exchange.market.harness import run_with_market
@@ -229,3 +231,24 @@ async def test_failed_job_on_a_table_blocks_no_snapshot(market, monkeypatch, err
 
     assert await find_original_ids(market) == {}
     assert job.called
+
+
+@pytest.mark.xfail(raises=DamagedStoreError, strict=True, reason="only a sketch names its seller")
+@run_with_market()
+async def test_damaged_sketch_of_an_ended_table_blocks_no_snapshot(market, monkeypatch):
+    seller = await market.add_seller()
+    await enroll_rows(market, seller)
+    [ended_id] = market.nodes[0].evidence.latest_commitment_ids
+    await publish_second_schema(market)
+    await enroll_rows(market, seller)
+    get_segment_sketch = EvidenceStore.get_segment_sketch
+
+    async def get_intact_sketch(evidence, segment_id):
+        if segment_id == ended_id:
+            raise DamagedStoreError("the sketch does not match its SHA-256 hash")
+        return await get_segment_sketch(evidence, segment_id)
+
+    monkeypatch.setattr(EvidenceStore, "get_segment_sketch", get_intact_sketch)
+    await market.start_node()
+
+    assert await find_original_ids(market) == {}

@@ -76,3 +76,16 @@ def test_weak_seller_with_many_features_is_sold_although_noise_hides_its_class_m
         sale_count += is_weak and bool(market.request_quote(valuator).lines)
 
     assert sale_count >= 3
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="about 1 in 70 tasks is sold")
+def test_wide_seller_with_random_labels_is_not_sold_for_a_chance_margin():
+    draw_records = GaussianClasses(class_count=2, width=64, separation=0.1).draw_records
+    features, labels = draw_records(2_000, 100)
+    market = InProcessMarket(draw_records(200, 1)).add_sellers(
+        random=Records(features, np.random.default_rng(0).permutation(labels))
+    )
+
+    for seed in range(600):
+        rows = *draw_records(60, 300 + seed), *draw_records(500, 500 + seed)
+        assert market.quote_task(TaskData(*rows, ModelSpec())).price_cents == 0

@@ -320,6 +320,17 @@ def test_copies_outside_the_dense_region_of_their_class_are_withheld(dense_marke
     assert list_withheld_reasons(quote.delivered_class_gains) == [None] * 3 + ["repeated_rows"]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the region's density allows them")
+def test_exact_copies_inside_the_dense_region_of_their_class_are_withheld(dense_market):
+    features, labels = draw_dense_records(2_000, 6)
+    indices = np.flatnonzero(labels == RARE_CLASS)[::4]
+    features[indices] = features[indices[0]]
+
+    quote = dense_market.quote_task(TaskData(*TRAIN, features, labels, ModelSpec()))
+
+    assert list_withheld_reasons(quote.delivered_class_gains) == [None] * 3 + ["repeated_rows"]
+
+
 def test_subgroup_is_withheld_if_copies_dominate_only_its_positive_rows(market):
     features = VALIDATION.features.copy()
     features[np.flatnonzero((VALIDATION.labels == 1) & (GROUPS == 0))[:20]] = 0
