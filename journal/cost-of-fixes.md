@@ -66,6 +66,17 @@ The median of the saturated throughput is 7% lower. Its periods last 15 s, so th
 
 The median is 10% lower again. The storing stage now includes the key's check. The share of each fix was not isolated, and the two tables are from separate runs, so their columns do not compare.
 
+`16d2af2c` adds estimator method 11, a directory read before each quote is stored, and further fixes:
+
+| Three runs each | `e1573311` | `16d2af2c` |
+| --- | --- | --- |
+| Thousands of quotes an hour, saturated | 1,123; 1,319; 1,554 | 1,092; 1,433; 1,357 |
+| Core-ms a quote then: workers | 61.0; 59.0; 56.0 | 66.2; 58.7; 63.5 |
+| Storing a quote at about 170,000 an hour, ms | 41; 37; 40 | 58; 58; 59 |
+| Median latency then, ms | 162; 140; 140 | 179; 157; 165 |
+
+A quote takes about 20 ms longer, all of it in the storing stage, which has that read. The throughput differs by less than its spread: the host delayed the processors in the first three runs.
+
 ### Settlement
 
 `python -m benchmarks.settlement --seller-count 8 --max-seller-rows 20000 --client-counts 1 8 --worker-count 4` ran alternately on an idle 32-core AMD EPYC machine, with three replicas.
