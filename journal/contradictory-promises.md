@@ -13,7 +13,7 @@ An independent model reviewer listed 17 places where the documents of 0.4.0 disa
 
 ## The stronger one is still broken
 
-Each has a row in the README's known issues.
+The README's known issues have all but the offline erasure, for which [no fix exists](bugs/machine-restore-undoes-pending-erasure.md).
 
 - Padding with copies earns more than the honest table.
 - An image with new IDs and a new embedding gets a second budget.
