@@ -211,6 +211,28 @@ def test_attribute_that_pydicom_would_ignore_is_refused_by_name(attributes):
         decode_pixels(content)
 
 
+@pytest.mark.parametrize("syntax", NATIVE_SYNTAXES, ids=lambda x: x.keyword)
+@pytest.mark.parametrize("padding_bytes", [32, 64, 100, 128, 2048])
+def test_zeros_after_the_pixel_data_are_padding(syntax, padding_bytes):
+    values = PICTURE[..., 2].astype(np.uint16) << 4
+    pixel_data = encode_words(values, syntax) + bytes(padding_bytes)
+    expected = decode_pixels(encode_dicom(values, "MONOCHROME2", syntax, 12))
+
+    content = encode_dicom(values, "MONOCHROME2", syntax, 12, PixelData=pixel_data)
+
+    np.testing.assert_array_equal(decode_pixels(content), expected)
+
+
+@pytest.mark.parametrize("column_count", [30, 31])
+def test_black_last_rows_are_no_padding_if_columns_is_too_small(column_count):
+    values = PICTURE.copy()
+    values[-2:] = 0
+    content = encode_dicom(values, "RGB", uid.ExplicitVRLittleEndian, Columns=column_count)
+
+    with pytest.raises(LatticeError, match="Columns"):
+        decode_pixels(content)
+
+
 def test_unused_metadata_does_not_refuse_an_image():
     orientation_and_gps = struct.pack("<HHHIIHHIII", 2, 0x0112, 3, 1, 6, 0x8825, 4, 1, 38, 0)
     negative_altitude = struct.pack("<HHHIII2i", 1, 6, 10, 1, 56, 0, -3, 1)

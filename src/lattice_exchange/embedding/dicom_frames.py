@@ -58,22 +58,45 @@ def decode_frame(dataset: pydicom.Dataset) -> NDArray[Any]:
 
 
 def _require_native_layout(dataset: pydicom.Dataset) -> None:
-    """Refuse further rows, columns or high bits, which pydicom would discard."""
-    excess_bytes = len(dataset.PixelData) - get_expected_length(dataset)
+    """Refuse further rows, columns or high bits, which pydicom would discard. Remove padding."""
+    expected_bytes = get_expected_length(dataset)
+    excess_bytes = len(dataset.PixelData) - expected_bytes
     pixel_bytes = dataset.SamplesPerPixel * dataset.BitsAllocated // 8
     is_excess = excess_bytes >= max(min(dataset.Rows, dataset.Columns) * pixel_bytes, 2)
     # pydicom itself handles a frame that is not subsampled, although its interpretation says so.
     if is_excess and dataset.PhotometricInterpretation != "YBR_FULL_422":
-        raise build_file_error(
-            f"Rows and Columns are {dataset.Rows} and {dataset.Columns}, but PixelData has "
-            f"{excess_bytes} further bytes"
-        )
+        data = dataset.PixelData
+        # pydicom would return long padding as further frames.
+        dataset.PixelData = data[: expected_bytes + expected_bytes % 2]
+        if any(data[expected_bytes:]) or _has_further_columns(dataset, len(data)):
+            raise build_file_error(
+                f"Rows and Columns are {dataset.Rows} and {dataset.Columns}, but PixelData has "
+                f"{excess_bytes} further bytes"
+            )
     if dataset.get("HighBit", 0) >= dataset.BitsStored and not np.array_equal(
         pixel_array(dataset, raw=True), pixel_array(dataset, raw=True, correct_unused_bits=False)
     ):
         raise build_file_error(
             f"HighBit {dataset.HighBit} with BitsStored {dataset.BitsStored} is not supported"
         )
+
+
+def _has_further_columns(dataset: pydicom.Dataset, byte_count: int) -> bool:
+    """Return whether a wider frame has exactly `byte_count` bytes, and more similar adjacent rows.
+
+    The length alone cannot tell padding from the black last rows of such a frame.
+    """
+    column_bits = dataset.Rows * dataset.SamplesPerPixel * dataset.BitsAllocated
+    column_count, remaining_bits = divmod(8 * byte_count, column_bits)
+    if remaining_bits > 8:  # An odd length has one byte of padding.
+        return False
+    values = pixel_array(dataset, raw=True).reshape(-1, dataset.SamplesPerPixel).astype(np.float32)
+    pair_count = max(len(values) - column_count, 0)
+    stated_difference, wider_difference = (
+        np.abs(values[offset : offset + pair_count] - values[:pair_count]).sum()
+        for offset in (dataset.Columns, column_count)
+    )
+    return bool(wider_difference < stated_difference)
 
 
 def _decode_jpeg_colors(image: JpegImageFile, dataset: pydicom.Dataset) -> NDArray[Any]:
