@@ -26,6 +26,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Markets on which the intervals miss](corpus-miscalibration.md)
 - [A corpus that shows the estimator's failures, and sealed sources](corpus-widening.md)
 - [What the correctness fixes cost in throughput](cost-of-fixes.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Charging the duplicate test's verdict](duplicate-verdict.md)
 - [Review of the erasure proof](erasure-review.md)
 - [The estimator](estimator.md)
