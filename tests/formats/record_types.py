@@ -42,12 +42,13 @@ from lattice_exchange.store import base, blobs
 from lattice_exchange.store.archive import markers
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
-# None marks a document whose value is empty or raw bytes.
+# None marks a document whose value is empty or a chunk, and `bytes` one that is a random ID.
 DOCUMENT_TYPES = {
     "archive/*/*": markers.ArchiveMarker,
     "archive/nodes-archive": markers.NodesArchive,
     "archiver/node-location": markers.NodeLocation,
     "archiver/progress": markers.ArchiveProgress,
+    "archiver/recovery-id": bytes,
     "audit/cleared-failures/*": reports._ClearedFailures,
     "audit/log-end/*": audit_log.AuditLogEnd,
     "audit/log/*": audit_log.AuditLogItem,
@@ -102,6 +103,7 @@ DOCUMENT_TYPES = {
     "presence/seller/*": presence.Presence,
     "purchase/*": Purchase,
     "purchased-model/*": PurchasedModel,
+    "purchased-score/*": float,
     "quote/*": SignedDocument,
     "schema/chunk/*": None,
     "schema/current": Schema,

@@ -22,6 +22,7 @@ from lattice_exchange.client import (
 )
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.ledger.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.migrations.seller import conversion, format_1_documents
 from lattice_exchange.migrations.seller.directory import migrate_data_directory
@@ -98,6 +99,8 @@ def test_every_record_of_the_exchange_decodes_without_loss(paths):
             assert key.endswith(hashlib.sha256(document.value).hexdigest())
         elif (record_type := get_record_type(DOCUMENT_TYPES, key)) is None:
             assert document.value == b""
+        elif record_type is bytes:
+            assert len(document.value) == 16
         else:
             assert_record_preserved(document.value, record_type, key)
     for key, content in contents.items():
@@ -113,7 +116,12 @@ def test_backup_verifies_and_holds_the_same_records(paths, expectations):
 
     assert (report["journal_hash"], report["problems"]) == (expectations.journal_hash, [])
     stored, _ = read_sqlite_store(paths, is_migrated=False)
-    assert saved_values == {key: document.value for key, document in stored.items()}
+    stored_values = {key: document.value for key, document in stored.items()}
+    if RECOVERY_ID_KEY in stored_values:
+        # From release 0.5.0, the restore that wrote this store adds its ID and the loaded state's.
+        (state_key,) = [key for key in stored_values if key.startswith("archive/state-")]
+        del stored_values[RECOVERY_ID_KEY], stored_values[state_key]
+    assert saved_values == stored_values
 
 
 @select_releases(LATER_RELEASES)
