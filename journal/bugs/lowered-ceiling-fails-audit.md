@@ -10,6 +10,8 @@
 
 **What stays.** The payment is voided, and only the sketch is sold until the clinic reports more budget or appends. A modified node can send the same heartbeats, so settling the payment would let any seller waive its audits.
 Undoing the bound after erasures would reopen that, and would not help a clinic without an erasure.
+Running the audit anyway would exceed the new ceiling. Withholding the pilots at the lower heartbeat would let a reported budget set a price, and would still void the quotes that are open.
+The expected failure is `test_quote_after_a_lowered_ceiling_is_settled`. [Three other paths to a report](stale-budget-fails-audit.md) were closed later.
 
 **Test.** `test_lowered_ceiling_withholds_pilots_without_a_failed_report`. `test_audit_that_exceeds_a_lowered_ceiling_is_planned_again` had asserted the report, and now asserts that there is none.
 

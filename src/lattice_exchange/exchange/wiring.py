@@ -359,6 +359,7 @@ class ExchangeNode:
             ledger=self.ledger,
             evidence=self.evidence,
             presence=self.presence,
+            presence_feed=self.presence_feed,
             workers=self.workers,
             market_caches=self.market_caches,
             tasks=self.tasks,

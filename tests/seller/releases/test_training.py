@@ -13,6 +13,7 @@ from lattice_exchange.privacy.accounting import calibrate_noise_multiplier, comp
 from lattice_exchange.protocol.gateway import seller_messages as messages
 from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
 from lattice_exchange.protocol.gateway.training_messages import (
+    OUTCOME_PILOT_PREFIX,
     CloseTraining,
     TrainingOpened,
     TrainingUpdate,
@@ -257,6 +258,22 @@ def test_policy_applies_to_the_next_request(node, gateway, commitment_id):
         assert gateway.send_request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
         other = build_open_request(commitment_id, "other")
         assert gateway.send_request(other) == RefusalCode.BUDGET_EXCEEDED
+
+
+def test_audit_is_refused_for_its_cost_only_after_a_current_heartbeat(node, gateway, commitment_id):
+    gateway.stores_checkpoints = False
+    gateway.send_request(build_open_request(commitment_id))
+    assert gateway.send_request(build_round_request(0)) == RefusalCode.UNAVAILABLE
+    with node.open_clinic() as clinic:
+        clinic.set_ceiling(3.0)  # No heartbeat reports it while that round's charge is unconfirmed.
+    audit = build_open_request(commitment_id, f"{OUTCOME_PILOT_PREFIX}1")
+
+    assert gateway.send_request(audit) == RefusalCode.UNAVAILABLE
+
+    gateway.stores_checkpoints = True
+
+    assert gateway.send_request(audit) == RefusalCode.BUDGET_EXCEEDED
+    assert gateway.heartbeat.budget.ceiling_epsilon == 3.0
 
 
 def test_a_round_that_outlasts_the_keepalive_keeps_its_connection(node, gateway, commitment_id):

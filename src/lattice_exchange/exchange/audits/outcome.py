@@ -24,6 +24,7 @@ from lattice_exchange.exchange.audits.outcome_pilots import MissingPilot, Outcom
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
 from lattice_exchange.exchange.audits.reviews import USELESS_UPDATES_REASON
 from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -61,6 +62,8 @@ class _Verdict(StrEnum):
     # These two are stored as `DECLINED`, and differ from it only in their report.
     USELESS = auto()
     UNAFFORDABLE = auto()
+    # Appended rows may explain this shortfall. It is stored as `SHORTFALL`, and has no report.
+    INCONCLUSIVE = auto()
 
 
 class _Selection(msgspec.Struct, frozen=True):
@@ -80,7 +83,11 @@ _VERDICTS_WITHOUT_PILOT = {
     MissingPilot.DECLINED: _Verdict.DECLINED,
     MissingPilot.UNAFFORDABLE: _Verdict.UNAFFORDABLE,
 }
-_STORED_VERDICTS = dict.fromkeys((_Verdict.USELESS, _Verdict.UNAFFORDABLE), _Verdict.DECLINED)
+_STORED_VERDICTS = {
+    _Verdict.USELESS: _Verdict.DECLINED,
+    _Verdict.UNAFFORDABLE: _Verdict.DECLINED,
+    _Verdict.INCONCLUSIVE: _Verdict.SHORTFALL,
+}
 # The other verdicts get no report. Sellers read these, so none has a figure from the buyer's task.
 _REPORT_REASONS = {
     _Verdict.PASSED: "",
@@ -110,6 +117,7 @@ class OutcomeAuditor:
     ledger: Ledger
     evidence: EvidenceStore
     presence: PresenceView
+    presence_feed: PresenceFeed
     workers: WorkerPool
     market_caches: MarketCaches
     tasks: TaskService
@@ -117,7 +125,9 @@ class OutcomeAuditor:
     clock: MarketClock
 
     def __post_init__(self) -> None:
-        self._pilots = OutcomePilots(self.config, self.evidence, self.presence, self.runner)
+        self._pilots = OutcomePilots(
+            self.config, self.evidence, self.presence, self.presence_feed, self.runner
+        )
 
     def draw_selection(self, quote: Quote) -> bool:
         """Decide at random whether to audit `quote`: more often for high prices and new tables."""
@@ -229,7 +239,7 @@ class OutcomeAuditor:
                 await self._pilots.record_state(line, solo, is_due=True, declined_rho=math.inf)
                 return _Verdict.USELESS
         if verdict is not _Verdict.PASSED and not is_same_table:
-            return _Verdict.SHORTFALL  # Appended rows may explain it, so the audit stays due.
+            return _Verdict.INCONCLUSIVE  # The audit stays due.
         await self._pilots.record_score(line, solo)
         return verdict
 

@@ -14,6 +14,7 @@ import msgspec
 
 from lattice_exchange.exchange.audits.reports import is_pilot_discarded
 from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
 from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAuditEntry
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -53,6 +54,7 @@ class OutcomePilots:
     config: MarketConfig
     evidence: EvidenceStore
     presence: PresenceView
+    presence_feed: PresenceFeed
     runner: PilotRunner
 
     async def get_pilot(self, line: QuoteLine, solo: PilotResult) -> PilotResult | MissingPilot:
@@ -151,8 +153,9 @@ class OutcomePilots:
         """Let a heartbeat with another budget than that of `candidate` follow a refusal."""
         for _ in range(round(_MAX_HEARTBEAT_WAIT_SECONDS / _PRESENCE_POLL_SECONDS)):
             if self._build_candidate(line) != candidate:
-                break
+                return
             await asyncio.sleep(_PRESENCE_POLL_SECONDS)
+        await self.presence_feed.poll_rosters()  # This node may have missed that heartbeat's event.
 
     async def _wait_for_pilot_copies(self, seller_id: str) -> None:
         """Let a seller that has just connected return the generations that a restore has lost."""

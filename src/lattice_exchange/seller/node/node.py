@@ -13,6 +13,7 @@ from lattice_exchange.protocol.gateway import seller_messages as messages
 from lattice_exchange.protocol.gateway.message_types import Message
 from lattice_exchange.protocol.gateway.seller_channel import RefusedError
 from lattice_exchange.protocol.gateway.training_messages import (
+    OUTCOME_PILOT_PREFIX,
     CloseTraining,
     GetPilotCopy,
     ListPilotCopies,
@@ -109,10 +110,8 @@ class SellerNode:
     async def handle_request(self, request: Message, channel: Outbox) -> Message:
         """Return the reply to a gateway's request, or raise `RefusedError`."""
         match request:
-            case TrainingRound():
-                return await self.training.answer_round(request, channel)
-            case OpenTraining():
-                return self.training.open_session(request)
+            case TrainingRound() | OpenTraining():
+                return await self._answer_training_request(request, channel)
             case CloseTraining():
                 return self.training.close_session(request)
             case MixtureRequest():
@@ -149,6 +148,26 @@ class SellerNode:
             is_enrolling=is_enrolling,
             has_enrollment_problem=settings.enrollment_problem is not None and not is_enrolling,
         )
+
+    async def _answer_training_request(
+        self, request: TrainingRound | OpenTraining, channel: Outbox
+    ) -> Message:
+        """Refuse an audit for its cost only after a heartbeat with the current budget.
+
+        The exchange reports a seller that refuses an audit which its latest heartbeat can pay for.
+        """
+        try:
+            if isinstance(request, OpenTraining):
+                return self.training.open_session(request)
+            return await self.training.answer_round(request, channel)
+        except RefusedError as error:
+            is_audit = request.pilot_id.startswith(OUTCOME_PILOT_PREFIX)
+            if is_audit and error.code is messages.RefusalCode.BUDGET_EXCEEDED:
+                await self.replicator.confirm_checkpoint(channel)
+                if not self.replicator.is_spending_confirmed():  # Another charge came meanwhile.
+                    raise RefusedError(messages.RefusalCode.UNAVAILABLE) from None
+                await channel.send_notification(await self._wait_for_heartbeat(channel))
+            raise
 
     async def _wait_for_heartbeat(self, channel: Outbox) -> messages.Heartbeat:
         """Return a heartbeat with the current policy, as soon as one may be sent."""

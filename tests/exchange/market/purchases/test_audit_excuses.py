@@ -82,6 +82,21 @@ async def test_lowered_ceiling_withholds_pilots_without_a_failed_report(
     assert await count_offered_pilots(market, seller) == 0
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no proof covers a clinic's ceiling")
+@run_with_market(outcome_audit_share=1.0)
+async def test_quote_after_a_lowered_ceiling_is_settled(market, monkeypatch):
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 40)
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    await wait_for_solo_pilots(market, seller)
+    budget = replace(harness.BUDGET, pilot_rho=0.03, fresh_pilot_rho=0.03, unit_count=400)
+    monkeypatch.setattr(harness, "BUDGET", budget)
+    quote_fields = RELIES_ON_PILOTS if await count_offered_pilots(market, seller) else {}
+
+    payment = await market.pay_quote([seller], task_id=task_id, **quote_fields)
+
+    assert payment.status == "settled"
+
+
 @pytest.mark.parametrize(
     ("erased_counts", "expected_reason"),
     [(None, "outcome_audit_failed"), ((0, 0), None), ((20, 20), None)],

@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import time
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -333,6 +333,28 @@ async def test_audit_that_exceeds_a_lowered_ceiling_is_planned_again(
     await wait_for_heartbeat(market, seller)
 
     assert (await market.wait_for_payment(payment)).void_reason == expected_void_reason
+    assert await list_failures(market) == []
+
+
+@run_with_market(node_count=2, outcome_audit_share=1.0)
+async def test_auditor_reads_a_lowered_ceiling_whose_event_it_has_missed(market, monkeypatch):
+    seller, quote_fields = await add_piloted_seller(market)
+    gateway, auditor = market.nodes
+    monkeypatch.setattr(outcome_pilots, "_MAX_HEARTBEAT_WAIT_SECONDS", 0.0)
+    gateway.payments.sweep_payments = AsyncMock()
+
+    async def lower_ceiling_and_refuse(_):
+        auditor.presence_feed._apply_event = Mock()
+        monkeypatch.setattr(harness, "BUDGET", test_audit_verdicts.EMPTY_BUDGET)
+        await wait_for_heartbeat(market, seller)
+        await gateway.presence_feed.consents.store_consent(seller.seller_id)
+        return Refusal(RefusalCode.BUDGET_EXCEEDED)
+
+    seller.overrides[OpenTraining] = lower_ceiling_and_refuse
+
+    payment = await market.pay_quote([seller], node_index=1, **quote_fields)
+
+    assert payment.void_reason == "outcome_audit_failed"
     assert await list_failures(market) == []
 
 

@@ -395,6 +395,7 @@ async def test_shortfall_with_appended_rows_neither_marks_nor_pays_a_seller(mark
     void_reasons.append((await market.pay_quote([seller], **quote_fields)).void_reason)
 
     assert void_reasons == ["outcome_audit_failed"] * 2
+    assert await list_failures(market) == []
     assert (await market.get_status(seller)).state == "listed"
 
     monkeypatch.setattr(harness, "BUDGET", budget)
