@@ -10,5 +10,7 @@
 
 **Test.** `test_intervals_and_periods_name_their_groups`.
 
-**Open.** A Parquet file's periods keep their ordinals, although the rows are grouped correctly: only pandas can format them, and the readers do not need it.
-`test_periods_of_a_parquet_file_name_their_groups` is an expected failure. A Parquet file's intervals are refused.
+**Parquet files** kept the ordinals at first, because the readers do not need pandas. `periods.py` now formats them with NumPy, from the frequency in the column's metadata. Calling pandas where it is installed
+would have made a group's name depend on the environment. `test_periods_of_a_parquet_file_name_their_groups` and the test after it compare the names with those of pandas. A Parquet file's intervals are refused.
+
+**Cost.** Such a file's groups get other names than in 0.4.0. Labels and IDs keep their ordinals, so no stored ID changes.

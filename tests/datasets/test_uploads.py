@@ -1,5 +1,6 @@
 """A task's two tables are read consistently with each other and with the schema."""
 
+import json
 from decimal import Decimal
 
 import msgspec
@@ -124,11 +125,27 @@ def test_intervals_and_periods_name_their_groups(groups, expected):
     assert read_datasets(FRAME, FRAME.assign(group=groups))[1].groups == expected
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only pandas can format a period")
 def test_periods_of_a_parquet_file_name_their_groups(tmp_path):
     FRAME.assign(group=MONTHS).to_parquet(path := tmp_path / "validation.parquet")
 
     assert read_datasets(FRAME, path)[1].groups == ["2026-01", "2026-02"]
+
+
+@pytest.mark.filterwarnings("ignore:.*(BDay|PeriodDtype).B?.*deprecated")
+@pytest.mark.parametrize(
+    "frequency",
+    ["Y", "Y-JUN", "Q", "Q-MAR", "2M", "W", "W-MON", "W-SAT", "B", "D", "h", "min", "s", "ms"],
+)
+def test_periods_are_named_alike_without_the_type_that_pandas_registers(frequency):
+    periods = pd.PeriodIndex(["1969-03-04 05:06:07", "2026-01-15 13:14:15"], freq=frequency)
+    metadata = {
+        "ARROW:extension:name": "pandas.period",
+        "ARROW:extension:metadata": json.dumps({"freq": periods.freqstr}),
+    }
+    field = pa.field("group", pa.int64(), metadata=metadata)
+    table = pa.table(FRAME).append_column(field, pa.array(periods.asi8))
+
+    assert read_datasets(FRAME, table)[1].groups == list(map(str, periods))
 
 
 def test_groups_ignore_letter_case():

@@ -26,6 +26,7 @@ from lattice_exchange.datasets.columns import (
 )
 from lattice_exchange.datasets.labels import CLASS_LIST_NAME
 from lattice_exchange.datasets.sources.arrow_tables import MAX_COLUMN_COUNT, BatchConverter
+from lattice_exchange.datasets.sources.periods import format_periods
 from lattice_exchange.datasets.table import (
     ColumnNames,
     RawBlock,
@@ -111,11 +112,12 @@ def _convert_batches(
     """Convert a table whose `attributes` or schema may list the names of its classes."""
     converter, metadata = BatchConverter(schema.names, columns), _decode_metadata(schema.metadata)
     class_lists, list_names = _find_class_lists(schema, {**metadata, **attributes}, columns)
-    completed_count = 0
+    group_index, completed_count = find_role_indices(schema.names, columns).get("group"), 0
     for batch in batches:
         if batch.num_rows:
             completed_count += batch.num_rows
-            block = converter.convert_batch(batch, (completed_count, row_count))
+            formatted = batch if group_index is None else format_periods(batch, group_index)
+            block = converter.convert_batch(formatted, (completed_count, row_count))
             usage = replace(block.usage, names=block.usage.names + list_names)
             yield replace(block, usage=usage, class_lists=class_lists)
 
