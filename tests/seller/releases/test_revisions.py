@@ -16,10 +16,12 @@ from lattice_exchange.protocol.gateway.training_messages import (
     derive_pilot_id,
     name_outcome_pilot,
 )
+from lattice_exchange.seller.records.changes.batch_removal import discard_batch
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.releases.baselines import outdate_changed_sessions
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.documents import TrainingBaseline, TrainingSession
+from lattice_exchange.seller.state.segments import find_quotable_id
 from tests.seller.harness import (
     add_new_records,
     build_open_request,
@@ -115,6 +117,21 @@ def test_small_changes_cost_one_test_and_large_ones_outdate_their_pilots(clinic,
     run_pilot(gateway, "solo-relabelled")
     erase_selection(clinic.state, batch_numbers=[2])
     assert list_retained_ids(clinic, gateway) == ["solo-first"]
+
+
+def test_discarded_batch_neither_interrupts_quotes_nor_costs_privacy(clinic, node, gateway):
+    node.kill()
+    accountant = Accountant(clinic.state)
+    spending = accountant.get_checkpoint().spending
+    report = add_new_records(clinic.state, 3_000, seed=3, patients=PATIENTS + 1_000)
+
+    discard_batch(clinic.state, report.batch_id)
+
+    assert find_quotable_id(clinic.state) == gateway.commitment_id
+    node.start()
+    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id)
+    assert list_retained_ids(clinic, gateway) is None
+    assert accountant.get_checkpoint().spending == spending
 
 
 def test_table_tests_leave_the_pilot_budget_of_an_audit(clinic, gateway):

@@ -26,7 +26,8 @@ from lattice_exchange.seller.state.segments import abandon_enrollment, combine_s
 
 # append: only adds records. decision: a restore that loses it must pause the node.
 # update: a decision that updates every segment, which hides whether and which rows have changed.
-ChangeKind = Literal["append", "decision", "update"]
+# discard: a decision that changes no row of a committed batch, so no release is tested again.
+ChangeKind = Literal["append", "decision", "update", "discard"]
 
 
 @contextmanager
@@ -59,26 +60,31 @@ def commit_index(
         is_correction: See `record_row_changes`.
     """
     state, generation = store.state, store.write_index(index)
+    changes_released_rows = kind in ("decision", "update")
     with state.open_transaction():
         if kind != "append":
             with state.edit_settings() as settings:
-                settings.erasure_count += 1
+                settings.erasure_count += changes_released_rows
                 settings.decision_count += 1
         if kind == "update":
             abandon_enrollment(state, includes_paid_answer=True)
         yield
-        if kind != "append":
+        if changes_released_rows:
             old = store.map_metadata()
             record_row_changes(store, old, index.metadata, is_correction=is_correction)
             record_relabelled_rows(state, old["label"], index.metadata["label"])
-        next_steps: dict[ChangeKind, StoreStep] = {"decision": "overwrite", "update": "prove"}
+        next_steps: dict[ChangeKind, StoreStep] = {
+            "decision": "overwrite",
+            "discard": "overwrite",
+            "update": "prove",
+        }
         state.put_document(StoreVersion(generation, next_steps.get(kind)))
         listed_ids = combine_segments(state.list_segments(*LIVE_STATES)).unit_counts
         for batch in state.get_all(Batch):
             labels = index.metadata["label"][batch.row_range]
             record_count = int(np.count_nonzero(labels != NO_LABEL))
             is_outdated = (
-                kind != "append" and batch.is_committed and batch.batch_id not in listed_ids
+                changes_released_rows and batch.is_committed and batch.batch_id not in listed_ids
             )
             if record_count != batch.record_count or not batch.is_committed or is_outdated:
                 batch.is_size_outdated = batch.is_committed and (

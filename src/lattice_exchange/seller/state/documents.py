@@ -31,7 +31,7 @@ class Settings(msgspec.Struct):
 
     Attributes:
         fingerprint_key: The secret key of record and patient fingerprints.
-        erasure_count: Increases with each change to the records, other than an append.
+        erasure_count: Increases with each `ChangeKind` other than "append" and "discard".
         decision_count: Increases with each erasure, correction, retirement and change of policy
             or ceiling.
         pause_reason: Why the node paused itself.

@@ -43,7 +43,11 @@ def discard_batch(state: SellerState, batch_id: int, *, is_dry_run: bool = False
             )
         remove_rows(state, index, {batch_id})
         if not is_dry_run:
-            with commit_index(store, index, "decision"):
+            # A later committed batch may have its patients. Without any, `has_held_records` needs
+            # the `erasure_count` of a decision.
+            committed_ids = [x.batch_id for x in state.get_all(Batch) if x.is_committed]
+            is_after_commits = batch_id > max(committed_ids, default=batch_id)
+            with commit_index(store, index, "discard" if is_after_commits else "decision"):
                 delete_batches(state, {batch_id})
     return DiscardReport(batch.record_count, int(index.is_stored.sum()))
 
