@@ -63,8 +63,9 @@ RAW_DECODER_COUNTS = {
     "cli.buyer": 1,
     "exchange.recovery.receipt_import": 1,
     "models.export": 1,
-    # Class names in the metadata of a user's file, which other tools write.
+    # Class names and frequencies in the metadata of a user's file, which other tools write.
     "datasets.sources.arrow_sources": 1,
+    "datasets.sources.periods": 1,
     "datasets.class_lists": 1,
     # The HTTP API: this file.
     "client.network.earlier_refusals": 4,
