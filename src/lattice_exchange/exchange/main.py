@@ -19,6 +19,7 @@ from lattice_exchange.exchange.console.router import build_console_router, handl
 from lattice_exchange.exchange.http.app import create_app
 from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.exchange.recovery.startup_import import StartupImport
+from lattice_exchange.exchange.shortage_logging import summarize_shortage
 from lattice_exchange.exchange.wiring import open_node, run_market_services
 from lattice_exchange.migrations.store.runner import (
     complete_upgrade,
@@ -109,6 +110,7 @@ def _configure_logging(node_id: str) -> None:
             structlog.processors.add_log_level,
             structlog.processors.TimeStamper(fmt="iso"),
             lambda _logger, _method, event: {**event, "node_id": node_id},
+            summarize_shortage,
             structlog.processors.format_exc_info,
             structlog.processors.JSONRenderer(),
         ],

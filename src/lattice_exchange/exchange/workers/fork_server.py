@@ -13,12 +13,12 @@ import signal
 import socket
 import sys
 import threading
-import traceback
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 import psutil
 
+from lattice_exchange.exchange.shortage_logging import log_child_error
 from lattice_exchange.exchange.workers.worker_process import (
     WorkerExitedError,
     WorkerProcess,
@@ -112,9 +112,12 @@ def serve_forks(module_name: str) -> None:
         with open(os.devnull) as null_file:
             os.dup2(null_file.fileno(), sys.stdin.fileno())
         while descriptors := socket.recv_fds(node_socket, 1, _MAX_DESCRIPTOR_COUNT)[1]:
-            if os.fork() == 0:
-                node_socket.close()
-                _run_worker(*descriptors)
+            try:
+                if os.fork() == 0:
+                    node_socket.close()
+                    _run_worker(*descriptors)
+            except OSError as error:  # The node sees the worker's socket close, and tries again.
+                log_child_error("worker_fork_failed", error)
             for descriptor in descriptors:
                 os.close(descriptor)
 
@@ -131,8 +134,8 @@ def _run_worker(socket_descriptor: int, *setup_descriptors: int) -> None:
         _received_descriptors.extend(setup_descriptors)
         threading.Thread(target=_exit_with_node, args=[socket_descriptor], daemon=True).start()
         serve_calls(socket.socket(fileno=socket_descriptor))
-    except BaseException:
-        traceback.print_exc()
+    except BaseException as error:
+        log_child_error("worker_failed", error)
     finally:
         os._exit(0)
 

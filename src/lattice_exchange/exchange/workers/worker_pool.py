@@ -442,8 +442,12 @@ class WorkerPool:
         while True:
             try:
                 worker = await start_worker()
-            except Exception:  # For example, no file descriptor is free.
-                _logger.exception("worker_start_failed", worker_index=worker_index)
+            except Exception as error:  # For example, no file descriptor is free.
+                if isinstance(error, WorkerExitedError):  # The worker has logged any own error.
+                    cause = type(error).__name__
+                    _logger.error("worker_start_failed", worker_index=worker_index, exception=cause)
+                else:
+                    _logger.exception("worker_start_failed", worker_index=worker_index)
                 self._started_worker_indices.discard(worker_index)
                 if interrupted_job is not None:
                     self._requeue_job(interrupted_job)

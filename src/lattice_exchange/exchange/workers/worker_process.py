@@ -10,7 +10,6 @@ import pickle
 import re
 import socket
 import struct
-import traceback
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -20,6 +19,7 @@ from typing import Any, Self
 import psutil
 from cachetools.func import ttl_cache
 
+from lattice_exchange.exchange.shortage_logging import describe_shortage, log_child_error
 from lattice_exchange.exchange.workers.cache_files import verify_mappings
 from lattice_exchange.exchange.workers.stall_watchdog import StallWatchdog
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -175,9 +175,9 @@ def _execute_request(request: bytes) -> bytes:
     except MemoryError:
         return pickle.dumps(MemoryError())
     except Exception as error:
-        with suppress(OSError):  # The log's disk may be full.
-            traceback.print_exc()
+        log_child_error("worker_call_failed", error)
         message = f"a worker raised {type(error).__name__}; see the log of the exchange node"
         # A full disk is an outage of this node, not a property of the call.
-        code = ErrorCode.UNAVAILABLE if isinstance(error, OSError) else ErrorCode.INTERNAL_ERROR
+        is_outage = isinstance(error, OSError) or describe_shortage(error) is not None
+        code = ErrorCode.UNAVAILABLE if is_outage else ErrorCode.INTERNAL_ERROR
         return pickle.dumps(LatticeError(code, message))
