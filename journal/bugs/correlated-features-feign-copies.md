@@ -22,5 +22,4 @@ Across schemas, denoising towards a more dispersed reference set also overstated
 ## A failed job blocked every schema's snapshot
 
 The comparison across schemas tolerated only `numerical_failure`. A worker's exception or crash on one table failed each refresh of both schemas. That table is now left out of
-the comparison until it changes or the node restarts: `test_failed_job_on_a_table_blocks_no_snapshot`. A damaged sketch in the store, also of an ended table, still fails the refresh until it is restored: `test_damaged_sketch_of_an_ended_table_blocks_no_snapshot` is an expected failure.
-Only that sketch names its seller, so omitting it could make an original the duplicate of its copy.
+the comparison: `test_failed_job_on_a_table_blocks_no_snapshot`. A [later fix](damaged-sketch-blocks-every-schema.md) retries it, and tolerates a damaged sketch.

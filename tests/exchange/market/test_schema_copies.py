@@ -1,5 +1,7 @@
 """A copy is found under any schema of its encoder, and a change of schema keeps the original."""
 
+import sqlite3
+from contextlib import closing
 from unittest.mock import Mock
 
 import numpy as np
@@ -15,7 +17,7 @@ from lattice_exchange.audit.segment import build_enrolled_version
 from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, build_sketch
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.errors import WorkerCrashError
-from lattice_exchange.exchange.market import market_jobs
+from lattice_exchange.exchange.market import market_jobs, schema_copies
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import SchemaRequest
@@ -233,7 +235,6 @@ async def test_failed_job_on_a_table_blocks_no_snapshot(market, monkeypatch, err
     assert job.called
 
 
-@pytest.mark.xfail(raises=DamagedStoreError, strict=True, reason="only a sketch names its seller")
 @run_with_market()
 async def test_damaged_sketch_of_an_ended_table_blocks_no_snapshot(market, monkeypatch):
     seller = await market.add_seller()
@@ -252,3 +253,91 @@ async def test_damaged_sketch_of_an_ended_table_blocks_no_snapshot(market, monke
     await market.start_node()
 
     assert await find_original_ids(market) == {}
+
+
+@pytest.fixture
+def immediate_retries(monkeypatch):
+    monkeypatch.setattr(schema_copies, "_RETRY_DELAY_RANGE_SECONDS", (0.0, 0.0))
+
+
+def toggle_damage(market, segment_id, kind="sketch"):
+    """Invert the last byte of a segment's row in the SQLite file."""
+    key = f"blob/evidence/{kind}/{segment_id}"
+    with closing(sqlite3.connect(market.directory / "store.db")) as connection, connection:
+        [(value,)] = connection.execute("SELECT value FROM documents WHERE key = ?", [key])
+        value = value[:-1] + bytes([value[-1] ^ 255])
+        connection.execute("UPDATE documents SET value = ? WHERE key = ?", [value, key])
+
+
+async def list_original_and_copy(market):
+    """Return both sellers, and the original's segment, which alone has the first schema."""
+    original, copier = [await market.add_seller() for _ in range(2)]
+    await enroll_rows(market, original)
+    [segment_id] = market.nodes[0].evidence.latest_commitment_ids
+    await publish_second_schema(market)
+    await enroll_rows(market, copier)
+    return original, copier, segment_id
+
+
+@pytest.mark.usefixtures("immediate_retries")
+@run_with_market()
+async def test_damaged_former_sketch_excludes_no_original_and_is_read_after_its_repair(market):
+    original, copier, segment_id = await list_original_and_copy(market)
+    await enroll_rows(market, original)
+    await find_original_ids(market)
+    toggle_damage(market, segment_id)
+    await market.start_node()
+
+    snapshot = await market.nodes[1].market_caches.get_cache(2).refresh_snapshot()
+    assert snapshot.profiles.keys() == {original.seller_id, copier.seller_id}
+    assert original.seller_id not in snapshot.summary.original_ids
+
+    toggle_damage(market, segment_id)
+    assert await find_original_ids(market) == {copier.seller_id: original.seller_id}
+
+
+@pytest.mark.usefixtures("immediate_retries")
+@run_with_market()
+async def test_damaged_listed_sketch_blocks_no_other_schema(market):
+    original, copier, segment_id = await list_original_and_copy(market)
+    await find_original_ids(market)
+    await market.crash_node(0)
+    toggle_damage(market, segment_id)
+    with closing(sqlite3.connect(market.directory / "store.db")) as connection, connection:
+        connection.execute("DELETE FROM documents WHERE key LIKE 'index/%'")
+    await market.start_node()
+    caches = market.nodes[-1].market_caches
+
+    with pytest.raises(DamagedStoreError):
+        await caches.refresh_snapshots()
+    assert caches.get_cache(2).snapshot.profiles.keys() == {copier.seller_id}
+
+    toggle_damage(market, segment_id)
+    snapshot = await caches.get_cache(2).refresh_snapshot()
+    assert snapshot.summary.original_ids == {copier.seller_id: original.seller_id}
+
+
+@pytest.mark.usefixtures("immediate_retries")
+@run_with_market()
+async def test_table_whose_comparison_crashed_a_worker_is_compared_later(market, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(market_jobs, "build_copy_evidence", Mock(side_effect=WorkerCrashError("")))
+        original, copier, _ = await list_original_and_copy(market)
+        assert await find_original_ids(market) == {}
+
+    assert await find_original_ids(market) == {copier.seller_id: original.seller_id}
+
+
+@pytest.mark.xfail(raises=DamagedStoreError, strict=True, reason="no other row names its seller")
+@run_with_market()
+async def test_damaged_sketch_and_manifest_of_an_ended_table_block_no_snapshot(market):
+    original, _, segment_id = await list_original_and_copy(market)
+    await enroll_rows(market, original)
+    await find_original_ids(market)
+    for kind in ("sketch", "manifest"):
+        toggle_damage(market, segment_id, kind)
+    await market.start_node()
+
+    snapshot = await market.nodes[1].market_caches.get_cache(2).refresh_snapshot()
+
+    assert original.seller_id not in snapshot.summary.original_ids

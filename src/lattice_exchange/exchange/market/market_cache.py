@@ -99,6 +99,8 @@ class MarketCache:
         self._withheld_ids: set[str] = set()
         self._evidence_version = self._piloted_segment_count = 0
         self._retry_at = math.inf
+        # When `snapshot` is due for the comparisons across schemas that it lacks.
+        self._comparison_retry_at = math.inf
         # An owner answers with its next index, which must not wait for other owners' copy tests.
         self._refresh_index = CoalescedCall(self._rebuild_index)
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
@@ -205,7 +207,8 @@ class MarketCache:
         previous, cache = self.snapshot, self._profile_cache
         self.has_lost_files = previous is not None and not previous.has_all_files()
         index = await self._refresh_index()
-        if previous is not None and previous.index is index and not self.has_lost_files:
+        is_complete = not self.has_lost_files and self._comparison_retry_at > time.monotonic()
+        if previous is not None and previous.index is index and is_complete:
             return previous
         copies = await self.copy_tester.list_copies(index)
         if self._evidence.later_schema_versions:
@@ -216,7 +219,7 @@ class MarketCache:
         snapshot = self.snapshot = await build_snapshot(
             previous, index, copies, await self.get_context_file(), cache, self._directory
         )
-        self.has_lost_files = False
+        self.has_lost_files, self._comparison_retry_at = False, self._schema_copy_tester.retry_at
         if previous is None or previous.profiles is not index.profiles:
             old_ids = (
                 {x.profile_id for x in previous.profiles.values()}

@@ -7,6 +7,7 @@ from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.peer_queries import PeerAnswers, PeerRequest
 from lattice_exchange.exchange.workers.cache_files import CacheFile
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
+from lattice_exchange.store.base import DamagedStoreError
 
 
 class MarketCaches:
@@ -39,11 +40,20 @@ class MarketCaches:
         return await self.get_commitment_cache(commitment_id).get_context_file()
 
     async def refresh_snapshots(self) -> int:
-        """Refresh every cache, start its prefetch, and return the number of indexed sellers."""
-        profile_count = await self._refresh_cache(FIRST_SCHEMA_VERSION)
-        versions = self._caches.keys() | self._evidence.later_schema_versions
-        for version in sorted(versions - {FIRST_SCHEMA_VERSION}):
-            profile_count += await self._refresh_cache(version)
+        """Refresh every cache, start its prefetch, and return the number of indexed sellers.
+
+        Raises:
+            DamagedStoreError: A schema needs a damaged row. The others have been refreshed.
+        """
+        await self._evidence.refresh_index()
+        profile_count, damage = 0, None
+        for version in sorted(self._caches.keys() | self._evidence.later_schema_versions):
+            try:
+                profile_count += await self._refresh_cache(version)
+            except DamagedStoreError as error:
+                damage = error
+        if damage is not None:
+            raise damage
         return profile_count
 
     async def close(self) -> None:

@@ -6,6 +6,8 @@ nothing proves that both tables have the same records.
 """
 
 import asyncio
+import math
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import replace
@@ -14,7 +16,10 @@ from typing import NamedTuple
 
 import structlog
 
+from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.exchange.background import map_concurrently
+from lattice_exchange.exchange.errors import WorkerCrashError
+from lattice_exchange.exchange.failure_backoff import FailureBackoff
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.evidence import MIN_COPIED_SHARE, EvidenceStore
 from lattice_exchange.exchange.market.market_index import MAX_URGENT_CHANGE_COUNT
@@ -23,6 +28,7 @@ from lattice_exchange.exchange.workers.cache_files import CacheFile
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import DamagedStoreError
 from lattice_exchange.valuation.market.copy_evidence import CopyEvidence, screen_means
 from lattice_exchange.valuation.market.market import Copy, find_copy
 from lattice_exchange.valuation.statistics.shared_coordinates import (
@@ -31,6 +37,8 @@ from lattice_exchange.valuation.statistics.shared_coordinates import (
 )
 
 _MAX_CONCURRENT_LOAD_COUNT = 4
+_RETRY_DELAY_RANGE_SECONDS = (2.0, 60.0)
+_BACKOFF_KEY = "tables"
 
 _logger = structlog.get_logger()
 
@@ -45,7 +53,11 @@ class _Table(NamedTuple):
 
 
 class SchemaCopyTester:
-    """Serves one schema's cache. Each node computes the same results from the stored sketches."""
+    """Serves one schema's cache. Each node computes the same results from the stored sketches.
+
+    Attributes:
+        retry_at: The monotonic time from which `revise_copies` loads the failed tables again.
+    """
 
     def __init__(
         self,
@@ -67,6 +79,9 @@ class SchemaCopyTester:
         self._screened: set[_Table] = set()
         self._similar_pairs: set[tuple[_Table, _Table]] = set()
         self._results: dict[tuple[_Table, _Table, int | None], Copy | None] = {}
+        self._failed_tables: set[_Table] = set()
+        self._backoff = FailureBackoff()
+        self.retry_at = math.inf
 
     async def revise_copies(self, copies: set[Copy], listings: Mapping[str, Listing]) -> set[Copy]:
         """Return the copies among this schema's sellers. Calls must not overlap.
@@ -77,7 +92,8 @@ class SchemaCopyTester:
         """
         tables = {key: self._describe_table(key, x.commitment_id) for key, x in listings.items()}
         former = await self._list_former_tables(tables)
-        self._forget_others({*tables.values(), *(x for items in former.values() for x in items)})
+        known = {*tables.values(), *(x for items in former.values() for x in items)}
+        self._forget_others(known - self._take_due_tables())
         await self._screen_tables(list(tables.values()))
         results = [await self._compare_tables(*pair) for pair in self._similar_pairs]
         # `summarize_market` cannot order these by this schema's ranks.
@@ -129,8 +145,7 @@ class SchemaCopyTester:
             if segment_id in listed_ids:
                 continue
             if segment_id not in self._seller_ids:
-                sketch = await evidence.get_segment_sketch(segment_id)
-                self._seller_ids[segment_id] = sketch.header.seller_id
+                self._seller_ids[segment_id] = await self._read_seller_id(segment_id)
             if listed := tables.get(self._seller_ids[segment_id]):
                 table = self._describe_table(listed.seller_id, commitment_id)
                 min_row_count = MIN_COPIED_SHARE * evidence.get_row_count(listed.commitment_id)
@@ -142,7 +157,32 @@ class SchemaCopyTester:
             if any(x.schema_version != tables[key].schema_version for x in items)
         }
 
+    async def _read_seller_id(self, segment_id: str) -> str:
+        """Raise if the manifest is lost too: omitting a former table can exclude an original."""
+        try:
+            return (await self._evidence.get_segment_sketch(segment_id)).header.seller_id
+        except LatticeError as error:
+            manifest = await self._evidence.find_manifest(segment_id) if _is_damage(error) else None
+            if manifest is None:
+                raise
+        return decode_manifest(manifest).header.seller_id
+
+    def _take_due_tables(self) -> set[_Table]:
+        """Return and forget the failed tables, if `retry_at` has passed."""
+        if not self._failed_tables:
+            self._backoff.clear_failures(_BACKOFF_KEY)
+        if self.retry_at > time.monotonic():
+            return set()
+        tables, self._failed_tables, self.retry_at = self._failed_tables, set(), math.inf
+        return tables
+
+    def _schedule_retry(self, table: _Table) -> None:
+        if not self._failed_tables:
+            self.retry_at = self._backoff.record_failure(_BACKOFF_KEY, *_RETRY_DELAY_RANGE_SECONDS)
+        self._failed_tables.add(table)
+
     def _forget_others(self, tables: set[_Table]) -> None:
+        self._screened &= tables
         self._loaded = {key: x for key, x in self._loaded.items() if key[0] in tables}
         self._results = {key: x for key, x in self._results.items() if tables.issuperset(key[:2])}
 
@@ -214,16 +254,18 @@ class SchemaCopyTester:
                 return None
             coordinate_map = maps[version > other_version]
         context_file = await self._get_context_file(table.commitment_id)
-        sketch = await self._evidence.get_sketch(table.commitment_id)
-        arguments = (context_file, table.seller_id, table.sequence, sketch, coordinate_map)
         run_job = self._workers.run_urgent if is_urgent else self._workers.run_job
         try:
+            sketch = await self._evidence.get_sketch(table.commitment_id)
+            arguments = (context_file, table.seller_id, table.sequence, sketch, coordinate_map)
             evidence = await run_job(market_jobs.build_copy_evidence, *arguments)
         except LatticeError as error:
             if error.code is ErrorCode.UNAVAILABLE:
                 raise
             # One seller's evidence must not block the market's other quotes.
             _logger.error("copy_evidence_failed", seller_id=table.seller_id, error=str(error))
+            if isinstance(error, WorkerCrashError) or _is_damage(error):
+                self._schedule_retry(table)
             evidence = None
         self._loaded[key] = evidence
         return evidence
@@ -233,3 +275,8 @@ class SchemaCopyTester:
             first, second = [await self._schemas.require_schema(version) for version in key]
             self._maps[key] = await self._workers.run_urgent(build_coordinate_maps, first, second)
         return self._maps[key]
+
+
+def _is_damage(error: LatticeError) -> bool:
+    """Return whether a sketch's row is damaged or missing. No sketch is ever deleted."""
+    return isinstance(error, DamagedStoreError) or error.code is ErrorCode.NOT_FOUND
