@@ -256,6 +256,19 @@ def test_node_without_records_takes_any_schema_without_a_file(state):
     assert open_store(state).map_metadata()["label"].tolist() == [0, 2]
 
 
+def test_dry_run_refuses_records_without_budget_like_the_change(node, commitment_id):
+    node.kill()
+    with closing(SellerState(node.data_directory)) as state:
+        with state.edit_settings() as settings:
+            settings.ceiling_epsilon = 3.0
+
+        with pytest.raises(LatticeError, match="only 0 of the 3000 listed records have budget"):
+            move_selection(state, ALL_ROWS, is_dry_run=True)
+        plan = move_selection(state, ALL_ROWS, is_dry_run=True, allows_partial=True)
+
+        assert (plan.relistable_count, load_schema(state)) == (0, SCHEMA)
+
+
 def test_second_listing_pays_from_what_the_first_has_left(node, gateway, commitment_id, tmp_path):
     node.kill()
     with closing(SellerState(node.data_directory)) as state:

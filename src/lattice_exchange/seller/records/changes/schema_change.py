@@ -82,9 +82,7 @@ def change_schema(
         if match and source and not options.clips_extreme_rows:
             measured = measure_batches(match, source, match.is_stored)
         delisting = _predict_delisting(old_store)
-        if delisting.relistable_count < delisting.delisted_count and not (
-            allows_partial or is_dry_run
-        ):
+        if delisting.relistable_count < delisting.delisted_count and not allows_partial:
             raise build_refusal(
                 f"only {delisting.relistable_count} of the {delisting.delisted_count} listed "
                 "records have budget for another sketch. Raise the ceiling, or pass --allow-partial"
