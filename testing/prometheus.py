@@ -18,7 +18,7 @@ _SHORT_TIMES = {
     r"evaluation_interval: \w+": "evaluation_interval: 1s",
     r"for: \w+": "for: 1s",
     r"\[\d+m\]": "[12s]",
-    r"(_seconds\S*\) > )\d+(?=\n)": r"\g<1>5",
+    r"(_seconds.*\n.*\n\s*\) > )\d+(?=\n)": r"\g<1>5",
 }
 
 

@@ -64,6 +64,17 @@ def test_promtool_accepts_the_configuration_and_every_rule(tmp_path):
     assert f"SUCCESS: {len(list_alert_names())} rules found" in output
 
 
+def check_rules(directory, **test):
+    """Run one promtool `test` of the shipped rules, on samples that are a minute apart."""
+    rule_test = {
+        "rule_files": [str(DEPLOY_DIRECTORY / "prometheus/alerts.yml")],
+        "tests": [{"interval": "1m", **test}],
+    }
+    (path := directory / "test.yml").write_text(json.dumps(rule_test))
+    exit_code, output = run_program("promtool", "test", "rules", path)
+    assert exit_code == 0, output
+
+
 def test_low_store_space_fires_an_alert_until_it_is_enlarged(tmp_path):
     """It fires before any buyer is refused for the headroom."""
     series = {
@@ -78,15 +89,49 @@ def test_low_store_space_fires_an_alert_until_it_is_enlarged(tmp_path):
         {"eval_time": time, "alertname": "LatticeStoreSpaceLow", "exp_alerts": alerts}
         for time, alerts in [("4m", []), ("8m", [alert]), ("12m", [])]
     ]
-    rule_test = {
-        "rule_files": [str(DEPLOY_DIRECTORY / "prometheus/alerts.yml")],
-        "tests": [{"interval": "1m", "input_series": [series], "alert_rule_test": checks}],
+
+    check_rules(tmp_path, input_series=[series], alert_rule_test=checks)
+
+
+@pytest.mark.parametrize(
+    ("name", "metric", "bad_value", "good_value"),
+    [
+        ("LatticeReplicaDown", "store_unavailable_replicas{", 1, 0),
+        ("LatticeChunksDegraded", "degraded_chunks{", 3, 0),
+        ("LatticeStoreSpaceLow", "store_spare_bytes{", 0, 2**34),
+        ("LatticeArchiveLagging", "archive_lag_seconds{", 100, 1),
+        ("LatticePaymentHeld", 'oldest_open_payment_age_seconds{state="held", ', 300, 0),
+        ("LatticeAuditFailed", "unreviewed_failed_audits{", 1, 0),
+    ],
+)
+def test_outage_without_a_majority_resolves_no_alert(tmp_path, name, metric, bad_value, good_value):
+    """Node `b` is removed while its value is bad, which must not prolong the alert."""
+    values_by_series = {
+        f'{metric}instance="a"': f"{bad_value}x19 stale _x39 {good_value}x9",
+        'store_has_majority{store="main", instance="a"': "1x19 0x39 1x9",
+        f'{metric}instance="b"': f"{bad_value}x4 stale",
+        'store_has_majority{store="main", instance="b"': "1x4 stale",
     }
-    (path := tmp_path / "test.yml").write_text(json.dumps(rule_test))
+    series = [
+        {"series": f'lattice_{key}, job="lattice"}}', "values": values}
+        for key, values in values_by_series.items()
+    ]
+    expression = f'count(ALERTS{{alertname="{name}", alertstate="firing"}}) or vector(0)'
+    checks = [
+        {"expr": expression, "eval_time": time, "exp_samples": [{"labels": "{}", "value": count}]}
+        for time, count in [("19m", 1), ("21m", 1), ("59m", 1), ("61m", 0)]
+    ]
 
-    exit_code, output = run_program("promtool", "test", "rules", path)
+    check_rules(tmp_path, input_series=series, promql_expr_test=checks)
 
-    assert exit_code == 0, output
+
+def test_accelerated_rules_have_short_thresholds_of_time(tmp_path):
+    (tmp_path / "ca.pem").touch()
+    state = SimpleNamespace(api_urls=[], ca_file=tmp_path / "ca.pem")
+
+    write_configuration(tmp_path, state, "key", is_accelerated=True)
+
+    assert (tmp_path / "alerts.yml").read_text().count(") > 5\n") == 2
 
 
 def test_guide_explains_every_alert():

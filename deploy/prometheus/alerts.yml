@@ -1,4 +1,6 @@
 # docs/operating/monitoring.md says what to do about each alert.
+# A node without a majority omits most gauges. The rules then use its last values, so that an
+# outage resolves no alert.
 groups:
   - name: lattice
     rules:
@@ -19,7 +21,12 @@ groups:
           summary: "{{ $labels.instance }} reaches no majority of the store {{ $labels.store }}."
 
       - alert: LatticeReplicaDown
-        expr: max by (job, store) (lattice_store_unavailable_replicas) > 0
+        expr: |
+          max by (job, store) (
+            lattice_store_unavailable_replicas
+            or (last_over_time(lattice_store_unavailable_replicas[1d])
+              and on (job, instance) lattice_store_has_majority == 0)
+          ) > 0
         for: 2m
         labels:
           severity: warning
@@ -28,7 +35,12 @@ groups:
 
       - alert: LatticeStoreSpaceLow
         # Below 4 GiB, the buyers that have uploaded the most are refused.
-        expr: min by (job, store) (lattice_store_spare_bytes) < 5 * 2^30
+        expr: |
+          min by (job, store) (
+            lattice_store_spare_bytes
+            or (last_over_time(lattice_store_spare_bytes[1d])
+              and on (job, instance) lattice_store_has_majority == 0)
+          ) < 5 * 2^30
         for: 1m
         labels:
           severity: warning
@@ -36,7 +48,12 @@ groups:
           summary: "The store {{ $labels.store }} has {{ $value | humanize1024 }}B left for uploads."
 
       - alert: LatticeArchiveLagging
-        expr: min by (job) (lattice_archive_lag_seconds) > 60
+        expr: |
+          min by (job) (
+            lattice_archive_lag_seconds
+            or (last_over_time(lattice_archive_lag_seconds[1d])
+              and on (job, instance) lattice_store_has_majority == 0)
+          ) > 60
         for: 1m
         labels:
           severity: critical
@@ -44,7 +61,12 @@ groups:
           summary: "The archive is {{ $value }} s behind."
 
       - alert: LatticeChunksDegraded
-        expr: lattice_degraded_chunks > 0
+        expr: |
+          (
+            lattice_degraded_chunks
+            or (last_over_time(lattice_degraded_chunks[1d])
+              and on (job, instance) lattice_store_has_majority == 0)
+          ) > 0
         for: 15m
         labels:
           severity: warning
@@ -52,7 +74,12 @@ groups:
           summary: "{{ $value }} chunks of buyers' tasks are only on {{ $labels.instance }}."
 
       - alert: LatticePaymentHeld
-        expr: max by (job) (lattice_oldest_open_payment_age_seconds{state="held"}) > 180
+        expr: |
+          max by (job) (
+            lattice_oldest_open_payment_age_seconds{state="held"}
+            or (last_over_time(lattice_oldest_open_payment_age_seconds{state="held"}[1d])
+              and on (job, instance) lattice_store_has_majority == 0)
+          ) > 180
         for: 1m
         labels:
           severity: warning
@@ -60,7 +87,12 @@ groups:
           summary: "A payment has been in escrow for {{ $value }} s."
 
       - alert: LatticeAuditFailed
-        expr: max by (job) (lattice_unreviewed_failed_audits) > 0
+        expr: |
+          max by (job) (
+            lattice_unreviewed_failed_audits
+            or (last_over_time(lattice_unreviewed_failed_audits[1d])
+              and on (job, instance) lattice_store_has_majority == 0)
+          ) > 0
         for: 30s
         labels:
           severity: warning
