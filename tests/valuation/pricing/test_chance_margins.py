@@ -6,9 +6,14 @@ import numpy as np
 import pytest
 
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.evidence import simulate_sketch
+from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.estimation.session import TaskSession
-from lattice_exchange.valuation.statistics.fingerprints import Fingerprint
-from lattice_exchange.valuation.types import TaskData
+from lattice_exchange.valuation.pricing.class_agreement import measure_class_agreement
+from lattice_exchange.valuation.pricing.offers import OfferBuilder
+from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, build_fingerprint
+from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
+from lattice_exchange.valuation.types import Tariff, TaskData
 from testing.cheating.fabrication import Records
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
@@ -76,6 +81,61 @@ def test_weak_seller_with_many_features_is_sold_although_noise_hides_its_class_m
         sale_count += is_weak and bool(market.request_quote(valuator).lines)
 
     assert sale_count >= 3
+
+
+@pytest.fixture(scope="module")
+def weak_seller_quotes():
+    """Honest sellers' quotes with a clear margin, 4 to 12 nats and `has_equal_class_means`."""
+    draw_records, quotes = GaussianClasses(2, width=8, separation=0.08).draw_records, []
+    market = InProcessMarket(draw_records(200, 1)).add_sellers(
+        **{f"weak-{seed}": draw_records(750, 10 + seed) for seed in range(24)}
+    )
+    for seed in range(12):
+        rows = *draw_records(60, 100 + seed), *draw_records(1_000, 200 + seed)
+        valuator = market.create_valuator(TaskData(*rows, ModelSpec()))
+        session, builder = (
+            valuator.session,
+            OfferBuilder(valuator.session, market.snapshot, Tariff()),
+        )
+        quotes += [
+            market.request_quote(valuator, [seller_id])
+            for seller_id, profile in market.snapshot.profiles.items()
+            if profile.fingerprint.has_equal_class_means()
+            and 4 < session.fusion.get_own_loss_reduction(profile) < 12
+            and builder.fuse_sellers([profile]).gain > builder.unpriced_gain + 1.5
+            and session.get_seller_gain(profile) > 0.5
+        ]
+    return quotes
+
+
+def test_weak_seller_with_few_features_is_sold_if_its_classes_differ_like_the_tasks(
+    weak_seller_quotes,
+):
+    # It is 8 of 11, and 0 without `measure_class_agreement`.
+    assert sum(bool(quote.lines) for quote in weak_seller_quotes) >= 5
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="random labels give such class means")
+def test_no_weak_seller_with_a_clear_margin_is_refused_like_random_labels(weak_seller_quotes):
+    assert all(quote.lines for quote in weak_seller_quotes)
+
+
+@pytest.mark.parametrize("class_count", [2, 5])
+def test_class_agreement_of_random_labels_is_standard_normal(class_count):
+    draw_records = GaussianClasses(class_count, width=8, separation=0.6).draw_records
+    market, scores = InProcessMarket(draw_records(200, 1)), []
+    task = TaskData(*draw_records(60, 2), *draw_records(500, 3), ModelSpec())
+    validation = market.create_valuator(task).session.task.validation_moments
+
+    for seed in range(300):
+        features, labels = draw_records(1_000 * class_count, 10 + seed)
+        table = build_table(market.context.transform, features, market.rng.permutation(labels))
+        released = decode_sketch(simulate_sketch(table[:2], class_count, market.rng))
+        denoised = denoise_moments(released, market.context.reference_moments)
+        scores += [measure_class_agreement(build_fingerprint(released, denoised).means, validation)]
+
+    assert np.mean(scores) == pytest.approx(0, abs=0.25)
+    assert np.std(scores) == pytest.approx(1, abs=0.2)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="about 1 in 70 tasks is sold")

@@ -17,6 +17,7 @@ from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSess
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.fusion import combine_terms
+from lattice_exchange.valuation.pricing.class_agreement import measure_class_agreement
 from lattice_exchange.valuation.pricing.credit import apply_credits
 from lattice_exchange.valuation.pricing.prices import (
     compute_line_amounts,
@@ -43,6 +44,8 @@ _MIN_COMPLEMENT_GAIN = 1.5
 _CHANCE_LOSS_REDUCTION, _MIN_EXCESS_LOSS_REDUCTION = 2.0, 2.0
 # It replaces the first for a table without a linear signal, whose random direction can be useful.
 _RANDOM_MODEL_LOSS_REDUCTION = 10.0
+# Random labels exceed this `measure_class_agreement` in 1% of tasks.
+_MAX_CHANCE_AGREEMENT = 2.33
 # From this dimension, a random direction is rarely useful, and noise hides weak honest signals.
 _MIN_WIDE_DIMENSION = 32
 # With fewer validation rows outside the largest class, real gains of several points fail that test.
@@ -269,9 +272,17 @@ class OfferBuilder:
         reduction = self.session.fusion.get_own_loss_reduction(profile)
         is_linear = self.session.task.model.kind == "logistic_regression"
         is_narrow = profile.moments.means.shape[1] < _MIN_WIDE_DIMENSION
-        if is_linear and is_narrow and profile.fingerprint.has_equal_class_means():
+        if is_linear and is_narrow and not self._has_linear_signal(profile):
             return max(reduction - _RANDOM_MODEL_LOSS_REDUCTION, 0)
         return max(reduction - _CHANCE_LOSS_REDUCTION, 0)
+
+    def _has_linear_signal(self, profile: SellerProfile) -> bool:
+        """Return whether the class means differ at all, or as those of the validation rows do."""
+        fingerprint, validation = profile.fingerprint, self.session.task.validation_moments
+        return (
+            not fingerprint.has_equal_class_means()
+            or measure_class_agreement(fingerprint.means, validation) > _MAX_CHANCE_AGREEMENT
+        )
 
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
         """Return the gain beyond the free alternative that new rows will show.
