@@ -10,4 +10,14 @@
 
 **Test.** `test_buyer_with_imported_entries_is_not_readmitted_while_its_store_fails`.
 
-**Cost.** Such a readmission fails while a buyer store is down. A first admission reads the buyer's statement once. A buyer without imported entries looks new, so its unsold tasks still need its store to answer within 2 s.
+**Cost.** Such a readmission fails while a buyer store is down. A first admission reads the buyer's statement once.
+
+## A buyer without ledger entries still lost its unsold tasks
+
+**Found by** the author of that fix. Such a buyer looks new, so its store was omitted after 2 s, and it was assigned to another for good.
+
+**Fix.** A `force-recovery`, and a `restore` of the latest state, write a row that expires after 30 days, the default lifetime of a task. Until then, every first admission needs an answer from every store, unless one has the buyer's documents.
+
+**Test.** `test_store_that_fails_stops_admissions_only_for_30_days_after_a_recovery`.
+
+**Cost.** In those 30 days, a buyer that is really new is also refused while a buyer store is down. A first admission reads one more row. With a longer `task_lifetime_seconds`, a readmission after the 30 days still omits a silent store.

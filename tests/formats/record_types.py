@@ -48,6 +48,7 @@ DOCUMENT_TYPES = {
     "archive/nodes-archive": markers.NodesArchive,
     "archiver/node-location": markers.NodeLocation,
     "archiver/progress": markers.ArchiveProgress,
+    "archiver/recent-recovery": None,
     "archiver/recovery-id": bytes,
     "audit/cleared-failures/*": reports._ClearedFailures,
     "audit/log-end/*": audit_log.AuditLogEnd,

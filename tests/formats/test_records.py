@@ -22,7 +22,7 @@ from lattice_exchange.client import (
 )
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.ledger.recovery.restore_marker import RECOVERY_ID_KEY
+from lattice_exchange.ledger.recovery.restore_marker import RECENT_RECOVERY_KEY, RECOVERY_ID_KEY
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.migrations.seller import conversion, format_1_documents
 from lattice_exchange.migrations.seller.directory import migrate_data_directory
@@ -121,6 +121,7 @@ def test_backup_verifies_and_holds_the_same_records(paths, expectations):
         # From release 0.5.0, the restore that wrote this store adds its ID and the loaded state's.
         (state_key,) = [key for key in stored_values if key.startswith("archive/state-")]
         del stored_values[RECOVERY_ID_KEY], stored_values[state_key]
+        stored_values.pop(RECENT_RECOVERY_KEY, None)
     assert saved_values == stored_values
 
 

@@ -3,13 +3,14 @@
 import asyncio
 import sqlite3
 from contextlib import closing
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import msgspec
 import pytest
 
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.ledger.recovery.restore_marker import request_node_imports
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -106,6 +107,29 @@ def test_buyer_with_imported_entries_is_not_readmitted_while_its_store_fails(tmp
         return directory.get_store_name("late")
 
     assert asyncio.run(admit_buyer()) == "two"
+
+
+def test_store_that_fails_stops_admissions_only_for_30_days_after_a_recovery(tmp_path):
+    async def admit_buyers():
+        stores = {x: await SqliteStore.open(tmp_path / f"{x}.db") for x in ("", "one", "two")}
+        await stores["two"].put_document("task/late/t", b"")
+        await request_node_imports(stores[""])
+        error = StoreError(ErrorCode.UNAVAILABLE, "down")
+        directory = Directory(stores[""], "", {name: stores[name] for name in ("one", "two")})
+        try:
+            with patch.object(stores["two"], "scan_documents", side_effect=error):
+                with pytest.raises(StoreError, match="down"):
+                    await directory.admit_party(AdmissionRequest("late", "buyer"))
+                later_time = stores[""].read_time() + 31 * 86_400
+                with patch.object(stores[""], "read_time", return_value=later_time):
+                    await directory.admit_party(AdmissionRequest("new", "buyer"))
+            await directory.admit_party(AdmissionRequest("other", "buyer"))
+            await directory.admit_party(AdmissionRequest("late", "buyer"))
+        finally:
+            await asyncio.gather(*(store.close() for store in stores.values()))
+        return [directory.get_store_name(x) for x in ("new", "other", "late")]
+
+    assert asyncio.run(admit_buyers()) == ["one", "two", "two"]
 
 
 def test_backup_and_restore_cover_every_buyer_store_or_fail(tmp_path):

@@ -36,6 +36,7 @@ from lattice_exchange.exchange.parties.surviving_stores import (
     find_surviving_store,
 )
 from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.ledger.recovery.restore_marker import is_recently_recovered
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol.api import Identity, Page, RequestBody, Role
 from lattice_exchange.protocol.api_access import Approval, ApprovalAction
@@ -663,8 +664,11 @@ class Directory:
             return name
         name = await find_responsive_surviving_store(request.party_id, self._buyer_stores)
         account_id = build_buyer_account_id(request.party_id)
-        if name is None and (await self._ledger.get_statement(account_id, limit=1)).items:
-            # Imported entries prove a lost admission. The assignment is final, so omit no store.
+        if name is None and (
+            await is_recently_recovered(self._store)
+            or (await self._ledger.get_statement(account_id, limit=1)).items
+        ):
+            # An earlier admission may be lost. The assignment is final, so omit no store.
             return await find_surviving_store(request.party_id, self._buyer_stores)
         return name
 

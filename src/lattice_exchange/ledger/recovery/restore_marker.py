@@ -16,11 +16,23 @@ RESTORE_MARKER_KEY = "restore/incomplete"
 UNFINISHED_RESTORE_KEY = "archiver/unfinished-restore"
 # Names the last recovery after which nodes import their own copies. No archive holds it.
 RECOVERY_ID_KEY = "archiver/recovery-id"
+# Expires with the tasks of the buyers whose admission the last recovery can have lost.
+RECENT_RECOVERY_KEY = "archiver/recent-recovery"
+# The default `task_lifetime_seconds`.
+_RECENT_RECOVERY_SECONDS = 30 * 86_400
 
 
 async def request_node_imports(store: Store) -> None:
     """Have each node import what it confirmed without the archive, at its next start."""
     await store.put_document(RECOVERY_ID_KEY, secrets.token_bytes(16))
+    expires_at = store.read_time() + _RECENT_RECOVERY_SECONDS
+    await store.put_document(RECENT_RECOVERY_KEY, b"", expires_at=expires_at)
+
+
+async def is_recently_recovered(store: Store) -> bool:
+    """Return whether `request_node_imports` ran within `_RECENT_RECOVERY_SECONDS`."""
+    document = await store.get_document(RECENT_RECOVERY_KEY)
+    return document is not None and store.read_time() < (document.expires_at or 0.0)
 
 
 async def is_restoring(name: str, store: Store) -> bool:
