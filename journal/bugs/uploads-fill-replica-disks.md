@@ -39,3 +39,14 @@ Several buyers together can still fill the store.
 | The third replica was read only below 256 MiB. One disk with 1 GiB left then counted for the store, although two had 80 | It is also read below 8 GiB, if the first two differ by over 256 MiB | `test_spare_bytes_are_those_of_a_majority` |
 
 **Cost.** A store's second buyer can find it full at its admission. If two such disks differ while the third replica is down, a reading waits 1 s for it.
+
+## A later buyer found its store full
+
+**Found by** the author of that fix. With several buyer stores it was worse: the one that a single buyer had filled had the fewest buyers, so it got the next one for good.
+
+**Fix.** An admission prefers the stores that report 2 GiB of spare space. **Test.** `test_new_buyer_gets_a_full_store_only_if_all_are_full`.
+
+**Cost.** A first admission reads each buyer store's spare space, and waits up to 2 s more for a silent one.
+
+**Open.** With one store, any headroom for a buyer that does not exist yet refuses the only buyer's uploads that fit, which is the bug above. A confirmed task cannot be evicted, and the reserve keeps payments running.
+So the later buyer gets a true HTTP 429: `test_buyer_that_is_admitted_later_finds_store_space` is an expected failure.

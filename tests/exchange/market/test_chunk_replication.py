@@ -444,6 +444,25 @@ async def test_one_buyer_leaves_store_space_to_the_others(market, monkeypatch):
     await node.tasks.chunks.receive_chunk("other", CONTENT, write_behind=False)
 
 
+@pytest.mark.xfail(raises=RateLimitError, strict=True, reason="an only buyer leaves no headroom")
+@run_with_market()
+async def test_buyer_that_is_admitted_later_finds_store_space(market, monkeypatch):
+    monkeypatch.setattr(store_space, "_MAX_READING_AGE_SECONDS", 0.0)
+    await market.start_node()
+    node, disk_bytes, task_bytes, used_bytes = market.nodes[1], 2**31, 2**27, 0
+    monkeypatch.setattr(
+        node.store, "read_spare_bytes", AsyncMock(side_effect=lambda: disk_bytes - used_bytes)
+    )
+    with suppress_error(ErrorCode.RATE_LIMITED):
+        while True:
+            async with node.tasks._storage_quota.reserve_bytes(BUYER_ID, "content", task_bytes):
+                used_bytes += task_bytes
+
+    await node.directory.admit_party(AdmissionRequest("later", "buyer"))
+
+    await node.tasks.chunks.receive_chunk("later", CONTENT, write_behind=False)
+
+
 @run_with_market()
 async def test_buyer_leaves_at_most_a_fixed_headroom(market, monkeypatch):
     await market.start_node()

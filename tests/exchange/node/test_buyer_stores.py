@@ -132,6 +132,26 @@ def test_store_that_fails_stops_admissions_only_for_30_days_after_a_recovery(tmp
     assert asyncio.run(admit_buyers()) == ["one", "two", "two"]
 
 
+@pytest.mark.parametrize(
+    ("spare_bytes", "expected_names"),
+    [((0, 2**40), ["two", "two"]), ((2**40, 2**41), ["one", "two"]), ((0, 0), ["one", "two"])],
+)
+def test_new_buyer_gets_a_full_store_only_if_all_are_full(tmp_path, spare_bytes, expected_names):
+    async def admit_buyers():
+        store = await SqliteStore.open(tmp_path / "store")
+        buyer_stores = {
+            name: Mock(wraps=store, read_spare_bytes=AsyncMock(return_value=byte_count))
+            for name, byte_count in zip(("one", "two"), spare_bytes, strict=True)
+        }
+        directory = Directory(store, "", buyer_stores)
+        for buyer_id in ("a", "b"):
+            await directory.admit_party(AdmissionRequest(buyer_id, "buyer"))
+        await store.close()
+        return [directory.get_store_name(buyer_id) for buyer_id in ("a", "b")]
+
+    assert asyncio.run(admit_buyers()) == expected_names
+
+
 def test_backup_and_restore_cover_every_buyer_store_or_fail(tmp_path):
     async def fill_stores():
         main, one, two = [await SqliteStore.open(tmp_path / x) for x in ("main", "one", "two")]

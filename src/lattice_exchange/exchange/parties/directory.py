@@ -24,6 +24,7 @@ from lattice_exchange.exchange.parties.approvals import (
     build_failure,
     encode_status,
 )
+from lattice_exchange.exchange.parties.full_stores import find_full_stores
 from lattice_exchange.exchange.parties.log_writer import LogWriter, Priority
 from lattice_exchange.exchange.parties.named_keys import KeyIndex, KeyRecord
 from lattice_exchange.exchange.parties.party_access import (
@@ -379,6 +380,8 @@ class Directory:
         api_key = create_secret("lxk")
         join_token = create_secret("lxj") if request.role == "seller" else None
         surviving_name = await self._find_surviving_store(request)
+        needs_store = surviving_name is None and self._is_new_buyer(request.role, request.party_id)
+        full_names = await find_full_stores(self._buyer_stores if needs_store else {})
 
         def build_entry() -> LogEntry:
             now = self._store.read_time()
@@ -400,7 +403,7 @@ class Directory:
                 join_token_hash=join_token and hash_secret(join_token),
                 join_token_expires_at=expires_at,
                 seller_key_hash=_REVOKED_KEY_HASH if is_key_revoked else key_hash,
-                store_name=self._choose_store_name(party, surviving_name),
+                store_name=self._choose_store_name(party, surviving_name, full_names),
             )
             action = build_action(now, "admit_party", party.party_id, key_name, role=party.role)
             entry = LogEntry(action, record)
@@ -656,9 +659,12 @@ class Directory:
         )
         return revision is not None
 
+    def _is_new_buyer(self, role: Role, party_id: str) -> bool:
+        return role == "buyer" and party_id not in self._records
+
     async def _find_surviving_store(self, request: AdmissionRequest) -> str | None:
         """Return the store with the documents of a lost admission. The ledger's name is empty."""
-        if request.role != "buyer" or request.party_id in self._records or not self._buyer_stores:
+        if not self._is_new_buyer(request.role, request.party_id) or not self._buyer_stores:
             return None
         if (name := await find_surviving_store(request.party_id, {"": self._store})) is not None:
             return name
@@ -672,14 +678,19 @@ class Directory:
             return await find_surviving_store(request.party_id, self._buyer_stores)
         return name
 
-    def _choose_store_name(self, party: Party, surviving_name: str | None) -> str | None:
-        """Give a new buyer the store `surviving_name`, or else the one with the fewest buyers."""
-        if party.role != "buyer" or party.party_id in self._records or not self._buyer_stores:
+    def _choose_store_name(
+        self, party: Party, surviving_name: str | None, full_names: set[str]
+    ) -> str | None:
+        """Give a new buyer the store `surviving_name`, or else the one with the fewest buyers.
+
+        One of `full_names` is chosen only if all stores are full.
+        """
+        if not self._is_new_buyer(party.role, party.party_id) or not self._buyer_stores:
             return self.get_store_name(party.party_id)
         if surviving_name is not None:
             return surviving_name or None
         buyer_counts = Counter(record.store_name for record in self._records.values())
-        return min(self._buyer_stores, key=buyer_counts.__getitem__)
+        return min(self._buyer_stores, key=lambda name: (name in full_names, buyer_counts[name]))
 
     def _affects_key(self, entry: LogEntry, key_hash: str) -> bool:
         """Return whether `entry` changes the settings, a seller, or the key or its buyer."""
