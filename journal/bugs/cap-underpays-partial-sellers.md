@@ -27,4 +27,15 @@ cheat can omit one.
 **Second attempt.** Let the cap be at least the margin that the audited sketch alone delivers. A seller of 6 of 12 classes then earned 4.2 points instead of 1.8, of a margin of 4.6,
 and the cheats of `calibration.price_cap` earned no more on 16 tasks. But a seller of those classes that pads its table eightfold with jittered copies earned 1.3 times its honest twin, instead of 0.8 to 0.9 times. It was not kept.
 
+**Third attempt.** For a mix that lacks a class, also allow the cap of pooled training with balanced class weights, which corrects the priors as the delivered model does.
+These are mean points over 24 logistic tasks, for a seller of 6 of 12 classes:
+
+| Seller | Margin on test rows | Price | With that cap |
+| --- | --- | --- | --- |
+| 12,000 rows | 5.6 | 3.1 | 5.1 |
+| 1,500 rows | 4.4 | 3.1 | 3.7 |
+| The same 1,500, padded eightfold with jittered copies | 5.0 | 2.5 | 4.6 |
+
+It pays honest sellers 85 to 92% of their margin. But padding then earns 1.24 times its honest twin instead of 0.83, so it was not kept.
+
 **Test.** The expected failure `test_seller_without_some_classes_is_paid_for_most_of_the_delivered_gain`.

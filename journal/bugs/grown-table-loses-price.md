@@ -14,4 +14,8 @@ the exchange accepts. At four times their size, two markets kept 104% and 107% o
 Pricing cannot repair it either. Over three further draws, the grown table's margins were worth 72,000 cents, and the fresh one's 69,000, but they earned 18,000 and 41,000.
 The noisier sketch lowers the screening estimate by 1.1 points, which refuses or caps the sale. Pricing the margin without that estimate would also pay for unproven pilots.
 
+**A further attempt** left the cap alone. It waived the screening estimate's refusal if the seller's models lower the validation loss by over 12 nats, and the estimate's interval reaches the margin.
+Over nine markets of eight buyers, grown tables went from 82% of the fresh price to 84%, and in the test's market from 26% to 33%.
+But 8 of 216 quotes for padded tables and forged or borrowed pilots became sales, of 0.9 to 1.9 points, where the real records lose over 14 points. It was not kept.
+
 **Test.** `test_grown_listing_with_a_small_margin_keeps_the_price_of_a_fresh_one`, an expected failure.

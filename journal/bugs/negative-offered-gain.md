@@ -28,6 +28,18 @@ The stated gain is that of pooled training, and is not false: the delivered mode
 It can also be the final estimate's error. For a buyer of 10,000 rows, it was -0.4 (-2.8 to 2.2) where scikit-learn gained 2.4, and the model added the priced 0.3 points on new rows.
 Of 706 simulated sales of honest sellers, 6 had a negative `offered_gain`, all of a seller with 1,000 rows. Each added 0.2 to 1.7 points on test rows, and at least what was priced. So refusing them would still harm the buyer.
 
+We then tried stating the screening estimate wherever a sold mix's final one is negative. Of 2,039 simulated sales of sellers with up to 60% shuffled labels, 5 were negative, all among the 998 for MLPs:
+
+| Final estimate | Screening estimate | scikit-learn's gain | Priced gain | Margin on test rows |
+| --- | --- | --- | --- | --- |
+| -1.0 | 0.2 | 2.8 | 0.2 | 3.8 |
+| -0.2 | 0.9 | 1.5 | 0.4 | 0.0 |
+| -1.0 | 0.3 | 1.3 | 0.2 | 0.1 |
+| -0.4 | 0.2 | -5.1 | 0.2 | 3.1 |
+| -0.3 | 0.6 | -7.3 | 0.3 | 3.3 |
+
+It would correct the sign of three, and state a gain for two large true losses, so it was not kept. Each `offered_interval` held. A refusal would withhold three models that add over 3 points.
+
 **Test.** `test_ranking_states_the_offer_of_each_sellers_quote` and `test_mlp_ranking_offers_the_gain_of_the_quote`.
 `test_large_buyer_is_not_sold_a_negative_offered_gain` is an expected failure.
 

@@ -7,7 +7,10 @@ from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.models.network import apply_layers
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
-from lattice_exchange.valuation.estimation.fusion.delivery import build_delivered_model
+from lattice_exchange.valuation.estimation.fusion.delivery import (
+    build_delivered_model,
+    sort_validation_rows,
+)
 from lattice_exchange.valuation.estimation.fusion.fused_layers import build_fused_layers
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -134,6 +137,23 @@ def test_student_reaches_the_deliverable_gain_with_very_rare_classes(bimodal_mar
     *arguments, fused = fuse_for_rare_classes(bimodal_market, seed=50)
 
     assert build_delivered_model(*arguments, fused).gain >= fused.gain - 0.1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="16 units miss the quoted gains")
+def test_delivered_mlp_has_the_quoted_gains_at_the_tasks_width(bimodal_market):
+    model = ModelSpec("mlp", hidden_units=16)
+    for seed in range(10, 14):
+        data = TaskData(*draw_bimodal_rows(480, 2), *draw_bimodal_rows(1_000, seed), model)
+        valuator = Valuator(prepare_task(CONTEXT, data))
+        fusion = valuator.session.fusion
+        fused = fusion.fuse_sellers(bimodal_market.profiles.values())
+        keeps_gains = valuator.breakdown.build_gain_check(fused)
+
+        gain, layers = build_delivered_model(CONTEXT, data, fusion, fused, keeps_gains=keeps_gains)
+
+        assert len(layers[0][1]) == model.hidden_units
+        assert gain >= fused.gain - 0.1
+        assert keeps_gains(apply_layers(layers, sort_validation_rows(data)).astype(np.float32))
 
 
 def test_distillation_allowance_covers_the_loss_with_very_rare_classes(bimodal_market):
