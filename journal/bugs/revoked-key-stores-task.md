@@ -24,5 +24,13 @@ A quote is stored without a primary, so it can have no condition. Its node check
 **Cost.** One more read of the directory for each quote, two more reads for each task, and one for each job. Not timed. A revocation at a node of 0.4.0 does not write the row.
 If the node ends or loses the store between a quote's write and its deletion, the buyer's other keys see that quote until it is purged.
 
-**Open.** A separate buyer store lacks the row, because a revocation would then wait for that store. A task cannot be deleted afterwards either, since another key's upload may have returned it.
+## The same pause with a separate buyer store
+
+**Fix.** Before a revocation or another change of a buyer returns, it writes such a row to the buyer's store too. It is a runtime row, which no archive holds, under a prefix that 0.4.0 also treats so.
+
+**Tests.** `test_revocation_ends_a_paused_write_to_a_buyer_store`, `test_revocation_returns_while_the_buyer_store_is_down`.
+
+**Cost.** One write for each such change, which waits up to 2 s for a silent store, and one more read of the buyer store for each task. Not timed.
+
+**Open.** A revocation must succeed without that store, and then writes no row. A task cannot be deleted afterwards either, since another key's upload may have returned it.
 `test_task_is_not_stored_in_a_buyer_store_after_the_revocation` is an expected failure.

@@ -5,6 +5,7 @@ node replays the entries that it has not seen. The log's last key therefore prov
 copy is current, which is how a revocation takes effect at once on every node.
 """
 
+import asyncio
 import hmac
 import secrets
 from collections import Counter, defaultdict
@@ -62,6 +63,9 @@ _HISTORY_PREFIX = "directory/action/"
 # It has no content. Its revision changes with each revocation of an operator's key.
 _OPERATOR_REVOCATION_KEY = "directory/operator-revocation"
 _PARTY_CHANGE_PREFIX = "directory/party-change/"
+# The same in a buyer store. Only a running node compares its revision, so no archive needs it.
+_BUYER_CHANGE_PREFIX = "index/party-change/"
+_BUYER_STORE_TIMEOUT_SECONDS = 2.0
 # The actions that have an entry under both prefixes.
 _LOGGED_ACTIONS = (
     "admit_party",
@@ -248,12 +252,18 @@ class Directory:
     async def read_party_condition(self, store: Store, party_id: str) -> dict[str, str | None]:
         """Return `expected_revisions` in `store` that the next change of a party or its keys ends.
 
-        A buyer store has none, because a revocation must not wait for it.
+        In a buyer store, only `end_buyer_condition` ends them.
         """
-        if store is not self._store:
-            return {}
-        document = await store.get_document(key := _PARTY_CHANGE_PREFIX + party_id)
+        prefix = _PARTY_CHANGE_PREFIX if store is self._store else _BUYER_CHANGE_PREFIX
+        document = await store.get_document(key := prefix + party_id)
         return {key: document.revision if document else None}
+
+    async def end_buyer_condition(self, party_id: str) -> None:
+        """Call this after a change of the party. A failed buyer store must not stop that change."""
+        if (store := self._buyer_stores.get(self.get_store_name(party_id) or "")) is not None:
+            with suppress(StoreError, TimeoutError):
+                async with asyncio.timeout(_BUYER_STORE_TIMEOUT_SECONDS):
+                    await store.put_document(_BUYER_CHANGE_PREFIX + party_id, b"")
 
     async def require_majority(self) -> None:
         """Raise `unavailable` unless a majority of the store answers. It needs no primary."""
