@@ -20,3 +20,6 @@ has then spent four times the rho of those releases (`test_move_to_a_new_patient
 budget for each patient. Charging the difference to the batch would take at least rho 0.017 for each open test from all its patients, to keep one.
 Leaving moved records out of the counts and tests would hide the regrouping that those must notice. A filter that reads the patient while its batch has the difference left would work, but every
 reader of the index would need it, including the tests and counts that read before they pay. It was not built.
+
+Charging the difference has a second flaw: the exchange sees each charge, so it would learn that one patient's records were separated and merged again. Keeping the moved record in its former unit for all releases
+would cost nothing, but a true split of patients would then never take effect, and a threshold between the two would depend on the records. Neither was built.
