@@ -13,6 +13,9 @@ Of 138 MLP audits of such tables, 27 were over that bound, and 4 of those under 
 
 On 145 further seeds, 30 were over the bound. Three honest audits would have failed, and none does. The least alignment under the bound was 5.2. Each of the six fakes still failed on all 30 tables, by its challenge.
 
+None of the 316 audits above fails its direction now. Seed 70,288, a linear model after an erasure of 31% of a class, falls short on the operator's task with or without this fix. The benchmark counts that, but the exchange
+passes it, since the sketch's rows show no shortfall. On seeds 40,000 to 40,030, each fake failed 41 of 41 audits, and no honest one did.
+
 **An extreme offset** [has the same cause](shifted-table-fails-honest-audit.md), but its table had no challenge, because a node of 0.4.0 can fail one. It now gets a challenge of which only passing counts.
 With offsets of 30 to 300 deviations, 17 of 30 honest alignments were under 2.5, and none of those audits fails now. The start, noise and reversed parameters failed on all 30.
 The trainer of 0.4.0 gave four such challenges a valid update, and passed only at an offset of 10. Its direction is then tested as before.
