@@ -7,7 +7,7 @@
 **Cause.** The comparison read each ended sketch for its seller's ID, and each listed one for its means, and any error failed the refresh. The first schema's error also skipped the refresh of the later ones. A failed job's result was cached for good.
 
 **Fix.** The segment's manifest names the seller of a damaged sketch. That table keeps its rank, so its seller does not become the duplicate of its copy. It is left out of the comparison, like one whose job has crashed, and both are loaded again after 2 to 60 s.
-Each schema is refreshed although another needs a damaged row.
+Each schema is refreshed although another needs a damaged row. On real processes, a restarted node had refused the quotes of both schemas after damage to an ended sketch, and now gives both.
 
 **Tests.** `test_damaged_sketch_of_an_ended_table_blocks_no_snapshot`, `test_damaged_former_sketch_excludes_no_original_and_is_read_after_its_repair`, `test_damaged_listed_sketch_blocks_no_other_schema`, `test_table_whose_comparison_crashed_a_worker_is_compared_later`.
 
