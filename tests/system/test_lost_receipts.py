@@ -24,7 +24,9 @@ def test_lost_payments_are_never_denied_and_are_imported_once(tmp_path):
         for path in [*copies_directory.glob("*.purchase"), *copies_directory.glob("*.delivery")]:
             path.unlink()  # Release 0.4.0 kept only the receipts.
         shutil.rmtree(cluster.state_directory / "store")
-        assert run_command("restore", tmp_path / "backup", *options).returncode == 0
+        restore = run_command("restore", tmp_path / "backup", *options)
+        names_loss = f"lacks payment {payments[0].payment_id}" in restore.stdout
+        assert (restore.returncode, names_loss) == ((1, True) if options else (0, False))
         cluster.start()
 
     def find_refusal_code(client, payment):

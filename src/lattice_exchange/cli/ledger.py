@@ -186,8 +186,10 @@ def restore_backup(
     restores_latest = until is None and not ignores_archive
     # Nodes keep copies while the archive fails, so its loss is no choice of an earlier state.
     imports_copies, unarchived_writes = restores_latest, ConfirmedWrites()
-    if ignores_archive and until is None and buyer_store_name is None and archive_location:
-        if (ignored := _read_intact_archive(config_file, archive_location)) is None:
+    if ignores_archive and until is None and buyer_store_name is None:
+        if not archive_location:
+            unarchived_writes = read_own_writes(config_file)
+        elif (ignored := _read_intact_archive(config_file, archive_location)) is None:
             imports_copies = True
         else:  # The operator abandons what the archive has, but may not know of later writes.
             unarchived_writes = select_unarchived_writes(ignored, read_own_writes(config_file))
@@ -205,7 +207,7 @@ def restore_backup(
             writes = read_own_writes(config_file) if imports_copies else None
             report = await _restore_market(config_file, stores, saved, writes)
             losses = await describe_lost_writes(stores[""], unarchived_writes)
-            remedy = "the archive lacks it too, so run import-receipts, or delete receipts/"
+            remedy = "no archive has it, so run import-receipts, or delete receipts/"
             return add_problems(report, [f"{loss}; {remedy}" for loss in losses])
         if not name or name not in stores:
             raise _build_missing_store_error(config_file, name)
@@ -218,7 +220,7 @@ def restore_backup(
         )
 
     report = _run_on_stores(config_file, load_stores, may_create=True)
-    if archive_location and restores_latest and buyer_store_name is None:
+    if archive_location and imports_copies and buyer_store_name is None:
         report = add_problems(report, describe_lost_archive_end(config_file, saved))
     if until is not None and isinstance(saved, Snapshot):
         report = add_problems(report, describe_skipped_commit(saved, _parse_time(until)))

@@ -299,7 +299,10 @@ async def test_ignoring_a_lost_archive_keeps_the_nodes_copies(market, archive_st
     async with open_restored_store(market) as restored:
         account = await Ledger(restored).get_account(BUYER_ACCOUNT_ID)
         assert (await restored.get_document(RECOVERY_ID_KEY) is not None) == is_imported
-    assert (restore.exit_code, account.available_cents) == (0, DEPOSIT_CENTS + 7 * is_imported)
+    assert account.available_cents == DEPOSIT_CENTS + 7 * is_imported
+    # The lost commits may have had writes of which this node has no copy.
+    assert restore.exit_code == (archive_state == "truncated")
+    assert ("its last commits are lost" in restore.output) == (archive_state == "truncated")
 
 
 @pytest.mark.parametrize("is_archived", [False, True])
