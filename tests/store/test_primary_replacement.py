@@ -1,5 +1,6 @@
 """Whose suspicion replaces the primary."""
 
+from datetime import UTC, datetime
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -23,6 +24,7 @@ VOTERS = [
         "name": f"db{index}",
         "stateStr": state,
         "optimeDurable": OPTIME,
+        "lastHeartbeat": datetime.fromtimestamp(0, UTC),
         "self": index == 1,
     }
     for index, state in enumerate(["PRIMARY", "SECONDARY", "SECONDARY"])
@@ -45,6 +47,21 @@ async def test_primary_is_replaced_only_if_most_of_all_clients_suspect_it(
     await replacement.replace_if_suspected(VOTERS, Position(1, 1, 1), ClientVerdict(1, {"db0": 1}))
 
     assert membership.request_step_down.await_count == expected_request_count
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("has_heartbeats", [False, True])
+async def test_only_new_heartbeats_show_a_slow_disk(has_heartbeats):
+    membership = SimpleNamespace(request_step_down=AsyncMock())
+    replacement = PrimaryReplacement(1, None, membership, None)
+    secondaries = [x | {"optimeDurable": {"t": 1, "ts": Timestamp(2, 1)}} for x in VOTERS[1:]]
+
+    for step in range(20):
+        primary = VOTERS[0] | {"lastHeartbeat": datetime.fromtimestamp(step * has_heartbeats, UTC)}
+        voters = [primary, *secondaries]
+        await replacement.replace_if_suspected(voters, Position(1, 3, 1), ClientVerdict(1, {}))
+
+    assert membership.request_step_down.await_count == has_heartbeats
 
 
 async def list_election_times(monkeypatch, seconds, is_slow, is_unreachable=False):

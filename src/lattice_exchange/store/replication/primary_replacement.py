@@ -10,6 +10,7 @@ its predecessor keeps its term for longer, unless the clients cannot reach it at
 import contextlib
 import math
 import time
+from datetime import datetime
 
 import msgspec
 import structlog
@@ -96,6 +97,7 @@ class PrimaryReplacement:
         self._membership = membership
         self._server = server
         self._journal_lag = JournalLagDetector()
+        self._heartbeat_time: datetime | None = None
         self._slow_terms = SlowTermHistory()
         self._term: int | None = None
         self._next_attempt_time = 0.0
@@ -132,7 +134,12 @@ class PrimaryReplacement:
             if voter["stateStr"] == "SECONDARY"
         ]
         address, primary_position = primary["name"], parse_position(primary["optimeDurable"])
-        has_slow_disk = self._journal_lag.detect_lag(primary_position, secondary_positions)
+        # Heartbeats stop if this server's clock steps back, and leave the peers' positions stale.
+        is_current = primary["lastHeartbeat"] != self._heartbeat_time
+        self._heartbeat_time = primary["lastHeartbeat"]
+        has_slow_disk = is_current and self._journal_lag.detect_lag(
+            primary_position, secondary_positions
+        )
         if not (has_slow_disk or verdict.is_suspected(address)):
             self._has_requested_step_down = False
             return
