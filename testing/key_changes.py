@@ -28,7 +28,7 @@ def run_key_command(cluster, *arguments):
     return run_lattice_json("operator", *arguments, *root_key, environment=environment)
 
 
-def restart_with_new_keys(cluster, *node_ids):
+def restart_with_new_keys(cluster, *node_ids, waits_for_all_nodes=True):
     """Do what `lattice exchange init` and a restart do."""
     keys = MarketKeys.load_or_create(cluster.state_directory / "keys")
     for node_id in node_ids:
@@ -40,4 +40,5 @@ def restart_with_new_keys(cluster, *node_ids):
         settings = msgspec.toml.decode(config_file.read_bytes())
         provision_node(config_file.parent, node_id, endpoint, keys, config.store, settings)
         cluster.start_process(node_id)
-    readiness.wait_for_nodes(cluster.state)
+    if waits_for_all_nodes:
+        readiness.wait_for_nodes(cluster.state)

@@ -88,3 +88,16 @@ def test_documents_and_revocations_outlast_a_theft_and_a_restore(cluster, tmp_pa
         with pytest.raises(LatticeError, match="invalid_signature"):
             verify_receipt(forged_receipt, public_key, key_ring)
     run_ledger_command(cluster, "verify")
+
+
+def test_key_of_a_replaced_root_is_not_listed_as_active(cluster):
+    stolen_key_id = load_node_signer(cluster, STOLEN_ID).key_id
+    cluster.kill_process(STOLEN_ID)
+    run_key_command(cluster, "revoke-key", stolen_key_id, "--force")
+
+    MarketKeys.load_or_create(cluster.state_directory / "keys").replace_root_key()
+    restart_with_new_keys(cluster, HONEST_ID, waits_for_all_nodes=False)
+
+    with cluster.create_operator_client(retry_seconds=600) as operator:
+        active_keys = [key for key in operator.list_node_keys() if key.status == "active"]
+    assert stolen_key_id not in [key.key_id for key in active_keys]

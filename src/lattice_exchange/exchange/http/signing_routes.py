@@ -111,8 +111,10 @@ async def _list_node_keys(call: ApiCall) -> Page[NodeKey]:
     keys = {
         x.key_id: NodeKey(x.key_id, x.node_id, "retired") for x in key_ring.certificates.values()
     }
+    # A node that has not run since the root key was replaced still has its last heartbeat.
+    has_former_root = bool(call.services.signer.verifier.former_root_keys)
     for node in await call.services.nodes.read_current_statuses():
-        if node.key_id is not None:
+        if node.key_id is not None and (node.key_id in keys or not has_former_root):
             keys[node.key_id] = NodeKey(node.key_id, node.node_id, "active")
     for key_id in key_ring.revocations:
         keys[key_id] = NodeKey(key_id, keys[key_id].node_id if key_id in keys else None, "revoked")
