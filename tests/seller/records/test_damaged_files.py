@@ -94,6 +94,28 @@ def test_erasure_before_the_first_commit_fails_if_a_restore_could_undo_it(node, 
     assert gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.policy.paused)
 
 
+def test_erasure_of_an_uncommitted_batch_can_be_repeated(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        batch_id = add_selection(clinic.state, [0, 1]).batch_id
+    node.back_up_disk()
+    node.kill()
+    arguments = ("seller", "erase", "--config", node.config_file, "--batch")
+    gateway.stores_checkpoints = False
+    assert run_lattice(*arguments, batch_id, check=False).returncode == 4
+    gateway.stores_checkpoints = True
+
+    for other_names in ((), ("--record-id", 0)):
+        report = run_lattice_json(*arguments, batch_id, *other_names)
+        assert (report["erased_count"], report["unmatched_count"]) == (0, 0)
+
+    assert "not_found" in run_lattice(*arguments, batch_id + 1, check=False).stderr
+    node.restore_disk(keeps_checkpoint_file=False)
+    node.start(initial_data_file=None)
+    assert gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.policy.paused)
+
+
 def test_full_disk_before_a_decision_has_an_error_code(node, state, monkeypatch):
     add_selection(state, [0])
     write_config(node.config_file, node.config)

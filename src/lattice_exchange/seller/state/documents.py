@@ -43,6 +43,7 @@ class Settings(msgspec.Struct):
         reference_class_counts: See `Welcome`. Empty until the exchange has sent them.
         is_erasure_pending: The exchange has not acknowledged the latest erasure.
         prefixed_schema_hash: The schema whose hash names its row files, even if it is a first one.
+        erased_batch_ids: The uncommitted batches that an erasure has deleted. It may be repeated.
     """
 
     fingerprint_key: bytes
@@ -62,6 +63,7 @@ class Settings(msgspec.Struct):
     reference_class_counts: tuple[int, ...] = ()
     is_erasure_pending: bool = False
     prefixed_schema_hash: str | None = None
+    erased_batch_ids: frozenset[int] = frozenset()
 
 
 class ConfirmedDecisions(msgspec.Struct):

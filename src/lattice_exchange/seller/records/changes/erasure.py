@@ -115,9 +115,13 @@ def erase_records(
     with open_store_for_writing(state) as store:
         index, all_batches = store.map_index(), state.get_all(Batch)
         batches = [batch for batch in all_batches if batch.batch_id in request.batch_ids]
-        unknown_ids = set(request.batch_ids) - {batch.batch_id for batch in batches}
+        known_ids = {batch.batch_id for batch in batches} | state.get_settings().erased_batch_ids
+        unknown_ids = set(request.batch_ids) - known_ids
         if unknown_ids and not (
-            batches or request.patient_ids or request.record_ids or request.sources
+            known_ids.intersection(request.batch_ids)
+            or request.patient_ids
+            or request.record_ids
+            or request.sources
         ):
             raise LatticeError(ErrorCode.NOT_FOUND, f"batch {min(unknown_ids)} does not exist")
         record_count, selection = int(index.is_stored.sum()), _Selection(store, index)
@@ -146,6 +150,7 @@ def erase_records(
                 )
                 with state.edit_settings() as settings:
                     settings.is_erasure_pending = True
+                    settings.erased_batch_ids |= removed_ids
                     # An `erasure_count` would keep an empty node from adding `initial_data_file`.
                     settings.decision_count += not all_batches
     remaining_count, delisting = int(index.is_stored.sum()), reporter.build_report()
