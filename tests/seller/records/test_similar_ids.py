@@ -109,6 +109,33 @@ def test_two_images_of_a_file_cannot_share_an_id_far_from_the_reference_mean(sta
         add_selection(state, indices, features=FEATURES[:200] + 20, record_id=indices % 199)
 
 
+def generate_frames(series_length):
+    """Return the features and patients of 1,200 rows, in series of nearly identical frames."""
+    patients = np.arange(1_200) // series_length
+    return FEATURES[patients] + 0.03 * FEATURES[1_200:2_400], patients
+
+
+@pytest.mark.parametrize("series_length", [12, 60])
+def test_export_of_8_bits_matches_series_of_nearly_identical_frames(state, series_length):
+    indices, (features, patients) = np.arange(1_200), generate_frames(series_length)
+    add_selection(state, indices[:600], features=features[:600], patients=patients[:600])
+    step = np.ptp(features) / 255
+    features = np.rint(features / step) * step
+
+    report = add_selection(state, indices, features=features, patients=patients)
+
+    assert (report.known_count, report.record_count) == (600, 600)
+
+
+def test_other_image_in_a_long_series_is_refused_far_from_the_reference_mean(state):
+    indices, features = np.arange(200), FEATURES[:200] + 20
+    add_selection(state, indices, features=features, patients=indices // 50)
+    features[:20] = FEATURES[200:220] + 20
+
+    with pytest.raises(LatticeError, match=r"20 rows, .* other features"):
+        add_selection(state, indices, features=features, patients=indices // 50)
+
+
 def test_label_of_windows_1252_is_accepted_if_it_names_a_class(tmp_path):
     class_names = ("Bowen\u2019s", *SCHEMA.class_names[1:])
     header = ["record_id", "patient_id", "label", *(f"f{i}" for i in range(FEATURES.shape[1]))]

@@ -9,6 +9,7 @@ from lattice_exchange.seller.records.identifiers import find_keys, record_spelli
 from lattice_exchange.seller.records.keys import Keys, find_first_occurrences, find_members, look_up
 from lattice_exchange.seller.records.record_index import (
     ID_ROLES,
+    NO_PATIENT,
     UNKNOWN_SPELLING,
     Entries,
     RecordIndex,
@@ -86,7 +87,11 @@ class FileMatch:
         )
         indices = indices[~is_different[indices]]
         is_different[indices] = self._find_unrelated_rows(
-            indices, self.store.map_rows(), self.index.identities, self.row_indices[indices]
+            indices,
+            self.store.map_rows(),
+            self.index.identities,
+            self.index.metadata["patient"],
+            self.row_indices[indices],
         )
         return is_different
 
@@ -106,7 +111,7 @@ class FileMatch:
         first_indices = self._first_indices[indices]
         is_near = are_rows_near(records.rows, indices, records.rows, first_indices)
         is_near &= ~self._find_unrelated_rows(
-            indices, records.rows, records.identities, first_indices
+            indices, records.rows, records.identities, self.patient_keys, first_indices
         )
         for noun, is_equal in (
             ("features", is_near),
@@ -151,7 +156,12 @@ class FileMatch:
         )
 
     def _find_unrelated_rows(
-        self, indices: IntArray, other_rows: Rows, identities: Entries, other_indices: IntArray
+        self,
+        indices: IntArray,
+        other_rows: Rows,
+        identities: Entries,
+        patient_keys: Keys,
+        other_indices: IntArray,
     ) -> BoolArray:
         """Return the pairs that share no token, and are no nearer than neighbors in `other_rows`.
 
@@ -162,11 +172,15 @@ class FileMatch:
         for tokens in (records.identities["tokens"], *records.other_tokens):
             is_unrelated &= (tokens[indices] != other_tokens).all(axis=1)
         positions = np.flatnonzero(is_unrelated)
+        run_bounds = _find_patient_runs(patient_keys)
         block_count = len(positions) * len(_NEIGHBOR_OFFSETS) // _BLOCK_ROW_COUNT + 1
         for block in np.array_split(positions, block_count):
             rows = records.rows[indices[block]].astype(np.float32)
             centers = other_indices[block, None]
-            neighbors = (centers + _NEIGHBOR_OFFSETS) % len(other_rows)
+            # One patient's consecutive rows can be frames that differ less than a rounding error.
+            runs = np.searchsorted(run_bounds, centers, "right")
+            origins = np.where(_NEIGHBOR_OFFSETS < 0, run_bounds[runs - 1], run_bounds[runs] - 1)
+            neighbors = (origins + _NEIGHBOR_OFFSETS) % len(other_rows)
             distances = np.linalg.norm(other_rows[neighbors] - rows[:, None], axis=2)
             is_own = identities["record"][neighbors] == identities["record"][centers]
             spreads = np.sort(np.where(is_own, np.inf, distances))[:, len(_NEIGHBOR_OFFSETS) // 4]
@@ -198,6 +212,13 @@ class FileMatch:
         is_own = find_keys(index, "patient_id", patient_ids) == stored_keys
         record_spellings(index, "record_id", record_ids[is_shown])
         record_spellings(index, "patient_id", patient_ids[is_own])
+
+
+def _find_patient_runs(patient_keys: Keys) -> IntArray:
+    """Return the start index of each run of one patient's rows, followed by the row count."""
+    is_start = np.ones(len(patient_keys) + 1, bool)
+    is_start[1:-1] = (patient_keys[1:] != patient_keys[:-1]) | (patient_keys[1:] == NO_PATIENT)
+    return np.flatnonzero(is_start)
 
 
 def are_rows_near(
