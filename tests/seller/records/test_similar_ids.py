@@ -243,6 +243,46 @@ def test_coarse_export_of_stored_records_under_new_ids_is_refused(state, tmp_pat
     assert add_rounded_export(state, {"similarity": options}).record_count == 1_000
 
 
+@pytest.mark.parametrize("paired_count", [300, 600])
+def test_coarse_export_is_refused_if_patients_have_second_photographs(state, paired_count):
+    indices, patients, features = np.arange(1_000), np.arange(1_000), FEATURES[:1_000].copy()
+    second = np.arange(1, paired_count, 2)
+    features[second] = features[second - 1] + 0.4 * FEATURES[1_000 + second]
+    patients[second] -= 1
+    add_selection(state, indices, features=features, patients=patients)
+
+    with pytest.raises(LatticeError, match="may be a rounded export with new IDs"):
+        add_rounded_export(
+            state, features=np.rint(features / 0.73) * 0.73, patients=patients + 5_000
+        )
+
+    indices += 2_000
+    assert add_selection(state, indices, patients=indices).record_count == 1_000
+
+
+def test_coarse_export_of_nearly_identical_frames_under_new_ids_is_refused(state):
+    features, patients = generate_frames(12)
+    add_selection(state, np.arange(600), features=features[:600], patients=patients[:600])
+    indices, rounded = np.arange(0, 600, 12), np.rint(features / 0.73) * 0.73
+
+    with pytest.raises(LatticeError, match="may be a rounded export with new IDs"):
+        add_selection(state, indices + 2_000, features=rounded[indices], patients=indices + 2_000)
+
+    indices = np.arange(600, 1_200)
+    report = add_selection(state, indices, features=features[600:], patients=patients[600:])
+    assert report.record_count == 600
+
+
+def test_new_records_near_one_stored_patient_of_a_distant_site_are_no_coarse_export(state):
+    indices, features = np.arange(600), FEATURES[:600].copy()
+    features[280:] += 5
+    add_selection(state, indices[:300], features=features[:300], patients=indices[:300] // 20)
+
+    report = add_selection(state, indices[300:], features=features[300:], patients=indices[300:])
+
+    assert report.record_count == 300
+
+
 def test_near_records_of_the_same_patients_are_no_coarse_export(state):
     add_selection(state, np.arange(1_000), patients=np.arange(1_000))
 

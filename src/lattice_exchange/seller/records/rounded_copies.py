@@ -6,6 +6,7 @@ It compares a sample of the file with every stored row. An erased record has no 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.seller.records.keys import Keys
 from lattice_exchange.seller.records.matching import FileMatch
 from lattice_exchange.seller.records.record_index import NO_PATIENT
 from lattice_exchange.seller.records.record_store import Rows
@@ -24,24 +25,31 @@ _MIN_CHANCE_MULTIPLE = 4
 def find_rounded_copies(match: FileMatch, is_checked: BoolArray) -> Conflicts:
     """Find the sampled rows that are far nearer to another patient's record than to any other.
 
-    They count only if that is much more frequent than among the stored rows themselves.
+    They count only if that is much more frequent than among the stored patients themselves.
     """
     index, stored = match.index, np.flatnonzero(match.index.is_stored)
     other_keys, indices = np.zeros(len(is_checked), np.uint64), _sample_indices(is_checked)
     if min(len(indices), len(stored)) >= _MIN_COPIED_COUNT:
         rows, controls = match.store.map_rows(), _sample_indices(index.is_stored)
         queries = np.concatenate([match.records.rows[indices], rows[controls]])
-        nearest, distances = _find_nearest_rows(queries, rows, stored)
-        nearest, patients = nearest[: len(indices)], match.patient_keys[indices]
-        is_copy = _has_isolated_neighbor(distances[: len(indices)])
-        is_copy &= (patients == NO_PATIENT) | (patients != index.metadata["patient"][nearest])
-        # A control's nearest row is itself. The 2 allows for the error of a small count.
-        chance_count = int(_has_isolated_neighbor(distances[len(indices) :, 1:]).sum()) + 2
-        min_share = max(_MIN_COPIED_SHARE, _MIN_CHANCE_MULTIPLE * chance_count / len(controls))
-        # All rows of a new site can be nearest to the only stored record of that site.
-        original_count = len(np.unique(nearest[is_copy]))
-        if original_count >= _MIN_COPIED_COUNT and is_copy.sum() >= min_share * len(indices):
-            other_keys[indices[is_copy]] = index.identities["record"][nearest[is_copy]]
+        records, patients = index.identities["record"], index.metadata["patient"]
+        owners = np.where(patients == NO_PATIENT, records, patients)
+        # A control stands for a new patient's row, so it is compared with no row of its patient.
+        excluded = np.concatenate([np.zeros(len(indices), np.uint64), owners[controls]])
+        nearest, distances = _find_nearest_rows(queries, rows, stored, owners, [excluded])
+        comparisons = [(records, distances[:, 1])]
+        if len(np.unique(owners[stored])) < len(stored):
+            # A copy of one of a patient's nearly identical frames is as near to the other frames.
+            exclusions = [excluded, owners[nearest]]
+            _, other_distances = _find_nearest_rows(queries, rows, stored, owners, exclusions)
+            comparisons.append((owners, other_distances[:, 0]))
+        nearest, own_patients = nearest[: len(indices)], match.patient_keys[indices]
+        has_other_patient = (own_patients == NO_PATIENT) | (own_patients != patients[nearest])
+        for keys, second_distances in comparisons:
+            is_isolated = distances[:, 0] < _MAX_DISTANCE_RATIO**2 * second_distances
+            is_copy = is_isolated[: len(indices)] & has_other_patient
+            if _exceeds_chance(is_copy, keys[nearest], is_isolated[len(indices) :]):
+                other_keys[indices[is_copy]] = records[nearest[is_copy]]
     cause = (
         f"among {len(indices)} sampled ones have nearly the features of a stored record, so the "
         "file may be a rounded export with new IDs"
@@ -56,25 +64,39 @@ def _sample_indices(is_selected: BoolArray) -> IntArray:
     return indices[np.arange(count) * len(indices) // max(count, 1)]
 
 
-def _has_isolated_neighbor(squared_distances: FloatArray) -> BoolArray:
-    return squared_distances[:, 0] < _MAX_DISTANCE_RATIO**2 * squared_distances[:, 1]
+def _exceeds_chance(is_copy: BoolArray, nearest_keys: Keys, is_control_isolated: BoolArray) -> bool:
+    # The 2 allows for the error of a small count.
+    chance_share = (is_control_isolated.sum() + 2) / len(is_control_isolated)
+    min_share = max(_MIN_COPIED_SHARE, _MIN_CHANCE_MULTIPLE * chance_share)
+    # All rows of a new site can be nearest to the only stored record, or patient, of that site.
+    original_count = len(np.unique(nearest_keys[is_copy]))
+    return original_count >= _MIN_COPIED_COUNT and bool(is_copy.mean() >= min_share)
 
 
-def _find_nearest_rows(queries: Rows, rows: Rows, indices: IntArray) -> tuple[IntArray, FloatArray]:
-    """Return each query's nearest of `rows[indices]`, and its three least squared distances."""
+def _find_nearest_rows(
+    queries: Rows, rows: Rows, indices: IntArray, owners: Keys, exclusions: list[Keys]
+) -> tuple[IntArray, FloatArray]:
+    """Return each query's nearest of `rows[indices]`, and its two least squared distances.
+
+    Args:
+        owners: The key of the patient of each of `rows`, or of its record if it has no patient.
+        exclusions: Each has, for every query, an owner whose rows it ignores, or 0.
+    """
     points, query_indices = queries.astype(np.float32), np.arange(len(queries))
     nearest, least = (
         np.zeros(len(queries), np.int64),
-        np.full((len(queries), 3), np.inf, np.float32),
+        np.full((len(queries), 2), np.inf, np.float32),
     )
     for block in np.array_split(indices, len(indices) // _BLOCK_ROW_COUNT + 1):
         others = rows[block].astype(np.float32)
         distances = -2 * points @ others.T
         distances += np.square(others).sum(axis=1)
-        for _ in range(3):
+        for excluded in exclusions:
+            distances[excluded[:, None] == owners[block]] = np.inf
+        for _ in range(2):
             positions = distances.argmin(axis=1)
             values = distances[query_indices, positions]
             nearest = np.where(values < least[:, 0], block[positions], nearest)
-            least = np.sort(np.column_stack([least, values]))[:, :3]
+            least = np.sort(np.column_stack([least, values]))[:, :2]
             distances[query_indices, positions] = np.inf
     return nearest, np.maximum(least + np.square(points).sum(axis=1, keepdims=True), 0)
