@@ -420,6 +420,16 @@ def test_move_that_is_undone_before_a_release_withholds_no_patient(
     assert bool(report.warnings) == is_released
 
 
+def test_conflicts_list_each_patient_whose_image_a_patient_repeats(state, tmp_path):
+    indices, arrays = [0, 1, 0, 1], {"record_id": list("wxyz"), "patients": list("ABCC")}
+    options = {"similarity": SimilarityOptions(conflicts_file=tmp_path / "conflicts.csv")}
+    with pytest.raises(LatticeError, match="1 patient IDs have such a record"):
+        add_selection(state, indices, options, **arrays)
+
+    assert link_ids(state, tmp_path / "conflicts.csv").patient_link_count == 2
+    assert add_selection(state, indices, **arrays).record_count == 2
+
+
 def test_conflicts_of_a_repeated_image_link_its_patients_too(state, tmp_path):
     arrays = {"record_id": list("xyz"), "patients": list("ABC")}
     options = {"similarity": SimilarityOptions(conflicts_file=tmp_path / "conflicts.csv")}

@@ -22,6 +22,7 @@ from lattice_exchange.seller.records.identifiers import (
 )
 from lattice_exchange.seller.records.keys import (
     Keys,
+    combine_keys,
     find_first_indices,
     find_first_occurrences,
     find_members,
@@ -159,7 +160,8 @@ def require_no_conflicts(
     for conflicts in candidates:
         indices = np.flatnonzero(conflicts.other_keys)
         hashes = match.records.ids[conflicts.role]["exact"][indices]
-        is_refused = find_first_occurrences(hashes) == np.arange(len(hashes))
+        pairs = combine_keys(hashes, conflicts.other_keys[indices])
+        is_refused = find_first_occurrences(pairs) == np.arange(len(pairs))
         is_refused &= ~find_members(hashes, distinct_ids[conflicts.role])
         if is_refused.any():
             refused.append((conflicts, indices[is_refused]))
@@ -170,7 +172,8 @@ def require_no_conflicts(
         _write_conflicts(options.conflicts_file, match, refused, read_ids)
         listing = f"{options.conflicts_file} lists them"
     problems = "; ".join(
-        f"{len(indices)} {x.role.removesuffix('_id')} IDs {x.cause} (data row {indices[0] + 1} "
+        f"{len(np.unique(match.records.ids[x.role]['exact'][indices]))} "
+        f"{x.role.removesuffix('_id')} IDs {x.cause} (data row {indices[0] + 1} "
         f"resembles {_describe_keys(match, x.role, x.other_keys[indices[:1]])[0]})"
         for x, indices in refused
     )
