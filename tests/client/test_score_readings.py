@@ -276,6 +276,60 @@ def test_ids_in_a_pandas_index_show_another_order(decode_model, is_table_indexed
         decode_model([0, 1], table, scores.iloc[::-1])
 
 
+@pytest.mark.parametrize("table_form", ["tuple", "tuple with a column", "missing group"])
+def test_ids_show_another_order_in_each_form_of_the_validation_set(decode_model, table_form):
+    labels, index = np.resize([0, 1], ROW_COUNT), pd.RangeIndex(ROW_COUNT, name="image_id")
+    frame = pd.DataFrame(FEATURES, index, ["f0", "f1"])
+    groups = np.resize([1, 2, np.nan], ROW_COUNT)
+    table, options = {
+        "tuple": ((frame, labels), {}),
+        "tuple with a column": ((frame.reset_index(), labels), {"excluded_columns": ["image_id"]}),
+        "missing group": (
+            frame.assign(label=labels, fitzpatrick=groups).reset_index(),
+            {"group_column": "fitzpatrick"},
+        ),
+    }[table_form]
+    scores = pd.Series(labels, index, name="prediction")
+
+    model = decode_model([0, 1], table, scores, **options)
+
+    np.testing.assert_array_equal(model.predictions, labels)
+    with pytest.raises(InputError, match="'image_id' differs from the validation set's"):
+        decode_model([0, 1], table, scores.iloc[::-1], **options)
+
+
+@pytest.mark.parametrize("reversed_label", ["a", "d"])
+def test_index_of_each_series_in_a_mapping_shows_another_order(decode_model, reversed_label):
+    names, index = list("abcd"), pd.RangeIndex(ROW_COUNT, name="image_id")
+    labels = pd.Series(np.resize(names, ROW_COUNT), index)
+    table = pd.DataFrame(FEATURES, index, ["f0", "f1"]).assign(label=labels)
+    scores = {name: (labels == name).astype(float) for name in names}
+
+    assert decode_model(names, table, scores).predictions.tolist() == [0, 1, 2, 3] * 30
+    scores[reversed_label] = scores[reversed_label].iloc[::-1]
+    with pytest.raises(InputError, match="'image_id' differs from the validation set's"):
+        decode_model(names, table, scores)
+
+
+@pytest.mark.parametrize(
+    ("header", "rows"),
+    [
+        ('"grade 1" "Bowen\u2019s 2"', ["0.9 0.1", "0.2 0.8"]),
+        ('"grade 1" "Bowen\u2019s 2"', ["0,9 0,1", "0,2 0,8"]),
+        ("image_id prediction", ['IMG "grade 1"', 'IMG "Bowen\u2019s 2"']),
+        ("predicted label", ["grade 1", "Bowen\u2019s 2"]),
+        ("image_id,prediction", ["IMG 1,grade 1", "IMG 2,Bowen\u2019s 2"]),
+    ],
+)
+def test_space_separates_scores_unless_it_is_part_of_a_cell(decode_model, tmp_path, header, rows):
+    names, path = ["grade 1", "Bowen\u2019s 2"], tmp_path / "scores.csv"
+    path.write_text("\n".join([header, *rows * (ROW_COUNT // 2)]), "cp1252")
+
+    model = decode_model(names, (FEATURES, np.resize(names, ROW_COUNT)), path)
+
+    assert model.predictions.tolist() == [0, 1] * (ROW_COUNT // 2)
+
+
 @pytest.mark.parametrize("is_indexed", [False, True])
 def test_scores_may_have_binary_ids(decode_model, is_indexed):
     labels, record_ids = np.resize([0, 1], ROW_COUNT), [bytes([255, i]) for i in range(ROW_COUNT)]

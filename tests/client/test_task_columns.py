@@ -36,6 +36,8 @@ def deliver_model(source, label_names=("0", "1"), **options):
     [
         ([1, 2, 3], 0, []),
         ([2, 5, 11], 3, [0, 1]),
+        ([0.0, 1.0, 2.0], "label", []),
+        ([400.0, 410.0, 1000.0], "label", [5.0]),
         (["f0", "f2", "f4"], "label", ["f1"]),
         (["x007_mean", "x010_mean", "x100_mean"], "label", []),
         (["Mean Radius", "AREA", "texture"], "label", []),
@@ -52,6 +54,16 @@ def test_estimator_selects_the_columns_of_its_task(columns, label_column, exclud
         assert b"lattice_exchange" not in pickled
         for rows in (frame, frame[columns], FEATURES):
             np.testing.assert_array_equal(pickle.loads(pickled).predict(rows), LABELS)
+
+
+def test_estimator_takes_fractional_column_labels_as_feature_names():
+    frame = pd.DataFrame(FEATURES, columns=[0.5, 1.25, 2.0])
+    model = ExportedModel(("0", "1"), ((WEIGHTS, np.zeros(2)),), ("0.5", "1.25", "2.0"))
+
+    estimator = load_estimator(encode_model(model), feature_names=frame.columns[::-1])
+
+    for rows in (frame, frame.iloc[:, ::-1], FEATURES):
+        np.testing.assert_array_equal(estimator.predict(rows), LABELS)
 
 
 @pytest.mark.parametrize("spellings", [("FALSE", "TRUE"), ("false", "true")])

@@ -30,6 +30,8 @@ ACCEPTED_FORMS = {
     "line break in a note": TEXT.replace("ok", '"left, arm\nsecond, visit"'),
     "trailing delimiter": HEADER + "".join(ROWS).replace("\n", ",\n"),
     "semicolons": TEXT.replace(",", ";").replace("\n", "\r\n"),
+    "spaces": TEXT.replace(",", " "),
+    "spaces below a title": f"Export of March\n# checked\n{TEXT.replace(',', ' ')}",
     "windows-1252": TEXT.encode("cp1252"),
     "utf-16": TEXT.replace(",", "\t").encode("utf-16"),
 }

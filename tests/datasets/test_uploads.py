@@ -2,6 +2,7 @@
 
 import json
 from decimal import Decimal
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -219,6 +220,27 @@ def test_task_label_of_windows_1252_may_have_an_apostrophe(tmp_path):
     train, _, _ = read_task_datasets(path, path, lambda: None)
 
     assert list(train.labels) == ["Bowen\u2019s"]
+
+
+@pytest.mark.parametrize("group", ["I\u2013II", "Women\u2019s", "O\u2019Brien", "Veterans\u2019"])
+def test_group_of_windows_1252_may_have_typographic_punctuation(tmp_path, group):
+    path = tmp_path / "table.csv"
+    path.write_text(f"f0,f1,label,group\r\n0.5,1.5,nv,{group}\r\n", "cp1252")
+
+    _, validation, _ = read_task_datasets(
+        path, path, lambda: SimpleNamespace(input_width=2, feature_names=())
+    )
+
+    assert list(validation.groups) == [group]
+
+
+@pytest.mark.parametrize("group", ["España", "Almería", "León", "Zürich"])
+def test_group_of_mac_os_roman_is_refused_only_in_the_validation_set(tmp_path, group):
+    path = tmp_path / "table.csv"
+    path.write_text(f"f0,f1,label,group\r\n0.5,1.5,nv,{group}\r\n", "mac_roman")
+
+    with pytest.raises(LatticeError, match=r"validation: .*Mac OS Roman"):
+        read_task_datasets(path, path, lambda: SimpleNamespace(input_width=2, feature_names=()))
 
 
 def test_arrow_table_with_separate_labels_is_matched_by_name():

@@ -39,6 +39,26 @@ def test_group_column_may_be_named_label(tmp_path):
     assert rows == [ImageRecord("a.png", label="nevus", group="north")]
 
 
+@pytest.mark.parametrize(
+    ("column", "expected_count"),
+    [("Pathology No", 2), ("histopath_id", 2), ("Path No.", 2), ("ImagePath", 1), ("filepath", 1)],
+)
+def test_column_of_pathology_numbers_has_no_paths(tmp_path, column, expected_count):
+    match_cells(tmp_path, ["a.png", "2026/b.png"], [])
+    (tmp_path / "labels.csv").write_text(f"{column},label\na.png,nv\nb.png,nv\n")
+    rows = read_label_sheet(tmp_path / "labels.csv", ColumnNames(), column)
+
+    records, _ = match_rows(rows, ImageDirectory(tmp_path), lambda _: None)
+
+    assert len(records) == expected_count
+
+
+def test_group_of_windows_1252_may_have_a_dash(tmp_path):
+    (tmp_path / "labels.csv").write_text("file,label,group\na.png,nv,I\u2013II\n", "cp1252")
+
+    assert read_label_sheet(tmp_path / "labels.csv", ColumnNames(), None)[0].group == "I\u2013II"
+
+
 def test_path_may_be_longer_than_a_label(tmp_path):
     path = f"{'d' * 200}/{'e' * 100}.png"
     (tmp_path / "labels.csv").write_text(f"path,label\n{path},nevus\n")

@@ -151,7 +151,9 @@ class Client(AccountHolderClient):
             get_schema=get_schema,
             has_text_labels=spelling.has_text_labels,
             class_lists=class_lists,
-            read_ids=partial(read_validation_ids, validation, label_column, excluded_columns),
+            read_ids=partial(
+                read_validation_ids, validation, label_column, group_column, excluded_columns
+            ),
         )
         query = {"has_text_labels": "true"} if spelling.has_text_labels else {}
         if spelling.feature_name_pattern:

@@ -27,7 +27,11 @@ def build_estimator(model: ExportedModel, feature_names: Iterable[str] | None = 
     names: Sequence[str] = model.feature_names or expand_name_pattern(_DEFAULT_NAME_PATTERN, width)
     labels: list[object] | None = None if feature_names is None else list(feature_names)
     steps: list[tuple[str, Any]] = []
-    if labels == list(range(width)) or (labels is None and model.has_integer_columns):
+    if labels and all(isinstance(label, float | np.floating) for label in labels):
+        order = find_feature_order(list(map(str, labels)), width, model.feature_names)
+        numbers = [float(str(labels[index])) for index in order]
+        names, steps = list(map(str, numbers)), _build_label_conversion(numbers)
+    elif labels == list(range(width)) or (labels is None and model.has_integer_columns):
         names, steps = list(map(str, range(width))), _build_label_conversion()
     elif labels is not None:
         names = list(map(str, labels))
@@ -43,8 +47,8 @@ def build_estimator(model: ExportedModel, feature_names: Iterable[str] | None = 
     return Pipeline(steps)
 
 
-def _build_label_conversion(labels: list[int] | None = None) -> list[tuple[str, Any]]:
-    """Return steps that convert integer column labels to the strings that scikit-learn requires.
+def _build_label_conversion(labels: Sequence[float] | None = None) -> list[tuple[str, Any]]:
+    """Return steps that convert numeric column labels to the strings that scikit-learn requires.
 
     They discard the names of a Polars frame, so a model with named features must not have them.
     `labels` select a frame's columns, and name an array's.

@@ -63,7 +63,8 @@ class CurrentScoreEncoder:
         """Encode an array, a series, a data frame, a mapping from labels to columns, or a file."""
         with prefix_errors("current_scores"):
             if isinstance(source, str | os.PathLike):
-                source = read_score_file(Path(source).expanduser(), self._row_count)
+                path = Path(source).expanduser()
+                source = read_score_file(path, self._row_count, self._labels.is_label)
                 if isinstance(source, list):
                     return self._encode_columns(source, read_ids, may_be_default=True)
             if read_ids is not None:

@@ -6,8 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from lattice_exchange.datasets.columns import normalize_name
-from lattice_exchange.datasets.score_files import NamedColumns
+from lattice_exchange.datasets.score_files import NamedColumns, is_id_name
 from lattice_exchange.datasets.score_labels import normalize_labels
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -27,26 +26,26 @@ def normalize_ids(values: NDArray[Any]) -> list[str]:
 
 
 def list_index_columns(source: Any) -> NamedColumns:
-    """Return the named levels of the index, if `source` is a data frame or a series of pandas."""
-    if not hasattr(source, "iloc"):
-        return []
+    """Return the named index levels of a pandas object, or of those in a dictionary or a tuple."""
+    parts = source if isinstance(source, tuple | list) else [source]
     return [
-        (name, np.asarray(source.index.get_level_values(level)))
-        for level, name in enumerate(source.index.names)
+        (name, np.asarray(part.index.get_level_values(level)))
+        for part in (source.values() if isinstance(source, dict) else parts)
+        if hasattr(part, "iloc")
+        for level, name in enumerate(part.index.names)
         if isinstance(name, str)
     ]
 
 
 def require_validation_order(columns: NamedColumns, read_ids: ValidationIdReader) -> None:
     """Raise `invalid_request` if one of `columns` has the validation rows' IDs in another order."""
-    id_columns = [
-        (name, keys)
-        for name, values in columns
-        if normalize_name(name).rpartition("_")[2] == "id"
-        and len(set(keys := normalize_ids(values))) == len(keys)
-    ]
-    for name, keys in id_columns[:_MAX_COMPARED_COLUMN_COUNT]:
-        expected_keys = read_ids(name)
+    ids_by_name: dict[str, list[str]] = {}
+    for name, values in columns:
+        if not is_id_name(name) or len(set(keys := normalize_ids(values))) < len(keys):
+            continue
+        if name not in ids_by_name and len(ids_by_name) < _MAX_COMPARED_COLUMN_COUNT:
+            ids_by_name[name] = read_ids(name)
+        expected_keys = ids_by_name.get(name, [])
         if keys != expected_keys and sorted(keys) == sorted(expected_keys):
             index = next(i for i, key in enumerate(keys) if key != expected_keys[i])
             raise LatticeError(

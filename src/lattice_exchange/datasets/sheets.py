@@ -42,6 +42,7 @@ from lattice_exchange.protocol.errors import LatticeError
 _MAX_HEADER_ROW_COUNT = 100
 _ROLES: dict[str, Role] = {"record_id": "record", "patient_id": "patient", "label": "label"}
 _USUAL_COLUMNS = ColumnNames()
+_SYMBOL_DELIMITERS = DELIMITERS.replace(" ", "")
 
 
 @dataclass(frozen=True)
@@ -82,6 +83,9 @@ class Sheet:
         with _name_file_in_errors(path):
             text = CsvText(path)
             header = _find_header(text.sample, names, columns, option_columns or {})
+            header = header or _find_spaced_header(
+                text.sample, names, columns, option_columns or {}
+            )
             if header is None:
                 advice = ", or set `record_column`" if "label" in names else ""
                 raise build_file_error(
@@ -126,6 +130,7 @@ class Sheet:
                     self._columns[name],
                     f"column {self._header_cells[name]!r}",
                     is_validated=role in self._validated_roles,
+                    is_group=role == "group",
                 )
         return convert_to_text(np.array(self.get_cells(name), object), role)
 
@@ -172,11 +177,15 @@ def _name_file_in_errors(path: Path) -> Iterator[None]:
 
 
 def _find_header(
-    sample: str, names: Collection[str], columns: ColumnNames, option_columns: Mapping[str, str]
+    sample: str,
+    names: Collection[str],
+    columns: ColumnNames,
+    option_columns: Mapping[str, str],
+    delimiters: str = _SYMBOL_DELIMITERS,
 ) -> _Header | None:
     """Return the first row with the most of `names`, of which one must be an ID."""
     headers = []
-    for delimiter in DELIMITERS.replace(" ", ""):
+    for delimiter in delimiters:
         line_counts, rows = parse_rows(sample, delimiter)
         for index, cells in enumerate(rows[:_MAX_HEADER_ROW_COUNT]):
             keys = list(map(normalize_name, cells))
@@ -187,6 +196,17 @@ def _find_header(
             if indices.keys() - {"label"}:
                 headers.append(_Header(line_counts[index], delimiter, rows[index:], indices))
     return max(headers, key=_rank_header, default=None)
+
+
+def _find_spaced_header(
+    sample: str, names: Collection[str], columns: ColumnNames, option_columns: Mapping[str, str]
+) -> _Header | None:
+    """Return a header whose delimiter is a space, unless it may be a title or a column's name."""
+    header = _find_header(sample, names, columns, option_columns, " ")
+    if header is None or not set(_SYMBOL_DELIMITERS).isdisjoint("".join(header.rows[0])):
+        return None
+    is_table = all(len(cells) == len(header.rows[0]) for cells in header.rows[1:2])
+    return header if is_table and len(header.indices) > 1 else None
 
 
 def _require_no_rows_above(

@@ -119,7 +119,7 @@ def read_task_datasets(
         columns, has_optional_exclusions=True, validated_roles=("label", "patient", "site")
     )
     with prefix_errors("train"):
-        train_columns = replace(columns, optional_roles=("group",))
+        train_columns = replace(columns, optional_roles=("group",), validated_roles=ROLES)
         train_dataset = read_dataset(train, train_columns, "train")
     with prefix_errors("validation"):
         validation_dataset = read_dataset(validation, columns, "validation")
@@ -134,15 +134,23 @@ def read_task_datasets(
 
 
 def read_validation_ids(
-    validation: DataSource, label_column: str | None, excluded_columns: Iterable[str], name: str
+    validation: DataSource,
+    label_column: str | None,
+    group_column: str | None,
+    excluded_columns: Iterable[str],
+    name: str,
 ) -> list[str]:
     """Return the normalized IDs in the column `name`, or none if `validation` has no valid ones."""
     columns = replace(
-        _build_column_names(label_column, None, excluded_columns),
+        _build_column_names(label_column, group_column, excluded_columns),
         record=name,
         has_optional_exclusions=True,
         validated_roles=ROLES,
     )
+    if has_separate_labels(validation):
+        columns = replace(columns, label=None)
+    if normalize_name(columns.group or "") == normalize_name(name):
+        columns = replace(columns, group=None)
     try:
         blocks = stream_table(validation, columns=columns, keeps_float16=True)
         ids = [block.record_ids for block in blocks]
@@ -169,15 +177,20 @@ def _describe_columns(
         if (names := tuple(names[index] for index in order)) == tuple(schema.feature_names):
             return ""
     pattern = find_name_pattern(names)
-    if _has_integer_columns(source) and has_integer_names(names):
+    if _has_column_labels(source, (float, np.floating)):
+        # The estimator selects the listed integers, which equal these labels.
+        integer_names = [name.removesuffix(".0") for name in names]
+        if all(name.endswith(".0") for name in names) and has_integer_names(integer_names):
+            return encode_name_list(integer_names, has_integers=True)
+    if _has_column_labels(source, (int, np.integer)) and has_integer_names(names):
         is_default = pattern == "{0}"
         return INTEGER_COLUMN_PATTERN if is_default else encode_name_list(names, has_integers=True)
     return pattern or encode_name_list(names, has_integers=False)
 
 
-def _has_integer_columns(source: DataSource) -> bool:
+def _has_column_labels(source: DataSource, types: tuple[type, ...]) -> bool:
     frame = source[0] if isinstance(source, tuple | list) else source
-    return any(isinstance(label, int | np.integer) for label in getattr(frame, "columns", ()))
+    return any(isinstance(label, types) for label in getattr(frame, "columns", ()))
 
 
 def read_reference_dataset(

@@ -1,5 +1,6 @@
 """Reads a label sheet, and matches its rows to image files."""
 
+import re
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import replace
@@ -25,6 +26,8 @@ _FILE_COLUMN_NAMES = (
     *("path", "file_path", "image_path"),
     *("file", "file_name", "image_file", "image_name", "image"),
 )
+# Matches "ImagePath", but not "Pathology No", "histopath_id" or "Path No".
+_PATH_NAME_PATTERN = re.compile(r"path(?!olog|[\W_]*(no|nr|num|number|id)\b)", re.IGNORECASE)
 _GROUP_COLUMN_NAMES = ("group", "groups", "subgroup")
 
 
@@ -74,7 +77,7 @@ def read_label_sheet(
             "set `file_column` or `record_column`"
         )
     files = sheet.get_cells(file_name)
-    if "path" in (file_column or file_name).casefold():
+    if _PATH_NAME_PATTERN.search(file_column or file_name):
         files = list(map(_PathCell, files))
     labels, absent = sheet.get_texts("label"), [None] * sheet.row_count
     return list(

@@ -52,6 +52,8 @@ _MAX_TOTALS_ERROR = 0.02
 # Accented letters in Mac OS Roman, and mostly punctuation in Windows-1252.
 _MAC_LETTER = rb"[\x80-\x9f\xa7\xae\xaf\xbe\xbf]"
 _MAC_WORD_PATTERN = re.compile(rb"[A-Za-z]%b|%b[A-Za-z]" % (_MAC_LETTER, _MAC_LETTER))
+# The dashes of "I-II" and the apostrophes of "O'Brien" and "Women's", in typographic form.
+_PUNCTUATION_PATTERN = re.compile(rb"[\x92\x96\x97](?=[A-Z0-9])|\x92(?=s\b)|(?<=s)\x92(?!\w)")
 
 
 def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
@@ -71,8 +73,13 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
             for index in converter.list_metadata_indices():
                 _require_closed_quotes(rows, index, layout, block.features.shape[1], row_count)
             for role, values in block.categories.items():
-                is_validated = role in columns.validated_roles
-                text.require_certain_encoding(values, role, row_count, is_validated=is_validated)
+                text.require_certain_encoding(
+                    values,
+                    role,
+                    row_count,
+                    is_validated=role in columns.validated_roles,
+                    is_group=role == "group",
+                )
             row_count += rows.num_rows
             yield block
             totals.add_rows(block.features)
@@ -138,11 +145,13 @@ class CsvText:
         first_row_index: int = 0,
         *,
         is_validated: bool = False,
+        is_group: bool = False,
     ) -> None:
         """Refuse a label or an ID that Windows-1252 may have decoded to other characters.
 
         Args:
             is_validated: The role of `values` is in `ColumnNames.validated_roles`.
+            is_group: Accept usual punctuation. Either decoding puts the same rows in each group.
         """
         for index, value in enumerate(values if self.encoding == "cp1252" else ()):
             if value.isascii():
@@ -153,6 +162,8 @@ class CsvText:
                     f"{subject} is UTF-8, but other text in the file is not: save the whole file "
                     "as UTF-8"
                 )
+            if is_group:
+                content = _PUNCTUATION_PATTERN.sub(b" ", content)
             if not is_validated and (self._has_mac_line_ends or _MAC_WORD_PATTERN.search(content)):
                 raise build_file_error(
                     f"the encoding of {subject} could be Windows-1252 or Mac OS Roman: save the "

@@ -39,13 +39,13 @@ def parse_uploads(
     """
     train_file, validation_file = upload_files
     class_lists: dict[str, ClassList] = {}
-    label_column, excluded_columns = _parse_column_fields(column_fields)
+    label_column, group_column, excluded_columns = _parse_column_fields(column_fields)
     *datasets, spelling = read_task_datasets(
         train_file,
         validation_file,
         lambda: schema,
         label_column=label_column,
-        group_column=column_fields["group_column"].strip() or None,
+        group_column=group_column,
         excluded_columns=excluded_columns,
         max_value_count=max_feature_bytes // 4,
         record_class_list=class_lists.__setitem__,
@@ -68,10 +68,11 @@ def parse_current_scores(
     return encoder.encode_scores(Path(file), read_ids)
 
 
-def _parse_column_fields(column_fields: dict[str, str]) -> tuple[str | None, list[str]]:
-    """Return the label column, if the form names one, and the excluded columns."""
+def _parse_column_fields(column_fields: dict[str, str]) -> tuple[str | None, str | None, list[str]]:
+    """Return the label and group columns, if the form names them, and the excluded columns."""
     names = map(str.strip, column_fields["excluded_columns"].split(","))
-    return column_fields["label_column"].strip() or None, list(filter(None, names))
+    label, group = (column_fields[x].strip() or None for x in ("label_column", "group_column"))
+    return label, group, list(filter(None, names))
 
 
 def count_dataset_bytes(dataset: Dataset) -> int:
