@@ -48,7 +48,9 @@ def find_rounded_copies(match: FileMatch, is_checked: BoolArray) -> Conflicts:
         for keys, second_distances in comparisons:
             is_isolated = distances[:, 0] < _MAX_DISTANCE_RATIO**2 * second_distances
             is_copy = is_isolated[: len(indices)] & has_other_patient
-            if _exceeds_chance(is_copy, keys[nearest], is_isolated[len(indices) :]):
+            # The 2 allows for the error of a small count of independent controls.
+            chance_share = is_isolated[len(indices) :].mean() + 2 / len(np.unique(keys[controls]))
+            if _exceeds_chance(is_copy, keys[nearest], float(chance_share)):
                 other_keys[indices[is_copy]] = records[nearest[is_copy]]
     cause = (
         f"among {len(indices)} sampled ones have nearly the features of a stored record, so the "
@@ -64,9 +66,7 @@ def _sample_indices(is_selected: BoolArray) -> IntArray:
     return indices[np.arange(count) * len(indices) // max(count, 1)]
 
 
-def _exceeds_chance(is_copy: BoolArray, nearest_keys: Keys, is_control_isolated: BoolArray) -> bool:
-    # The 2 allows for the error of a small count.
-    chance_share = (is_control_isolated.sum() + 2) / len(is_control_isolated)
+def _exceeds_chance(is_copy: BoolArray, nearest_keys: Keys, chance_share: float) -> bool:
     min_share = max(_MIN_COPIED_SHARE, _MIN_CHANCE_MULTIPLE * chance_share)
     # All rows of a new site can be nearest to the only stored record, or patient, of that site.
     original_count = len(np.unique(nearest_keys[is_copy]))
