@@ -16,20 +16,17 @@ from calibration.requests import RequestBuilder
 from calibration.samples import Sample, list_samples
 from calibration.simulate import MarketSimulation
 from lattice_exchange.valuation.estimation.constants import load_constants
-from lattice_exchange.valuation.estimation.model_inputs import (
-    build_error_inputs,
-    build_score_inputs,
-)
+from lattice_exchange.valuation.estimation.estimator import predict_interval
+from lattice_exchange.valuation.estimation.model_inputs import build_score_inputs
 from testing.caching import load_or_compute
 
 
 def describe_sample(sample: Sample) -> dict[str, object]:
     """Return the result of `describe_error` under the shipped constants."""
     constants, measurements = load_constants(), sample.measurements
-    score = constants.score_models[measurements.kind].predict_score(
-        build_score_inputs(measurements)
-    )
-    margins = constants.error_model.predict_margins(build_error_inputs(measurements, score))
+    score_model = constants.score_models[measurements.kind]
+    fitted_score = score_model.predict_score(build_score_inputs(measurements))
+    score, margins = predict_interval(constants.error_model, measurements, fitted_score)
     return describe_error(
         sample.key, measurements.stage, measurements.metric, sample.true_score, score, margins
     )

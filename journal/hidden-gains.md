@@ -102,4 +102,4 @@ Each mix was quoted for accuracy, balanced accuracy and AUROC, so the quotes of 
 | Ordinary Fashion-MNIST markets, logistic regression | 5 | 45 | 93%, 93% | 4.5, 4.5 | 0.7, 0.7 |
 | The same, MLP | 5 | 45 | 100%, 100% | 9.6, 9.6 | 0.9, 0.9 |
 
-In every miss, the true gain was above the interval. The terms help wide features and leave ordinary widths alone, but [small clinics with fewer features still miss](bugs/narrow-small-clinic-interval-misses.md).
+In every miss, the true gain was above the interval. The terms help wide features and leave ordinary widths alone, but [small clinics with fewer features still missed](bugs/narrow-small-clinic-interval-misses.md).

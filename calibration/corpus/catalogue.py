@@ -123,6 +123,9 @@ _FURTHER_MARKET_COUNTS = {
         "gtsrb-resnet18": 2,
         **dict.fromkeys(("factors", "hypercube", "modes", "parts", "shells"), 3),
     },
+    "narrow_clinics": dict.fromkeys(
+        ("bimodal", "factors", "hypercube", "isotropic", "modes", "parts"), 2
+    ),
     "strict_specificity": {"isotropic": 6, "factors": 2, "modes": 2, "parts": 2},
     "encoded_mixes": {
         **dict.fromkeys(("bimodal", "hypercube", "shells", "trees"), 4),

@@ -349,6 +349,16 @@ RANDOM_LAYOUTS = {
         class_exponent_range=(0.8, 2.1),
         family_effects=(reduce_site_shifts, partial(add_power_law_spectrum, signal_range=(2, 4.5))),
     ),
+    "narrow_clinics": replace(
+        _SMALL_CLINICS,
+        seller_count_range=(3, 3),
+        seller_row_range=(1_500, 4_000),
+        reference_row_range=(1_000, 3_000),
+        widths=(48, 64, 96, 128, 160),
+        class_count_range=(7, 14),
+        class_exponent_range=(1.2, 2.1),
+        family_effects=(reduce_site_shifts, partial(add_power_law_spectrum, signal_range=(1, 4))),
+    ),
     "strict_specificity": RandomLayout(
         seller_row_range=(2_500, 10_000),
         exact_label_probability=0.5,

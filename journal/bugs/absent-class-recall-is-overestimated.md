@@ -63,3 +63,39 @@ An independent model tester found two cases that miss 5 points by far, which `te
 An MLP's class error was 12.7. With row scales of 0.7, the class error was 0.9, but the true gain of -29.3 was 5 points below the interval. No fix was tried.
 
 **Cost.** A task's first quote of such a mix takes about 0.1 s longer at 64 features. Its `class_gains` no longer average to `predicted_gain`.
+
+## Class weights
+
+**Cause.** `correct_absent_recalls` also ran for balanced class weights. Those give the buyer's few rows as much weight as a seller's class, so outliers take little recall. The correction was then most of the error.
+
+**Fix.** A final estimate of such a task gets no correction, and the second fit now supports class weights. These are new seeds, six markets a row, with sellers that lack two or four of eight classes. Each cell is before → after.
+
+| Rows | Model | Gain MAE | Intervals that hold | Width | Class error |
+|---|---|---|---|---|---|
+| Log-normal row scales of 0.25 to 0.7 | Logistic | 3.8 → 1.1 | 3 → 6 | 8.7 → 5.5 | 11.5 → 1.5 |
+| | MLP | 5.5 → 1.5 | 6 → 6 | 18.0 → 14.4 | 16.1 → 3.0 |
+| Fashion-MNIST | Logistic | 2.1 → 1.5 | 5 → 5 | 8.1 → 6.7 | 5.0 → **5.5** |
+| | MLP | 2.2 → 2.0 | 6 → 6 | 18.4 → 17.5 | 4.7 → **6.0** |
+| `parts` | Logistic | 1.2 → 0.7 | 6 → 6 | 7.0 → 5.8 | 3.3 → 1.5 |
+| `factors` | Logistic | 1.0 → 1.0 | 5 → 5 | 7.6 → 7.6 | 1.6 → 1.3 |
+
+On the six earlier seeds of the first row, 2 and then 4 intervals held. The change affects 46 weighted estimates of the synthetic `missing_classes` and `rare_positives` markets. Their coverage stayed, and their MAE fell by 0.3 to 0.5.
+
+**Test.** The case `class_weights` of `test_gains_are_accurate_for_a_seller_with_outliers_that_lacks_classes`.
+
+**Cost.** Class errors on Fashion-MNIST are up to 1.3 points larger. Weighted logistic quotes of such mixes now take the second fit's 0.1 s. Screening keeps the correction, so that no price changes, and a ranking's gain is as low as before.
+
+## An attempt for directed outliers
+
+The second fit's rows took their position in the span of the class means from validation rows of their class, and only the rest from the sketch. These are class errors without class weights, on six markets each:
+
+| Rows | Shipped | All rows so | Half of them |
+|---|---|---|---|
+| 3% around another class's mean | 22.4 | 12.2 | 13.6 |
+| Fashion-MNIST | 7.8 | 4.8 | 4.1 |
+| Gaussian | 3.2 | 5.9 | 4.0 |
+| Log-normal row scales | 5.0 | 11.3 | 7.5 |
+| `dermatology`; `histogram` | 4.3; 3.1 | 6.4; 6.0 | 5.7; 4.8 |
+
+That fit's own gain was 3.4 points off for the directed outliers, against 14.8 for `predicted_gain`, but over 4 on `dermatology` and `histogram`, against at most 1.
+It was not kept: four of six sources got worse, and the test's case still failed.

@@ -81,3 +81,29 @@ batch, and its extreme rows count towards one allowance for the whole table.
 
 **Cost.** Two numbers for each batch. They outlive an erasure, so erased extreme rows still count, but only against a file that has such rows itself.
 Batches of 0.2.0 have neither.
+
+## Two attempts to read the scale from the sketch
+
+Both used the market of the expected failures: 10,000 rows of 12 Gaussian classes and 32 features. The headroom is the share by which the sketch's trace is below its bound, as the mean of 20 draws of the noise.
+
+**Extreme rows.** The attempt was to detect them by their headroom. With 1% of the rows replaced by noise:
+
+| The noise's deviation | Headroom | Quote | True gain |
+| --- | --- | --- | --- |
+| No such rows | 30.9% | 20.0 (18.6 to 21.6) | 19.9 |
+| 3 | 30.5% | 19.8 (18.4 to 21.4) | 20.0 |
+| 30 | 30.5% | 19.8 (18.4 to 21.4) | 12.4 |
+| 100 | 30.5% | 19.9 (18.5 to 21.4) | -2.3 |
+
+It failed. The headroom's noise is 0.3 points, and a clean table at 1.01 times the scale has 29.6%. Even a perfect detector would see the same clipped rows for a harmless table and a harmful one.
+An interval for all four needs a width of 22 points, for every ordinary table.
+
+**A larger scale.** The attempt was a smaller `unbounded_loss` for saturated tables. At 1.8, 2.5, 4, 10 and 100 times the scale, the headroom is 1.05 to 1.07%, with a noise of 0.37 points. The true gains are 19.2, 18.0, 11.9, -13.0 and -34.2.
+
+| Share of the score | Interval at 1.8, 10 and 100 times, within 0.2 points |
+| --- | --- |
+| 0.5, as shipped | -11.7 to 21.3 |
+| 0.25 | 3.1 to 21.3 |
+| 0.1 or 0 | 8.5 to 21.3 |
+
+Each narrower interval misses the table at 10 times the scale by 16 points or more, and none reaches the test's 12 points. Even the shipped one misses at 100 times. Both bugs need a private release of the rows' norms, so nothing changed.

@@ -21,3 +21,6 @@ about 1 point or less, in quadrature. Image sets were not measured.
 
 **Still open.** A weighted MLP with small `histogram` or `spherical` sellers can be 10 to 27 points too low, and 3 of 12 such intervals
 missed. The expected failure is `test_gain_is_accurate_for_small_sellers_of_many_nonlinear_classes`.
+
+The [gain of unlisted classes](narrow-small-clinic-interval-misses.md) later removed about half of that error. On four markets of each family, quotes went from 11 to 20 points too low to between 12 too low and 3 too high,
+and all eight intervals hold. The test's `spherical` case passes, and a `histogram` case is now its expected failure.

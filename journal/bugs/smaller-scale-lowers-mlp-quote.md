@@ -28,3 +28,21 @@ On [held-out markets](mlp-interval-misses-for-noisy-labels.md), the accuracy and
 
 **Test.** `test_mlp_interval_holds_for_a_seller_with_a_smaller_feature_scale` and `tests/valuation/test_interval_extensions.py`.
 `test_mlp_gain_is_accurate_for_a_seller_with_a_smaller_feature_scale` is an expected failure.
+
+## Two further attempts
+
+Both read the quadratic classifier's advantage on the validation rows, as far as the prediction lacks it, times the seller's variance deficit. Neither was kept.
+
+**A term of the prediction,** also times the labels' purity, and with the weight 1. On three new `bimodal` populations at 0.6 and 0.75 times the scale:
+
+| Seller | Error before | Error after |
+|---|---|---|
+| Correct labels, with pilots | -10 to -13 | -3 to -4 |
+| Correct labels, without pilots | -25 to -32 | -17 to -23 |
+| 30% shuffled labels, with pilots | -1 to -3 | +4 to +6 |
+
+On the 22 synthetic `small_scales` markets, the MAE of `bimodal` sellers without pilots fell from 7.2 to 6.2, and the other groups' stayed within 0.1. So it mostly moves the error to mislabelled sellers.
+A real seller with one camera also has a variance deficit against a buyer with three. Those markets' embeddings were not at hand, so the term's effect on them is unknown.
+
+**A defect for sellers without an MLP pilot,** fitted beside the shipped weights. On 56 markets, 22 of them `small_scales`, its weight at the upper end was 1.15, and 0.14 without the `bimodal` family.
+On 116 markets of 16 layouts it was 0.20, which changed neither the coverage nor the width of `small_scales`.

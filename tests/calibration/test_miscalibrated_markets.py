@@ -74,6 +74,13 @@ def test_interval_holds_for_small_clinics_with_several_unlisted_classes(tmp_path
     assert measure_corpus_misses(tmp_path, name, 0, ("s0001",), metric, draw_count=1) == [0]
 
 
+@mark_failure("the surrogate underfits the rare classes that a sketch lists")
+def test_interval_holds_for_narrow_clinics_with_noisy_rare_classes(tmp_path):
+    name, seller_ids = "parts-narrow_clinics106", ("s0000", "s0001", "s0002")
+
+    assert max(measure_corpus_misses(tmp_path, name, 0, seller_ids, "balanced_accuracy")) == 0
+
+
 @mark_failure("the surrogate shows only a part of the cameras' harm")
 def test_interval_holds_if_cameras_are_confounded_with_classes(tmp_path):
     misses = measure_corpus_misses(tmp_path, "modes-confounded_cameras1", 0, ("s0001",), "accuracy")

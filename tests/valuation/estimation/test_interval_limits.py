@@ -264,11 +264,15 @@ def test_class_gains_allow_for_outliers_of_a_seller_that_lacks_the_classes():
     assert class_error < 8
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no sketch shows a seller's outliers")
+DIRECTED_OUTLIERS = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="no sketch shows a seller's outliers"
+)
+
+
 @pytest.mark.parametrize(
     ("draw_rows", "model"),
     [
-        (draw_records_with_directed_outliers, ModelSpec()),
+        pytest.param(draw_records_with_directed_outliers, ModelSpec(), marks=DIRECTED_OUTLIERS),
         (draw_heavy_tailed_records, ModelSpec(class_weight="balanced")),
     ],
     ids=["directed_outliers", "class_weights"],

@@ -1,4 +1,4 @@
-"""Intervals at the tutorial's sizes: 2,400 records a clinic, and 512 features."""
+"""Intervals for clinics of about 2,400 records, the tutorial's size, with 512 or 64 features."""
 
 import numpy as np
 import pytest
@@ -6,6 +6,8 @@ import pytest
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import simulate_mixture
 from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.estimation import measurements
+from lattice_exchange.valuation.pricing.screening import get_ranked_gain
 from lattice_exchange.valuation.simulated_valuation import SimulatedValuator
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
 from lattice_exchange.valuation.simulation.runs import TaskRows
@@ -33,6 +35,17 @@ def draw_records(row_count, mean_variance, class_counts, seed):
     return Records((rows @ rotation).astype(np.float32), labels)
 
 
+def create_simulator(market, task, tables, valuator):
+    context = market.context
+
+    def load_releases(profile):
+        table = build_table(context.transform, *tables[profile.seller_id])
+        mixture = simulate_mixture(context, table, MIXTURE_RHO, market.rng)
+        return SellerReleases(market.evidence[profile.seller_id][0], (mixture,) if mixture else ())
+
+    return SimulatedValuator(valuator, TaskRows.from_task(context, task), task.model, load_releases)
+
+
 @pytest.fixture(scope="module", params=POPULATIONS, ids="{}_classes".format)
 def misses(request):
     """Return each clinic's result of `measure_interval_miss`, by the kind of estimate."""
@@ -44,16 +57,8 @@ def misses(request):
     tables = {f"clinic{x}": draw_records(2_400, variance, clinic_counts, 10 + x) for x in range(3)}
     task = TaskData(*train, *validation, ModelSpec(), "balanced_accuracy")
     market = InProcessMarket(reference).add_sellers(**tables)
-    context, valuator = market.context, market.create_valuator(task)
-
-    def load_releases(profile):
-        table = build_table(context.transform, *tables[profile.seller_id])
-        mixture = simulate_mixture(context, table, MIXTURE_RHO, market.rng)
-        return SellerReleases(market.evidence[profile.seller_id][0], (mixture,) if mixture else ())
-
-    simulator = SimulatedValuator(
-        valuator, TaskRows.from_task(context, task), task.model, load_releases
-    )
+    valuator = market.create_valuator(task)
+    simulator = create_simulator(market, task, tables, valuator)
     result = {"ranking": [], "fast": [], "simulated": []}
     for seller_id, profile in market.snapshot.profiles.items():
         true_gain = measure_task_gain(task, [tables[seller_id]])
@@ -72,20 +77,59 @@ def test_intervals_hold_for_small_clinics_with_wide_features(misses, kind):
     assert misses[kind] == [0, 0, 0]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="unlisted classes' gain is too low")
-def test_interval_holds_for_small_clinics_with_rare_classes_and_few_features():
-    random, shares = np.random.default_rng(1), 0.65 ** np.arange(10)
+def build_narrow_market(held_class_count, seed=1):
+    """Return a market, a task and three clinics with the `held_class_count` largest classes."""
+    random, shares = np.random.default_rng(seed), 0.65 ** np.arange(10)
     means = 0.5 * random.normal(size=(10, 64))
 
-    def draw_rows(row_count):
+    def draw_rows(row_count, class_count=10):
         labels = random.choice(10, row_count, p=shares / shares.sum())
-        return Records(random.normal(means[labels]).astype(np.float32), labels)
+        features, is_held = random.normal(means[labels]).astype(np.float32), labels < class_count
+        return Records(features[is_held], labels[is_held])
 
     market = InProcessMarket(draw_rows(2_000))
     task = TaskData(*draw_rows(500), *draw_rows(2_000), ModelSpec(), "balanced_accuracy")
-    tables = {f"clinic{index}": draw_rows(2_500) for index in range(3)}
-    valuator = market.add_sellers(**tables).create_valuator(task)
+    tables = {f"clinic{index}": draw_rows(2_500, held_class_count) for index in range(3)}
+    return market.add_sellers(**tables), task, tables
+
+
+@pytest.mark.parametrize("held_class_count", [10, 7])
+def test_interval_holds_for_small_clinics_with_rare_classes_and_few_features(held_class_count):
+    market, task, tables = build_narrow_market(held_class_count)
+    valuator = market.create_valuator(task)
 
     for seller_id, records in tables.items():
-        interval = market.request_quote(valuator, [seller_id]).gain_interval
-        assert measure_interval_miss(interval, measure_task_gain(task, [records])) == 0
+        true_gain = measure_task_gain(task, [records])
+        quote = market.request_quote(valuator, [seller_id])
+        ranked = get_ranked_gain(valuator.session, market.snapshot.profiles[seller_id])
+
+        assert measure_interval_miss(quote.gain_interval, true_gain) == 0
+        assert ranked.lower <= true_gain <= ranked.upper
+
+
+def test_simulated_interval_holds_for_a_small_clinic_with_rare_classes_and_few_features():
+    market, task, tables = build_narrow_market(held_class_count=10, seed=9)
+    simulator = create_simulator(market, task, tables, market.create_valuator(task))
+
+    for seller_id, profile in market.snapshot.profiles.items():
+        interval = simulator.simulate_mix([profile], lambda _: None).gain_interval
+        assert measure_interval_miss(interval, measure_task_gain(task, [tables[seller_id]])) == 0
+
+
+def test_unlisted_classes_raise_the_prediction_but_no_price(monkeypatch):
+    market, task, tables = build_narrow_market(held_class_count=10)
+
+    def estimate_clinic():
+        valuator = market.create_valuator(task)
+        screening = valuator.session.screen_seller(market.snapshot.profiles["clinic0"])
+        quote = market.request_quote(valuator, ["clinic0"])
+        price_inputs = screening.predicted_gain, screening.gain_interval[0], screening.cap_gain
+        return quote.predicted_gain, (*price_inputs, quote.price_cents)
+
+    gain, prices = estimate_clinic()
+    monkeypatch.setattr(measurements, "measure_unlisted_gain", lambda *_, **__: 0.0)
+    uncorrected_gain, uncorrected_prices = estimate_clinic()
+
+    assert gain == pytest.approx(measure_task_gain(task, [tables["clinic0"]]), abs=6)
+    assert gain > uncorrected_gain + 6
+    assert prices == uncorrected_prices

@@ -59,10 +59,15 @@ def test_allowance_for_memorized_class_weights_does_not_increase_the_error(
     assert error < uncorrected_error + 1.5
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="small sellers' pilots are noisy")
-def test_gain_is_accurate_for_small_sellers_of_many_nonlinear_classes():
+NOISY_PILOTS = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="small sellers' pilots are noisy"
+)
+
+
+@pytest.mark.parametrize("name", ["spherical", pytest.param("histogram", marks=NOISY_PILOTS)])
+def test_gain_is_accurate_for_small_sellers_of_many_nonlinear_classes(name):
     rng = np.random.default_rng(SEED)
-    family = FAMILIES["spherical"](rng)
+    family = FAMILIES[name](rng)
     reference = sites.draw_reference_site(family, rng).sample_rows(2_000, rng)
     buyer, *sellers = (sites.draw_buyer_site(family, rng) for _ in range(4))
     train, validation = buyer.sample_rows(500, rng), buyer.sample_rows(3_000, rng)

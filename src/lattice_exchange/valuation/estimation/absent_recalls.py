@@ -33,7 +33,7 @@ def include_absent_recalls(
     """Return `estimate` with the fit's `row_accuracies` for the classes that `mix` lacks."""
     weight_count = task.class_count * task.validation_inputs.shape[1]
     row_count = min(_MAX_ROW_COUNT, _MAX_PRODUCT_COUNT // weight_count) - len(task.train.labels)
-    is_linear = task.model.kind == "logistic_regression" and task.model.class_weight is None
+    is_linear = task.model.kind == "logistic_regression"
     if not is_linear or task.validation_residuals.width or row_count < _MIN_ROW_COUNT:
         return estimate
     absence = measure_rarity(count_classes(task, mix), estimate_untested_rows(task, mix)).absence
@@ -53,6 +53,7 @@ def _fit_row_accuracies(task: PreparedTask, mix: Mix, max_row_count: int) -> Flo
     buyer = train.inputs[:, :-1], train.labels, np.full(len(train.labels), mix.buyer_row_weight)
     parts = zip(buyer, *_draw_seller_rows(task, mix, max_row_count), strict=True)
     inputs, labels, row_weights = map(np.concatenate, parts)
+    row_weights *= count_classes(task, mix).loss_weights[labels]
     # In these coordinates the task's penalty is isotropic.
     eigenvalues, axes = np.linalg.eigh(train.penalty[:-1, :-1].astype(float))
     penalty = float(eigenvalues.mean())

@@ -8,13 +8,14 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Classifiers
 from lattice_exchange.valuation.estimation.constants import Constants
-from lattice_exchange.valuation.estimation.error_model import ErrorModel
+from lattice_exchange.valuation.estimation.error_model import ErrorMargins, ErrorModel
 from lattice_exchange.valuation.estimation.measurements import Measurements, measure_mix
 from lattice_exchange.valuation.estimation.model_inputs import (
     build_error_inputs,
     build_score_inputs,
     compute_baseline_weight,
 )
+from lattice_exchange.valuation.estimation.overfitting_terms import measure_clean_share
 from lattice_exchange.valuation.estimation.scaling_law import interpolate_learning_curve
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS, RowPredictions
 from lattice_exchange.valuation.market.mix import Mix
@@ -52,7 +53,8 @@ class Prediction(NamedTuple):
     """The part of an `Estimate` that decides who is sold. Most mixes never need the rest.
 
     Attributes:
-        score: In [0, 1]. `gain` is its distance from the baseline's, in points.
+        score: In [0, 1]. `gain` is its distance from the baseline's, in points. A final
+            estimate adds to both: see `predict_interval`.
     """
 
     gain: float
@@ -79,9 +81,10 @@ def build_estimate(
     task: PreparedTask, mix: Mix, prediction: Prediction, constants: Constants, cache: ResultCache
 ) -> Estimate:
     """Add the interval, the cap and the rows' values to the `prediction` for `mix`."""
-    gain, score, measurements, rows = prediction
+    measurements, rows = prediction.measurements, prediction.rows
     scorer, is_final = task.scorer, measurements.stage in FINAL_STAGES.values()
-    margins = constants.error_model.predict_margins(build_error_inputs(measurements, score))
+    score, margins = predict_interval(constants.error_model, measurements, prediction.score)
+    gain = 100 * score - task.baseline_score
     lower, upper = margins.compute_interval(score)
     baseline = cache.get_or_compute(("baseline_accuracies",), lambda: _score_baseline_rows(task))
     baseline_weight = compute_baseline_weight(measurements)
@@ -102,6 +105,21 @@ def build_estimate(
         pilot_ids=tuple(pilot.pilot_id for pilot in pilots),
         learning_curve=interpolate_learning_curve(mix.buyer_row_count, mix.seller_row_count, gain),
     )
+
+
+def predict_interval(
+    model: ErrorModel, measurements: Measurements, fitted_score: float
+) -> tuple[float, ErrorMargins]:
+    """Add `unlisted_gain` to the score model's `fitted_score`. Return the sum and its margins.
+
+    No sketch shows whether a seller has any row of an unlisted class, so the interval spans the
+    scores with and without that gain. A screening score caps a price, and therefore lacks it.
+    """
+    below, above = model.predict_margins(build_error_inputs(measurements, fitted_score))
+    gain = (1 - compute_baseline_weight(measurements)) * measurements.unlisted_gain
+    is_final = measurements.stage in FINAL_STAGES.values()
+    change = min(measure_clean_share(measurements) * gain, 1 - fitted_score) if is_final else 0.0
+    return fitted_score + change, ErrorMargins(below + change, above + gain - change)
 
 
 def _predict_cap_margin(model: ErrorModel, measurements: Measurements, score: float) -> float:

@@ -27,6 +27,7 @@ from lattice_exchange.valuation.estimation.effects.rare_classes import (
 )
 from lattice_exchange.valuation.estimation.effects.recalibration import recalibrate_surrogate
 from lattice_exchange.valuation.estimation.effects.site_adaptation import adapt_classifiers
+from lattice_exchange.valuation.estimation.effects.unlisted_gain import measure_unlisted_gain
 from lattice_exchange.valuation.estimation.effects.untested_rows import (
     add_unlisted_classes,
     estimate_untested_rows,
@@ -113,6 +114,7 @@ class Measurements(NamedTuple):
         transport_gain: See `measure_transport_gain`.
         nonlinear_gain: See `estimate_nonlinear_gain`. Only the final stage has it.
         outlier_loss: See `correct_absent_recalls`.
+        unlisted_gain: See `measure_unlisted_gain`. No fitted model reads it.
         purity: The mean of `measure_purity`.
         rarity: The mean of `ClassRarity.rarity`.
         noisy_rarity: That mean with the factor of the class's privacy noise.
@@ -132,6 +134,7 @@ class Measurements(NamedTuple):
     covariates: Covariates
     nonlinear_gain: float
     outlier_loss: float
+    unlisted_gain: float
     purity: float
     rarity: float
     noisy_rarity: float
@@ -163,7 +166,7 @@ def measure_mix(
     """Complete the `classifiers` of `mix`, and compare them on the validation rows of `task`."""
     scorer, kind, untested = task.scorer, task.model.kind, estimate_untested_rows(task, mix)
     transport_gain = measure_transport_gain(task, mix, classifiers)
-    unadapted = add_unlisted_classes(classifiers, untested)
+    listed, unadapted = classifiers, add_unlisted_classes(classifiers, untested)
     classifiers = adapt_classifiers(task, mix, unadapted)
     description = describe_mix(task, mix, classifiers, untested)
     recalibrated = recalibrate_surrogate(classifiers, untested, scorer.labels)
@@ -172,7 +175,7 @@ def measure_mix(
     )
     rarity, nonlinear_gain = measure_rarity(classifiers.counts, untested), 0.0
     accuracies, outlier_change = correct_absent_recalls(
-        task, rarity.absence, rows.accuracies, cache
+        task, classifiers.stage, rarity.absence, rows.accuracies, cache
     )
     if classifiers.stage == "mlp":
         nonlinear_gain = estimate_nonlinear_gain(task, mix, cache, scores.scores["surrogate"])
@@ -203,6 +206,9 @@ def measure_mix(
         covariates=description.covariates,
         nonlinear_gain=nonlinear_gain,
         outlier_loss=-outlier_change,
+        unlisted_gain=measure_unlisted_gain(
+            task, mix, listed, untested, cache, surrogate_score=scores.scores["surrogate"]
+        ),
         purity=float(purity @ class_weights),
         **means._asdict(),
         distinct_share=mix.distinct_share,

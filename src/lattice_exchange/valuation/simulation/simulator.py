@@ -53,6 +53,8 @@ def simulate_mix(
             (baseline + fast.estimate.predicted_gain) / 100, float(np.ptp(bounds)) / 100
         )
         score, (lower, upper) = load_simulation_constants().correct_score(measurements)
+        # No release shows the rows of an unlisted class, so the drawn tables can lack their gain.
+        upper += measurements.fast.unlisted_gain
     gain, models = 100 * score - baseline, (runs.whole, runs.relabelled)
     values = np.mean([*map(scorer.score_rows, models)], axis=0)
     values = adjust_row_values(values, scorer.row_weights, score)

@@ -11,6 +11,7 @@ import numpy as np
 from lattice_exchange.models.compilation import Doubles, Indices, Scalar, Vector, compile_kernel
 from lattice_exchange.models.kernels import compute_sum
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Stage
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -23,14 +24,22 @@ _NORMAL_INTERQUARTILE_RANGE = 1.349
 
 
 def correct_absent_recalls(
-    task: PreparedTask, absence: FloatArray, row_accuracies: FloatArray, cache: ResultCache
+    task: PreparedTask,
+    stage: Stage,
+    absence: FloatArray,
+    row_accuracies: FloatArray,
+    cache: ResultCache,
 ) -> tuple[FloatArray, float]:
     """Return the lowered `row_accuracies`, and the change of the task's metric.
+
+    With balanced class weights, the buyer's rows outweigh the outliers, so a final estimate gets
+    no correction. Screening keeps it, because the price cap was calibrated with it.
 
     Args:
         absence: See `ClassRarity`.
     """
-    if not any(absence.tolist()):
+    is_outweighed = task.model.class_weight == "balanced" and stage in FINAL_STAGES.values()
+    if is_outweighed or not any(absence.tolist()):
         return row_accuracies, 0.0
     factor = cache.get_or_compute(
         ("absent_recall_factor",),

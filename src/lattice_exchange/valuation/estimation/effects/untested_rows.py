@@ -81,15 +81,20 @@ def compute_expected_masses(counts: ClassCounts, untested: UntestedRows) -> Floa
     return np.asarray((counts.pooled + 1) * counts.loss_weights + untested.unlisted_counts)
 
 
+def has_unlisted_classes(counts: ClassCounts, untested: UntestedRows) -> bool:
+    """Return whether the unlisted rows are more than a negligible share of some class."""
+    return bool(untested.compute_unlisted_shares(counts.pooled).max() >= _NEGLIGIBLE_SHARE)
+
+
 def add_unlisted_classes(classifiers: Classifiers, untested: UntestedRows) -> Classifiers:
     """Let the free model stand for unlisted rows, since it too has a few rows of every class.
 
     A gain that the free model has is never priced.
     """
     counts, models = classifiers.counts, dict(classifiers.log_probabilities)
-    shares = untested.compute_unlisted_shares(counts.pooled)
-    if max(shares.tolist()) < _NEGLIGIBLE_SHARE:
+    if not has_unlisted_classes(counts, untested):
         return classifiers
+    shares = untested.compute_unlisted_shares(counts.pooled)
     masses = (counts.pooled + 1) * counts.loss_weights
     offsets = np.log(compute_expected_masses(counts, untested) / masses, dtype=np.float32)
     models["free"] = add_class_offsets(models["free"], offsets)

@@ -6,6 +6,7 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.fusion import FreeFit, fit_free_models
+from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # The validation rows' class counts get this many pseudocounts for each class and each unit of
@@ -30,6 +31,12 @@ class FreeEnsemble:
     decisions: FloatArray
     gain: float
     row_deviation: float
+
+
+def get_free_ensemble(task: PreparedTask, cache: ResultCache) -> FreeEnsemble:
+    """Return the cached result of `fit_free_ensemble`."""
+    key = task.model.kind, "ensemble"
+    return cache.get_or_compute(key, lambda: fit_free_ensemble(task), is_retained=True)
 
 
 def fit_free_ensemble(task: PreparedTask) -> FreeEnsemble:

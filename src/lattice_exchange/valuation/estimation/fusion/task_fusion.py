@@ -21,7 +21,7 @@ from lattice_exchange.protocol.specs import RANKING_METRICS, ModelSpec
 from lattice_exchange.valuation.estimation.fusion.free_ensemble import (
     FreeEnsemble,
     compute_gain,
-    fit_free_ensemble,
+    get_free_ensemble,
 )
 from lattice_exchange.valuation.estimation.pilot_logits import evaluate_models
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -101,10 +101,7 @@ class TaskFusion:
     @cached_property
     def ensemble(self) -> FreeEnsemble:
         """The stack of the task's free models."""
-        key = self.task.model.kind, "ensemble"
-        return self._cache.get_or_compute(
-            key, lambda: fit_free_ensemble(self.task), is_retained=True
-        )
+        return get_free_ensemble(self.task, self._cache)
 
     @cached_property
     def free_terms(self) -> FloatArray:
