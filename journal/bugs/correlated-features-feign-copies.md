@@ -15,7 +15,7 @@ Across schemas, denoising towards a more dispersed reference set also overstated
 | Rank 3 | The second is isotropic | Two | 30 and 0 of 400 | 10 and 0 |
 | Isotropic | The second is six times as dispersed | Two | 2 and 0 of 400 | 10 and 5 |
 
-**Cost.** The last column: a copy of such rows can be sold. The test for a seller's repeated segments uses the same limits. The published detection rates were not measured again.
+**Cost.** The last column: a copy of such rows can be sold. The test for a seller's repeated segments uses the same limits. A later tester found no published rate changed, because those tables' anisotropy is under 2. [Exact copies are found again](exact-copy-of-low-rank-is-sold.md).
 
 **Tests.** `tests/valuation/evidence/test_correlated_features.py`.
 

@@ -23,11 +23,11 @@ def draw_isotropic_records(seed, row_count):
     return (means[labels] + rng.normal(size=(row_count, WIDTH))).astype(np.float32), labels
 
 
-def draw_low_rank_records(seed, row_count):
+def draw_low_rank_records(seed, row_count, rank=3):
     features, labels = draw_isotropic_records(seed, row_count)
-    loadings = np.random.default_rng(1).normal(size=(3, WIDTH))
+    loadings = np.random.default_rng(1).normal(size=(rank, WIDTH))
     jitter = 0.02 * np.random.default_rng([seed, 1]).normal(size=features.shape)
-    return (features[:, :3] @ loadings + jitter).astype(np.float32), labels
+    return (features[:, :rank] @ loadings + jitter).astype(np.float32), labels
 
 
 def draw_dispersed_records(seed, row_count):
@@ -36,14 +36,15 @@ def draw_dispersed_records(seed, row_count):
     return features, labels
 
 
-def build_evidence(draw_records, reference, seeds, coordinate_map=None):
+def build_evidence(draw_records, reference, seeds, coordinate_map=None, noise_seed=None):
     """Return one table for each of `seeds`, under the schema of `reference`."""
-    context = build_context(build_schema(*reference).transform, *reference, CLASS_COUNT)
+    class_count = int(reference[1].max()) + 1
+    context = build_context(build_schema(*reference).transform, *reference, class_count)
     tables = []
     for seed in seeds:
         table = build_table(context.transform, *draw_records(seed, ROW_COUNT))
-        rng = np.random.default_rng([seed, len(reference[1])])
-        segments = [(seed, simulate_sketch(table, CLASS_COUNT, rng))]
+        rng = np.random.default_rng([seed, noise_seed or len(reference[1])])
+        segments = [(seed, simulate_sketch(table, class_count, rng))]
         moments = context.reference_moments
         tables.append(
             CopyEvidence.from_segments(str(seed), seed, segments, moments, coordinate_map)
@@ -86,3 +87,17 @@ def test_copy_of_low_rank_is_found_under_an_isotropic_schema():
     )
 
     assert all(map(find_copy, originals, copies))
+
+
+@pytest.mark.parametrize("rank", [3, 12])
+def test_exact_copy_of_low_rank_with_two_classes_is_found(rank):
+    def draw_records(seed, row_count):
+        features, labels = draw_low_rank_records(seed, 3 * row_count, rank)
+        return features[labels < 2], labels[labels < 2]
+
+    reference = draw_records(2, 600)
+    originals = build_evidence(draw_records, reference, range(10, 20))
+    copies = build_evidence(draw_records, reference, range(10, 20), noise_seed=1)
+
+    assert all(map(find_copy, originals, copies))
+    assert not any(find_copy(*pair) for pair in combinations(originals, 2))

@@ -47,6 +47,8 @@ _MIN_MEAN_PRECISION = 1.0
 _MAX_NOISE_DEFICIT = 3.5
 # The limits tolerate a ratio of the means whose variance is this multiple of the isotropic one.
 _TOLERATED_VARIANCE_FACTOR = 2.0
+# Only unshifted means are tested for an exact copy, so tables of different sites cannot match.
+_MIN_EXACT_SIGNIFICANCE = 3.0
 # A seller's erased counts can lag behind its erasures.
 _ERASED_COUNT_FACTOR = 1.1
 
@@ -164,9 +166,14 @@ def _match_covariances(first: Fingerprint, second: Fingerprint, limits: _Limits)
     # of that chi-square variable, or of the other errors, so the likeliest combination decides.
     weights = differences.compute_class_precisions()
     freedom = min(left.rank, right.rank) * weights.sum() ** 2 / max((weights**2).sum(), 1e-30)
+    return _compute_significance(ratio, freedom, precision) > limits.min_significance
+
+
+def _compute_significance(ratio: float, freedom: float, precision: float) -> float:
+    """Return the deviations to `ratio` of a mean chi-square plus a normal error of `precision`."""
     draws = np.linspace(0.01, 1, 100)
     deviances = freedom * (draws - 1 - np.log(draws)) + precision * (draws - ratio).clip(0) ** 2
-    return bool(deviances.min() > limits.min_significance**2)
+    return float(deviances.min() ** 0.5)
 
 
 def _match_means(first: Fingerprint, second: Fingerprint, limits: _Limits) -> bool:
@@ -186,7 +193,26 @@ def _match_means(first: Fingerprint, second: Fingerprint, limits: _Limits) -> bo
             significance = max(significance, shortfall / (precision + covariance_precision) ** 0.5)
         if _is_similar(ratio, precision, limits) and significance > limits.min_significance:
             return True
-    return False
+    return _differ_only_by_noise(means, variance_factor, limits)
+
+
+def _differ_only_by_noise(
+    means: MomentDifferences, variance_factor: float, limits: _Limits
+) -> bool:
+    """Return whether the means are those of an exact copy, whose rows vary in few directions.
+
+    The ratio of such rows varies so much that even 0 is few deviations below 1. But it is skewed,
+    so independent tables seldom come within the privacy noise of 0.
+    """
+    (ratio,), (precision,) = means.compute_ratios()
+    if ratio >= limits.max_ratio or (1 - ratio) * precision**0.5 <= limits.min_significance:
+        return False
+    precisions = means.compute_class_precisions()
+    noise_shares = 1 - np.sqrt(2 * precisions / means.values.shape[2])
+    noise_precision = precision**2 / max((precisions * noise_shares**2).sum(), MIN_VARIANCE)
+    significance = _compute_significance(ratio, 2 * precision / variance_factor, noise_precision)
+    is_within_noise = abs(ratio) * noise_precision**0.5 < _MAX_NOISE_DEFICIT
+    return bool(is_within_noise and significance > _MIN_EXACT_SIGNIFICANCE)
 
 
 def _compute_variance_factor(means: MomentDifferences, anisotropy: float) -> float:
