@@ -15,4 +15,4 @@ Copies with a jitter were [never detected](../pricing.md#what-quotes-leak), so o
 
 **Test.** `test_copies_outside_the_dense_region_of_their_class_are_withheld`. `test_exact_copies_inside_the_dense_region_of_their_class_are_withheld` is an expected failure.
 
-**Cost.** Preparing a task compares each validation row of a dense class with up to 512 reference rows. Not timed.
+**Cost.** Preparing a task compares each validation row of a dense class with up to 512 reference rows. Not timed. With another site's reference set, a later tester counted 15 withheld figures for 160 honest classes, against 9 before, and on a cluster 8 of 30 against 7.

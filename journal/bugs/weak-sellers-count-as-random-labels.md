@@ -12,7 +12,7 @@ With 16 features, it prevented 3 of 4 sales in 72 quotes.
 
 **Test.** `test_weak_seller_with_many_features_is_sold_although_noise_hides_its_class_means`. `test_wide_seller_with_random_labels_is_not_sold_for_a_chance_margin` is an expected failure.
 
-**Cost.** None was measured.
+**Cost.** A later tester counted 21 sales in 1,800 quotes for random labels, against 10 before, in one process.
 
 ## Under 32 features
 

@@ -185,6 +185,18 @@ async def test_copy_stays_a_duplicate_with_another_encoder_or_a_noisy_sketch(mar
     assert await find_original_ids(market) == {copier.seller_id: original.seller_id}
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its noise hides the agreement")
+@run_with_market()
+async def test_copy_that_is_committed_under_a_low_ceiling_is_a_duplicate(market):
+    original, copier = [await market.add_seller() for _ in range(2)]
+    await enroll_rows(market, original)
+
+    await enroll_rows(market, copier, rho=0.002)
+    await publish_second_schema(market)
+
+    assert await find_original_ids(market) == {copier.seller_id: original.seller_id}
+
+
 @run_with_market()
 async def test_original_that_erases_the_shared_rows_after_its_change_frees_the_other_table(market):
     original, recipient = [await market.add_seller() for _ in range(2)]
