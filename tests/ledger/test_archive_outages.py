@@ -225,6 +225,7 @@ async def test_provenance_waits_for_the_release_and_not_for_later_entries(ledger
         directory=Directory(store, ""),
         receipt_copies=Mock(directory=tmp_path),
         derivation_secret=DerivationSecret(b"secret"),
+        root_public_key=bytes(32),
     )
 
     async def publish_progress():

@@ -488,6 +488,7 @@ class ExchangeNode:
             delivery_reader=self.delivery_reader,
         )
         self.confirmations = Confirmations(
+            root_public_key=self.signer.public_key,
             derivation_secret=self.derivation_secret,
             store=self.store,
             archive=self.archive,

@@ -12,6 +12,8 @@ from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_re
 from lattice_exchange.ledger.spending_rules import (
     THRESHOLD_DETAIL,
     WINDOW_KEYS,
+    is_in_window,
+    plan_transfer,
     plan_unapproved_transfer,
 )
 from lattice_exchange.ledger.state import LedgerState
@@ -51,6 +53,8 @@ class TransferFunds(msgspec.Struct, frozen=True):
         approved_by: The second key, if one has approved it.
         threshold_cents: The limit on recent transfers of `kind` without `approved_by`, if any.
         refusal: If set, it becomes the outcome of an unused `idempotency_key`, and no funds move.
+        confirmed_at: The time of the lost transfer that this one repeats, if any. It then counts
+            against `threshold_cents` if it is recent, and is never refused by it.
     """
 
     kind: Literal[EntryKind.DEPOSIT, EntryKind.WITHDRAWAL]
@@ -63,6 +67,7 @@ class TransferFunds(msgspec.Struct, frozen=True):
     threshold_cents: int | None = None
     authorization: Authorization | None = None
     refusal: LatticeError | None = None
+    confirmed_at: float | None = None
 
     def __post_init__(self) -> None:
         validate_account_id(self.account_id)
@@ -84,11 +89,17 @@ class TransferFunds(msgspec.Struct, frozen=True):
         authors = {"key_name": self.key_name, "approved_by": self.approved_by}
         details, window = {name: value for name, value in authors.items() if value}, None
         if self.threshold_cents is not None and self.approved_by is None:
-            # Its refusal is not stored, because the approved transfer has the same key.
-            window = plan_unapproved_transfer(
-                state, self.kind, self.amount_cents, self.threshold_cents
-            )
-            details[THRESHOLD_DETAIL] = str(self.threshold_cents)
+            if self.confirmed_at is None:
+                # Its refusal is not stored, because the approved transfer has the same key.
+                window = plan_unapproved_transfer(
+                    state, self.kind, self.amount_cents, self.threshold_cents
+                )
+                details[THRESHOLD_DETAIL] = str(self.threshold_cents)
+            elif is_in_window(self.confirmed_at, state.now):
+                window = plan_transfer(state, self.kind, self.amount_cents)
+                # Every release's verification rejects a window above the entry's threshold.
+                total_cents = sum(window.cents_by_hour.values())
+                details[THRESHOLD_DETAIL] = str(max(self.threshold_cents, total_cents))
         self._claim_key(state)
         try:
             self._check_funds(state)

@@ -112,7 +112,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
                 raise
             if self.amount_cents == 0 and self.free_deliveries_per_day is not None:
                 charge_free_delivery(state, self.buyer_id, self.free_deliveries_per_day)
-            payment = self.create_payment(state, self.amount_cents)
+            payment = self.create_payment(state, self.amount_cents, buyer_key=self.idempotency_key)
         if is_new_key:
             state.put_row(outcome_key, Outcome(self.quote_id))
         return payment
@@ -134,8 +134,12 @@ class HoldPayment(msgspec.Struct, frozen=True):
         escrow_cents: int,
         month_index: int | None = None,
         advance_cents: int = 0,
+        buyer_key: str | None = None,
     ) -> Payment:
-        """Hold `escrow_cents` unconditionally. `month_index` defaults to the current month."""
+        """Hold `escrow_cents` unconditionally. `month_index` defaults to the current month.
+
+        `buyer_key` is the idempotency key that the buyer has sent, which an import may lack.
+        """
         payment_id, key_names = derive_payment_id(self.quote_id), tuple(self.monthly_limits)
         if month_index is None:
             month_index = read_monthly_spending(state, self.buyer_id)[0]
@@ -161,6 +165,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
             charged_key_names=key_names,
             month_index=month_index,
             signed_key_charge=key_charge,
+            idempotency_key=buyer_key,
         )
         state.put_row(keys.HELD_PREFIX + payment_id, payment_id)
         for owner_id in (self.buyer_id, None):
@@ -253,10 +258,12 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
 
     Attributes:
         advance_cents: That of an `append_hold` in the same transaction. The refund repays it.
+        delivered_at: The time of the lost release that this one repeats, if any.
     """
 
     refunds: dict[str, int]
     advance_cents: int = 0
+    delivered_at: float | None = None
 
     def apply_to_state(self, state: LedgerState) -> Payment:
         payment = self._get_payment(state)
@@ -279,7 +286,11 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
             ]
         position = state.append_entry(EntryKind.RELEASE, self.payment_id, postings, details)
         state.delete_row(keys.UNDELIVERED_PREFIX + self.payment_id)
-        payment = replace(payment, release_sequence=position.journal_sequence)
+        payment = replace(
+            payment,
+            release_sequence=position.journal_sequence,
+            imported_delivery_time=self.delivered_at,
+        )
         return _store_payment(state, replace(payment, is_released=True, refunds=refunds))
 
     def _validate_refunds(self, payment: Payment) -> dict[str, int]:

@@ -42,6 +42,9 @@ class ImportReceipt(msgspec.Struct, frozen=True):
         refunds: Those of its finished delivery, if known. The buyer may have spent them too, so
             it needs only the net price: the hold advances the rest, and the release repays that
             in the same transaction.
+        delivered_at: The time of that delivery, if known.
+        idempotency_key: The buyer's key of the lost hold, if known. It names the payment again,
+            unless the buyer has used it since the loss.
     """
 
     hold: HoldPayment
@@ -50,12 +53,14 @@ class ImportReceipt(msgspec.Struct, frozen=True):
     is_credit_signed: bool = True
     key_charge: KeyCharge | None = None
     refunds: dict[str, int] | None = None
+    delivered_at: float | None = None
+    idempotency_key: str | None = None
 
     def __post_init__(self) -> None:
         validate_refunds(self.hold.lines, self.refunds or {})
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
-        return self.hold.list_required_keys(rows)
+        return [*self.hold.list_required_keys(rows), *self._list_outcome_keys()]
 
     def apply_to_state(self, state: LedgerState) -> bool:
         key = keys.PAYMENT_PREFIX + derive_payment_id(self.hold.quote_id)
@@ -70,8 +75,12 @@ class ImportReceipt(msgspec.Struct, frozen=True):
         if payment is None or payment.status is PaymentStatus.VOIDED:
             advance_cents = self._compute_advance(state, escrow_cents)
             payment = self._hold_funds(state, payment, escrow_cents, advance_cents, details)
+        for outcome_key in self._list_outcome_keys():
+            if state.get_row(outcome_key, Outcome) is None:
+                state.put_row(outcome_key, Outcome(self.hold.quote_id))
         payment = replace(
             payment,
+            idempotency_key=payment.idempotency_key or self.idempotency_key,
             task_id=self.hold.task_id,
             imported_receipt=self.position,
             quoted_credits=self.hold.positive_credits,
@@ -83,9 +92,16 @@ class ImportReceipt(msgspec.Struct, frozen=True):
             return True
         credit_sellers(state, payment, details)
         if payment.task_id is None or self.refunds is not None:
-            release = ReleaseCredits(payment.payment_id, self.refunds or {}, advance_cents)
+            refunds = self.refunds or {}
+            release = ReleaseCredits(payment.payment_id, refunds, advance_cents, self.delivered_at)
             release.apply_to_state(state)
         return True
+
+    def _list_outcome_keys(self) -> list[str]:
+        if self.idempotency_key is None:
+            return []
+        account_id = build_buyer_account_id(self.hold.buyer_id)
+        return [keys.build_idempotency_key(account_id, self.idempotency_key)]
 
     def _compute_advance(self, state: LedgerState, escrow_cents: int) -> int:
         """Return what the buyer lacks of `escrow_cents`, or refuse if `refunds` are less."""

@@ -23,10 +23,12 @@ from lattice_exchange.ledger.payment_rules import (
 from lattice_exchange.ledger.policy_rules import RecordPolicy, SellerPolicy
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.receipt_rules import AbandonDelivery
+from lattice_exchange.ledger.spending_rules import THRESHOLD_DETAIL
 from lattice_exchange.ledger.types import (
     Account,
     Catalogue,
     EntryKind,
+    JournalEntry,
     JournalPosition,
     Listing,
     Payment,
@@ -114,6 +116,22 @@ class Ledger(LedgerReader):
             threshold_cents,
             authorization,
             refusal,
+        )
+        return await self._committer.submit_command(command)
+
+    async def import_transfer(self, entry: JournalEntry) -> Transfer:
+        """Repeat the lost deposit or withdrawal of `entry`, once for its idempotency key."""
+        threshold_cents = entry.details.get(THRESHOLD_DETAIL)
+        command = TransferFunds(
+            EntryKind.DEPOSIT if entry.kind is EntryKind.DEPOSIT else EntryKind.WITHDRAWAL,
+            entry.postings[0].account_id,
+            entry.amount_cents,
+            entry.reference,
+            allow_suspended=True,
+            key_name=entry.details.get("key_name"),
+            approved_by=entry.details.get("approved_by"),
+            threshold_cents=None if threshold_cents is None else int(threshold_cents),
+            confirmed_at=entry.timestamp,
         )
         return await self._committer.submit_command(command)
 

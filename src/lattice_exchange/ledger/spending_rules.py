@@ -74,6 +74,17 @@ def add_transfer(window: WithdrawalWindow, now: float, amount_cents: int) -> Wit
     return WithdrawalWindow(recent | {hour: recent.get(hour, 0) + amount_cents})
 
 
+def is_in_window(timestamp: float, now: float) -> bool:
+    """Return whether `add_transfer` at `now` keeps a transfer that was added at `timestamp`."""
+    return timestamp // 3_600 >= now // 3_600 - _WINDOW_HOURS
+
+
+def plan_transfer(state: LedgerState, kind: EntryKind, amount_cents: int) -> WithdrawalWindow:
+    """Return the window of `kind` after a transfer without an approval."""
+    stored = state.get_row(WINDOW_KEYS[kind], WithdrawalWindow) or WithdrawalWindow()
+    return add_transfer(stored, state.now, amount_cents)
+
+
 def plan_unapproved_transfer(
     state: LedgerState, kind: EntryKind, amount_cents: int, threshold_cents: int
 ) -> WithdrawalWindow:
@@ -81,8 +92,7 @@ def plan_unapproved_transfer(
 
     All parties and keys share the window, so dividing a transfer among them gains nothing.
     """
-    stored = state.get_row(WINDOW_KEYS[kind], WithdrawalWindow) or WithdrawalWindow()
-    window = add_transfer(stored, state.now, amount_cents)
+    window = plan_transfer(state, kind, amount_cents)
     if (total_cents := sum(window.cents_by_hour.values())) > threshold_cents:
         raise LatticeError(
             ErrorCode.APPROVAL_REQUIRED,

@@ -155,6 +155,8 @@ class Payment(msgspec.Struct, frozen=True):
         charged_key_names: The keys whose spending in `month_index` includes the payment.
         signed_key_charge: What the signed receipt says about its keys, if anything.
         release_sequence: Journal sequence of the release. Releases up to 0.4.0 stored none.
+        idempotency_key: The buyer's key of the hold, if known. Releases up to 0.4.0 stored none.
+        imported_delivery_time: The time of the lost release, if a node's copy of it was imported.
     """
 
     payment_id: str
@@ -181,6 +183,18 @@ class Payment(msgspec.Struct, frozen=True):
     month_index: int = 0
     signed_key_charge: KeyCharge | None = None
     release_sequence: int = 0
+    idempotency_key: str | None = None
+    imported_delivery_time: float | None = None
+
+    @property
+    def signed_position(self) -> JournalPosition:
+        """The entry that its signed receipt and provenance name."""
+        return self.imported_receipt or self.receipt
+
+    @property
+    def delivered_at(self) -> float:
+        """When a released payment was first released."""
+        return self.imported_delivery_time or self.updated_at
 
     @property
     def is_purchase_lost(self) -> bool:

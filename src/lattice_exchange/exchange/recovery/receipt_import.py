@@ -15,6 +15,7 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.purchase_copies import (
     import_purchase_copy,
     read_final_purchase,
+    read_idempotency_key,
 )
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.receipt_copies import is_receipt_lost
@@ -137,11 +138,13 @@ class ReceiptImporter:
         payment = await self._reader.get_payment(receipt.payment_id)
         is_settled = payment is not None and payment.status is PaymentStatus.SETTLED
         needs_release = receipt.status == "settled" and not (payment and payment.is_released)
-        copy = await self._import_purchase(receipt) if needs_release else None
+        copy, delivered_at = await self._import_purchase(receipt) if needs_release else (None, None)
         needs_delivery = needs_release and not is_settled
         task_id = await self._prepare_delivery(receipt, copy) if needs_delivery else None
         refunds = compute_final_refunds(copy) if copy is not None and copy.is_final else None
         command = _build_command(receipt, task_id, await self._get_quoted_credits(receipt), refunds)
+        key = await self._find_idempotency_key(receipt)
+        command = msgspec.structs.replace(command, delivered_at=delivered_at, idempotency_key=key)
         try:
             is_new = await self._committer.submit_command(command)
         except LatticeError as error:
@@ -153,7 +156,8 @@ class ReceiptImporter:
             )
             return _build_result(receipt, "refused", f"{error.message}; {remedy}")
         if refunds is not None:  # The store may have had the settlement without its release.
-            await self._committer.submit_command(ReleaseCredits(receipt.payment_id, refunds))
+            release = ReleaseCredits(receipt.payment_id, refunds, delivered_at=delivered_at)
+            await self._committer.submit_command(release)
             is_new = True
         lost_data = await self._find_lost_data(await self._reader.get_payment(receipt.payment_id))
         outcome: _Outcome = "imported" if is_new else "already_present"
@@ -171,14 +175,26 @@ class ReceiptImporter:
             return None
         return "task" if payment.is_released else "model"  # No model is built without its task.
 
-    async def _import_purchase(self, receipt: Receipt) -> Purchase | None:
-        """Return the stored purchase if a node has a copy of it. A final one is never replaced."""
-        purchase = None
+    async def _import_purchase(self, receipt: Receipt) -> tuple[Purchase | None, float | None]:
+        """Return the stored purchase if a node has a copy of it, and the time of its delivery.
+
+        A final purchase is never replaced.
+        """
+        purchase = delivered_at = None
         for directory in self._node_directories:
             with self._report_damaged_copy():
                 copy = await import_purchase_copy(self._store, directory, receipt.payment_id)
-                purchase = copy or purchase
-        return purchase
+                if copy is not None:
+                    purchase, delivered_at = copy.purchase, delivered_at or copy.delivered_at
+        return purchase, delivered_at
+
+    async def _find_idempotency_key(self, receipt: Receipt) -> str | None:
+        for directory in self._node_directories:
+            with self._report_damaged_copy():
+                key = await asyncio.to_thread(read_idempotency_key, directory, receipt.payment_id)
+                if key is not None:
+                    return key
+        return None
 
     async def _report_late_delivery(self, payment: Payment) -> None:
         """A payment that was imported without its delivery has been released without it."""

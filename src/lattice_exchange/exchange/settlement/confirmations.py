@@ -35,10 +35,12 @@ class Confirmations:
     directory: Directory
     receipt_copies: ReceiptCopies
     derivation_secret: DerivationSecret
+    root_public_key: bytes
 
     def __post_init__(self) -> None:
-        self._purchase_copies = PurchaseCopies(self.store, self.receipt_copies.directory)
-        self._transfer_copies = TransferCopies(self.receipt_copies.directory)
+        directory = self.receipt_copies.directory
+        self._purchase_copies = PurchaseCopies(self.store, directory, self.root_public_key)
+        self._transfer_copies = TransferCopies(directory)
 
     async def require_archiver(self, account_id: str, idempotency_key: str) -> None:
         """Refuse a new withdrawal that could not be confirmed, before it moves any funds."""
@@ -67,6 +69,7 @@ class Confirmations:
             with self._convert_disk_error():
                 await self._write_origin_proof()
                 await self._purchase_copies.save_purchase(payment)
+                await self._purchase_copies.save_idempotency_key(payment)
             with self._convert_disk_error():
                 await self.receipt_copies.save_receipt(
                     payment.payment_id, receipt, payment.updated_at

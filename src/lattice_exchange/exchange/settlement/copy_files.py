@@ -19,6 +19,7 @@ T = TypeVar("T")
 SETTLED_SUFFIX = ".purchase"
 RELEASED_SUFFIX = ".delivery"
 TRANSFER_SUFFIX = ".transfer"
+KEY_SUFFIX = ".idempotency"
 
 _PROOF_NAME = "origin-proof"
 _DIGEST_BYTES = 32
@@ -78,7 +79,7 @@ def read_copy(path: Path, record_type: type[T]) -> T:
 
 def has_node_copies(directory: Path) -> bool:
     """Return whether `directory` has a file that `CopyFiles` writes."""
-    suffixes = (SETTLED_SUFFIX, RELEASED_SUFFIX, TRANSFER_SUFFIX)
+    suffixes = (SETTLED_SUFFIX, RELEASED_SUFFIX, TRANSFER_SUFFIX, KEY_SUFFIX)
     return any(path.suffix in suffixes for path in directory.glob("*"))
 
 

@@ -35,13 +35,14 @@ from lattice_exchange.exchange.training.slots import MAX_HOLD_SECONDS
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Payment
+from lattice_exchange.protocol.api_quotes import QuoteLine
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import MarketClock, Store, StoreError
 from lattice_exchange.store.leases import LeaseManager
 
 _LEASE_SECONDS = 4.0
 _RETRY_AFTER_SECONDS = 2.0
-# A build that still lacks memory or disk space this long after the settlement never will succeed.
+# A build that still lacks memory, disk space or evidence this long after the settlement fails.
 _MAX_OUTAGE_SECONDS = MAX_OUTAGE_SECONDS
 
 _logger = structlog.get_logger()
@@ -135,11 +136,38 @@ class DeliveryService:
             current = await self.ledger.get_payment(payment_id)
             if current is not None and current.is_released:
                 return False
+        elif await self._is_evidence_pending(payment, purchase):
+            return False
         elif purchase.job is not None and await self.jobs.is_job_pending(purchase.job):
             self._job_queue.add_payments([payment])
             return False
         return await self.leases.run_exclusively(
             f"delivery/{payment_id}", lambda _: self._complete_purchase(payment), _LEASE_SECONDS
+        )
+
+    async def _is_evidence_pending(self, payment: Payment, purchase: Purchase) -> bool:
+        """Return whether an imported `payment` needs evidence that a seller has yet to resend."""
+        age_seconds = self.clock() - payment.updated_at
+        if payment.imported_receipt is None or age_seconds >= _MAX_OUTAGE_SECONDS:
+            return False
+        quote = purchase.decode_quote()
+        await self.evidence.refresh_index()
+        for line in quote.lines:
+            if not (self._has_evidence(line) or await self._has_resent_evidence(line.seller_id)):
+                return await self.jobs.tasks.find_task(quote.buyer_id, quote.task_id) is not None
+        return False
+
+    def _has_evidence(self, line: QuoteLine) -> bool:
+        commitment = self.evidence.find_commitment(line.commitment_id)
+        return commitment is not None and all(map(self.evidence.get_pilot_entry, line.pilot_ids))
+
+    async def _has_resent_evidence(self, seller_id: str) -> bool:
+        """A seller that is offered again, with its pilots, has nothing more to resend."""
+        listing, presence = await self.ledger.get_listing(seller_id), self.jobs.presence
+        return (
+            listing is not None
+            and presence.get_unavailable_reason(seller_id, listing.commitment_id) is None
+            and not presence.sellers[seller_id].has_pilots_due
         )
 
     async def _train_mix(self, payment: Payment) -> bool:

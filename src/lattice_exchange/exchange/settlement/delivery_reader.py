@@ -95,13 +95,13 @@ class DeliveryReader:
             quote_id=payment.quote_id,
             buyer_id=payment.buyer_id,
             task_id=quote.task_id,
-            delivered_at=payment.updated_at,
+            delivered_at=payment.delivered_at,
             model_sha256=purchase.model_sha256,
             model_source=source,
             encoder=schema.encoder,
             encoder_version=schema.encoder_version,
             sellers=[] if source == "free_alternative" else sellers,
-            journal_hash=payment.receipt.journal_hash,
+            journal_hash=payment.signed_position.journal_hash,
         )
 
 

@@ -2,14 +2,14 @@
 
 import asyncio
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from lattice_exchange.exchange.background import gather_or_cancel
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
-from lattice_exchange.exchange.settlement.purchases import PurchaseStore
+from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Payment, PaymentStatus
@@ -70,15 +70,27 @@ class IssuedDocuments:
         async with self._call_slots:
             if purchase := await self._purchases.find_purchase(payment.payment_id):
                 digests.add(hash_payload(Quote, purchase.signed_quote.payload))
-                await self.delivery_reader.load_schema(purchase)
-                with suppress(LatticeError):  # It has no provenance.
-                    documents.append(self.delivery_reader.build_provenance(payment, purchase))
+                if provenance := await self._find_provenance(payment, purchase):
+                    documents.append(provenance)
+            digests.update(hash_payload(type(x), encode_payload(x)) for x in documents)
+            if payment.imported_receipt:  # Release 0.4.0 signs the hash of the import's entry.
+                journal_hash = payment.receipt.journal_hash
+                documents += [replace(x, journal_hash=journal_hash) for x in documents]
             stored = await self.store.get_many(map(self._build_key, documents))
         for document in documents:
-            digests.add(hash_payload(type(document), encode_payload(document)))
             if row := stored.get(self._build_key(document)):
                 digests.add(hash_payload(type(document), row.decode(SignedDocument).payload))
         return digests
+
+    async def _find_provenance(self, payment: Payment, purchase: Purchase) -> Provenance | None:
+        """Return None if `payment` has no provenance, or a restore has lost its schema."""
+        try:
+            await self.delivery_reader.load_schema(purchase)
+            return self.delivery_reader.build_provenance(payment, purchase)
+        except LatticeError as error:
+            if error.code is not ErrorCode.NOT_FOUND:
+                raise
+            return None
 
     async def _issue_documents(
         self, documents: Sequence[Receipt | Provenance]
@@ -117,7 +129,7 @@ class IssuedDocuments:
 
 def build_receipt(payment: Payment) -> Receipt:
     """Return the payload of the receipt of `payment`."""
-    position = payment.imported_receipt or payment.receipt
+    position = payment.signed_position
     return Receipt(
         payment_id=payment.payment_id,
         quote_id=payment.quote_id,

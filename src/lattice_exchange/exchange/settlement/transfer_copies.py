@@ -85,32 +85,13 @@ async def import_transfers(store: Store, entries: Iterable[JournalEntry]) -> lis
 
 async def _apply_transfer(ledger: Ledger, entry: JournalEntry) -> str | None:
     """Return the cause of a refusal."""
-    account_id, amount_cents = entry.postings[0].account_id, entry.amount_cents
-    key, key_name = entry.reference, entry.details.get("key_name")
-    approved_by = entry.details.get("approved_by")
     try:
-        if entry.kind is EntryKind.DEPOSIT:
-            await ledger.record_deposit(
-                account_id,
-                amount_cents,
-                idempotency_key=key,
-                key_name=key_name,
-                approved_by=approved_by,
-            )
-            return None
-        # The ledger would store its refusal under the key, and so refuse a later import too.
-        if (
-            available_cents := (await ledger.get_account(account_id)).available_cents
-        ) < amount_cents:
-            return f"the account has only {available_cents=}"
-        await ledger.record_withdrawal(
-            account_id,
-            amount_cents,
-            idempotency_key=key,
-            allow_suspended=True,
-            key_name=key_name,
-            approved_by=approved_by,
-        )
+        if entry.kind is not EntryKind.DEPOSIT:
+            # The ledger would store its refusal under the key, and so refuse a later import too.
+            account = await ledger.get_account(entry.postings[0].account_id)
+            if (available_cents := account.available_cents) < entry.amount_cents:
+                return f"the account has only {available_cents=}"
+        await ledger.import_transfer(entry)
     except StoreError:
         raise
     except LatticeError as error:

@@ -77,6 +77,10 @@ class RingStore:
         """Store the signed `Endorsement` of `digest`."""
         await self._store.put_object(self._endorsement_prefix + digest.hex(), signed)
 
+    async def find_endorsement(self, digest: bytes) -> SignedDocument | None:
+        """Return the signed `Endorsement` of `digest`, or None."""
+        return await self._store.get_object(self._endorsement_prefix + digest.hex(), SignedDocument)
+
     async def read_endorsements(self) -> dict[str, SignedDocument]:
         """Return `KeyRing.endorsements`."""
         return {
