@@ -46,6 +46,7 @@ _HIGH_PRICE_POINTS = 10.0
 _MAX_AUDITED_LINE_COUNT = 4
 # Beyond the end of the payment's hold.
 _VERDICT_RETENTION_SECONDS = 7 * 86_400
+_SELECTION_PREFIX = "audit/selection/"
 
 _random = random.SystemRandom()
 
@@ -67,8 +68,11 @@ class _Verdict(StrEnum):
 
 
 class _Selection(msgspec.Struct, frozen=True):
+    """The sellers that a payment audits, and the kinds of pilot whose audit each of them owed."""
+
     seller_ids: list[str]
     format_version: int = 1
+    due_kinds: dict[str, list[ModelKind]] = {}
 
 
 class _StoredVerdict(msgspec.Struct, frozen=True):
@@ -147,20 +151,24 @@ class OutcomeAuditor:
         What a seller owes changes during a settlement, so the first selection is stored. A
         line that costs nothing puts no funds at risk, so its seller spends no budget on an audit.
         """
-        if not _relies_on_pilots(quote):
+        # For a small gain at risk, the index is as current as it is for this node's quotes.
+        if not _relies_on_pilots(quote) and not (
+            quote.paid_gain > quote.surrogate_gain and any(map(self._list_due_kinds, quote.lines))
+        ):
             return []
         await self.evidence.refresh_index()
         lines = sorted((x for x in quote.lines if x.amount_cents), key=lambda x: -x.amount_cents)
         drawn_count = _MAX_AUDITED_LINE_COUNT if is_drawn else 0
+        due_kinds = {x.seller_id: kinds for x in lines if (kinds := self._list_due_kinds(x))}
         seller_ids = [
             line.seller_id
             for index, line in enumerate(lines)
-            if index < drawn_count or self._has_due_audit(line)
+            if index < drawn_count or line.seller_id in due_kinds
         ]
         selection = await self.store.update_object(
-            f"audit/selection/{payment_id}",
+            _SELECTION_PREFIX + payment_id,
             _Selection,
-            lambda stored: stored or _Selection(seller_ids),
+            lambda stored: stored or _Selection(seller_ids, due_kinds=due_kinds),
             expires_at=self._compute_expiry_time(),
         )
         return [line for line in lines if line.seller_id in selection.seller_ids]
@@ -170,28 +178,39 @@ class OutcomeAuditor:
     ) -> tuple[str, str] | None:
         """Return the void reason and the seller ID of a line that does not pass, or None."""
         task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
+        task_kind = task.model.get_nearest_fast_model().kind
+        selection = await self.store.get_object(_SELECTION_PREFIX + payment.payment_id, _Selection)
+        due_kinds = selection.due_kinds if selection else {}
+
+        def list_kinds(line: QuoteLine) -> list[ModelKind]:
+            return [*(x for x in due_kinds.get(line.seller_id, ()) if x != task_kind), task_kind]
+
         verdicts = await asyncio.gather(
-            *(
-                self._audit_line(payment, quote, line, task.model.get_nearest_fast_model().kind)
-                for line in lines
-            )
+            *(self._audit_line(payment, quote, line, list_kinds(line)) for line in lines)
         )
         for line, verdict in zip(lines, verdicts, strict=True):
             if verdict in _VOID_REASONS:
                 return _VOID_REASONS[verdict], line.seller_id
         return None
 
-    def _has_due_audit(self, line: QuoteLine) -> bool:
+    def _list_due_kinds(self, line: QuoteLine) -> list[ModelKind]:
         """The audit of a replaced pilot is due again if its successor is no longer sold."""
-        audits = self.evidence.list_due_audits(line.seller_id)
-        return any(audit.successor_id not in line.pilot_ids for audit in audits)
+        entries = (
+            self.evidence.get_pilot_entry(audit.solo_pilot_id)
+            for audit in self.evidence.list_due_audits(line.seller_id)
+            if audit.successor_id not in line.pilot_ids
+        )
+        kinds: set[ModelKind] = {
+            "mlp" if entry and entry.hidden_units else "logistic_regression" for entry in entries
+        }
+        return sorted(kinds)
 
     async def _audit_line(
-        self, payment: Payment, quote: Quote, line: QuoteLine, kind: ModelKind
+        self, payment: Payment, quote: Quote, line: QuoteLine, kinds: Sequence[ModelKind]
     ) -> _Verdict:
         key = f"audit/outcome/{payment.payment_id}/{line.seller_id}"
         while (stored := await self.store.get_object(key, _StoredVerdict)) is None:
-            verdict = await self._reach_verdict(quote, line, kind)
+            verdict = await self._audit_kinds(quote, line, kinds)
             expires_at = self._compute_expiry_time()
             record = _StoredVerdict(_STORED_VERDICTS.get(verdict, verdict))
             puts = [Put(key, msgspec.msgpack.encode(record), expires_at)]
@@ -203,6 +222,19 @@ class OutcomeAuditor:
         if stored.verdict is _Verdict.CONFIRMED_SHORTFALL:
             await delist_if_locked(self.config, self.store, self.ledger, line.seller_id)
         return stored.verdict
+
+    async def _audit_kinds(
+        self, quote: Quote, line: QuoteLine, kinds: Sequence[ModelKind]
+    ) -> _Verdict:
+        """Audit the pilots of `kinds` in order, until one has a verdict that voids the payment."""
+        line_verdict = _Verdict.NOT_REQUIRED
+        for kind in kinds:
+            verdict = await self._reach_verdict(quote, line, kind)
+            if verdict is _Verdict.PASSED:
+                line_verdict = verdict
+            elif verdict is not _Verdict.NOT_REQUIRED:
+                return verdict
+        return line_verdict
 
     async def _reach_verdict(self, quote: Quote, line: QuoteLine, kind: ModelKind) -> _Verdict:
         results = await self.evidence.get_pilot_results(line.pilot_ids)

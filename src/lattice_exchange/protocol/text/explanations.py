@@ -9,7 +9,7 @@ COPY_REASONS = {"duplicate": "an earlier table", "public_data": "the public refe
 _VOID_CAUSES = {
     "audit_failed": "{party} failed its possession audit",
     "audit_timeout": "{party} did not answer its audit in time",
-    "outcome_audit_failed": "{party} did not reproduce its pilot in an outcome audit",
+    "outcome_audit_failed": "{party} failed, refused or lacked the budget for an outcome audit",
     "commitment_replaced": "{party} no longer lists the quoted commitment",
     "quote_outdated": "The quote's price did not account for the buyer's credit",
     "account_suspended": "{party} is suspended",
