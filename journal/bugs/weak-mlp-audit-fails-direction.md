@@ -20,10 +20,13 @@ passes it, since the sketch's rows show no shortfall. On seeds 40,000 to 40,030,
 With offsets of 30 to 300 deviations, 17 of 30 honest alignments were under 2.5, and none of those audits fails now. The start, noise and reversed parameters failed on all 30.
 The trainer of 0.4.0 gave four such challenges a valid update, and passed only at an offset of 10. Its direction is then tested as before.
 
+**What stays.** Without a passed challenge, such an audit still fails: before `finalize-upgrade`, and for a clipped table on a node of 0.4.0. Its updates cannot be told from noise.
+The expected failure is `test_honest_audit_near_chance_needs_no_challenge`.
+
 **Rejected.** Waiving the test without a challenge lets noise pass. Asking the node for its release would need a new message.
 
 **Tests.** `test_honest_mlp_audit_of_a_table_without_linear_signal_has_useful_updates`, `test_honest_seller_with_an_extreme_offset_in_every_feature_has_useful_updates`,
 `test_only_a_passed_challenge_excuses_the_direction_of_a_start_near_chance` and `test_clipped_table_that_fails_its_challenge_is_judged_by_its_direction`.
 
-**Cost.** With such a table, a node that answers only the challenge honestly is judged by its score alone. It could already pass by replaying its solo model in the other rounds.
+**Cost.** With such a table, a node that answers only the challenge honestly is judged by its score alone. [A shortfall therefore ends the waiver](two-waivers-pass-random-labels.md). It could already pass by replaying its solo model in the other rounds.
 A pilot's result has the new field `has_passed_challenge`, and a challenge `is_required`. Both have defaults, and no challenge runs beside a node of 0.4.0.
