@@ -1,12 +1,14 @@
 """The statistical test of an outcome audit."""
 
 from functools import partial
+from statistics import NormalDist
 
 import numpy as np
 import pytest
 
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import Architecture, InputRows
+from lattice_exchange.protocol.specs import OperatingPoint
 from lattice_exchange.valuation.pilots.coordinator import Checkpoint, PilotResult, encode_parameters
 from lattice_exchange.valuation.pilots.planning import (
     PilotCandidate,
@@ -113,3 +115,51 @@ def test_pilot_need_not_predict_a_depleted_class(metric, class_groups):
 
     assert has_shortfall(*arguments)
     assert not has_shortfall(*arguments, depleted_class_ids=[2])
+
+
+@pytest.mark.parametrize(
+    ("specificity", "lost_points", "expected"),
+    [(0.9, 10, True), (0.995, 10, False), (0.995, 45, True)],
+)
+def test_mlp_sensitivity_allows_for_the_error_of_its_threshold(specificity, lost_points, expected):
+    def build_mlp_pilot(input_weights):
+        parameters = encode_parameters(np.array([*input_weights, 20, 0, 1, 0, -20]))
+        checkpoints = (Checkpoint(2e5, parameters),)
+        return PilotResult("pilot", Architecture(2, 1, 2), ("s",), ("c",), (1.0,), (), checkpoints)
+
+    # Each pilot reads one input. The solo pilot detects half of the positive rows.
+    quantile, class_row_count = NormalDist().inv_cdf, 1_500
+    negatives = np.array([quantile((x + 0.5) / class_row_count) for x in range(class_row_count)])
+    inputs = np.r_[
+        np.c_[negatives, np.random.default_rng(0).permutation(negatives)],
+        np.c_[negatives, negatives + quantile(0.5 - lost_points / 100)] + quantile(specificity),
+    ].astype(np.float32)
+    labels = np.arange(2).repeat(class_row_count)
+    scorer = Scorer.from_sorted_labels(labels, "sensitivity", OperatingPoint(1, specificity))
+    audit, solo = build_mlp_pilot([0, 1]), build_mlp_pilot([1, 0])
+
+    assert has_shortfall(scorer, InputRows(inputs, inputs[:, :0]), audit, solo) == expected
+
+
+@pytest.mark.parametrize(("is_mlp", "expected"), [(False, True), (True, False)])
+def test_only_an_mlp_has_the_wider_allowance_for_partial_auroc(is_mlp, expected):
+    def build_pilot(input_index, effective_size):
+        weights = np.eye(2)[input_index]
+        parameters = (
+            [*weights, 20, 0, 1, 0, -20] if is_mlp else [0, weights[0], 0, weights[1], 0, 0]
+        )
+        checkpoints = (Checkpoint(effective_size, encode_parameters(np.array(parameters))),)
+        architecture = Architecture(2, int(is_mlp), 2)
+        return PilotResult("pilot", architecture, ("s",), ("c",), (1.0,), (), checkpoints)
+
+    # Each pilot reads one input, on which its positive rows outrank a fixed share of negative rows.
+    negatives, labels = np.linspace(0, 1, 1_500)[:, None].repeat(2, 1), np.arange(2).repeat(1_500)
+    scorer = Scorer.from_sorted_labels(labels, "partial_auroc", OperatingPoint(1, 0.9))
+    audit, solo = build_pilot(1, 2e5 / 8), build_pilot(0, 2e5)
+
+    def compare_pilots(lost_points):
+        positives = np.tile([0.9, 0.9 - lost_points / 100], (1_500, 1))
+        inputs = np.r_[negatives, positives].astype(np.float32)
+        return has_shortfall(scorer, InputRows(inputs, inputs[:, :0]), audit, solo)
+
+    assert (compare_pilots(7), compare_pilots(11)) == (expected, True)

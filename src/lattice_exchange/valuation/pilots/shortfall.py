@@ -35,6 +35,11 @@ _MAX_ROW_COUNT = 3_000
 # A linear pilot may also trail by this many deviations of its score under privacy noise, which is
 # estimated from that many draws (journal/bugs/privacy-noise-fails-honest-audit.md).
 _NOISE_DEVIATION_COUNT, _NOISE_DRAW_COUNT = 4.0, 32
+# An MLP's sensitivity may also trail by this many standard errors that include the threshold's,
+# from that many resamples (journal/bugs/threshold-error-fails-honest-audit.md).
+_THRESHOLD_ERROR_COUNT, _RESAMPLE_COUNT = 3.0, 64
+# `partial_auroc` reads only the hardest positive rows, on which two honest MLPs differ more.
+_PARTIAL_AUROC_MLP_FACTOR = 2.0
 # With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
 _MIN_EFFECTIVE_SIZE = 16_000
 # An honest seller that has erased more of a class cannot repeat its earlier pilots on that class.
@@ -90,13 +95,21 @@ def has_shortfall(
     losses = compute_losses(audit)
     shortfall = float(losses @ scorer.row_weights)
     standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
-    standard_error *= math.sqrt(max(len(losses) / _MAX_ROW_COUNT, 1.0))
+    error_factor = math.sqrt(max(len(losses) / _MAX_ROW_COUNT, 1.0))
     solo_size = solo.checkpoints[-1].effective_size
     is_large_mlp = solo.architecture.hidden_units and solo.priced_size >= _MIN_LARGE_MLP_SIZE
     points = _MAX_LARGE_MLP_POINTS_PER_HALVING if is_large_mlp else _MAX_POINTS_PER_HALVING
+    if audit.architecture.hidden_units and scorer.metric == "partial_auroc":
+        points *= _PARTIAL_AUROC_MLP_FACTOR
     allowance = excused_points + points * max(math.log2(solo_size / audit_size), 1.0)
-    if shortfall <= allowance + _STANDARD_ERROR_COUNT * standard_error:
+    if shortfall <= allowance + _STANDARD_ERROR_COUNT * error_factor * standard_error:
         return False
+    if audit.architecture.hidden_units and scorer.operating_point is not None:
+        likelihoods = (
+            _predict_rows(inputs, x, merge_classes, depleted_class_ids) for x in (audit, solo)
+        )
+        total_error = math.hypot(standard_error, _estimate_threshold_error(scorer, *likelihoods))
+        return shortfall > allowance + _THRESHOLD_ERROR_COUNT * error_factor * total_error
     draws = [compute_losses(x) @ scorer.row_weights for x in _draw_noisy_pilots(audit, solo)]
     return not draws or shortfall > allowance + _NOISE_DEVIATION_COUNT * float(np.std(draws))
 
@@ -155,11 +168,8 @@ def compute_row_losses(
     """Return the points by which `audit` scores below `solo` on each row."""
 
     def score_rows(result: PilotResult) -> FloatArray:
-        logits = PilotModel.from_result(result).compute_logits(inputs)
-        logits[list(depleted_class_ids)] = logits.min(axis=0) - _DEPLETED_LOGIT_OFFSET
-        probabilities = compute_precise_softmax(logits)
-        probabilities[list(depleted_class_ids)] = 0  # A ranking metric would rank tiny values.
-        return 100 * scorer.score_rows(merge_classes(probabilities))
+        likelihoods = _predict_rows(inputs, result, merge_classes, depleted_class_ids)
+        return 100 * scorer.score_rows(likelihoods)
 
     return score_rows(solo) - score_rows(audit)
 
@@ -167,6 +177,32 @@ def compute_row_losses(
 def is_large_enough(effective_size: float, architecture: Architecture) -> bool:
     """Return whether a pilot of `effective_size` shows more than its privacy noise."""
     return effective_size >= max(_MIN_EFFECTIVE_SIZE, architecture.parameter_count)
+
+
+def _predict_rows(
+    inputs: InputRows,
+    result: PilotResult,
+    merge_classes: ClassMerger,
+    depleted_class_ids: Sequence[int],
+) -> FloatArray:
+    logits = PilotModel.from_result(result).compute_logits(inputs)
+    logits[list(depleted_class_ids)] = logits.min(axis=0) - _DEPLETED_LOGIT_OFFSET
+    probabilities = compute_precise_softmax(logits)
+    probabilities[list(depleted_class_ids)] = 0  # A ranking metric would rank tiny values.
+    return merge_classes(probabilities)
+
+
+def _estimate_threshold_error(
+    scorer: Scorer, audit_likelihoods: FloatArray, solo_likelihoods: FloatArray
+) -> float:
+    """Return the deviation of the shortfall over resamples of the rows that set the thresholds."""
+    negative_rows = np.flatnonzero(scorer.labels != scorer.positive_class)
+    rows, rng, shortfalls = np.arange(len(scorer.labels)), np.random.default_rng(0), []
+    for _ in range(_RESAMPLE_COUNT):
+        rows[negative_rows] = rng.choice(negative_rows, len(negative_rows))
+        audit_score = scorer.compute_score(audit_likelihoods[:, rows])
+        shortfalls.append(scorer.compute_score(solo_likelihoods[:, rows]) - audit_score)
+    return float(np.std(shortfalls))
 
 
 def _draw_noisy_pilots(audit: PilotResult, solo: PilotResult) -> Iterator[PilotResult]:
