@@ -325,6 +325,11 @@ async def test_ignoring_an_archive_names_the_confirmed_writes_that_it_lacks(mark
     assert [name in problems for name in (payment.payment_id, "transfer-7")] == [
         not is_archived
     ] * 2
+    async with open_restored_store(market) as restored:
+        assert await restored.get_document(RECOVERY_ID_KEY) is None  # No node imports its copies.
+        ledger = Ledger(restored)
+        assert await ledger.get_payment(payment.payment_id) is None
+        assert (await ledger.get_account(BUYER_ACCOUNT_ID)).available_cents == DEPOSIT_CENTS
     assert (
         await invoke_command("import-receipts", get_receipt_directory(market), *config)
     ).exit_code == 0
