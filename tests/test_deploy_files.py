@@ -93,16 +93,31 @@ def test_low_store_space_fires_an_alert_until_it_is_enlarged(tmp_path):
     check_rules(tmp_path, input_series=[series], alert_rule_test=checks)
 
 
+JOB_ALERTS = [
+    ("LatticeReplicaDown", "store_unavailable_replicas{", 1, 0),
+    ("LatticeStoreSpaceLow", "store_spare_bytes{", 0, 2**34),
+    ("LatticeArchiveLagging", "archive_lag_seconds{", 100, 1),
+    ("LatticePaymentHeld", 'oldest_open_payment_age_seconds{state="held", ', 300, 0),
+    ("LatticeAuditFailed", "unreviewed_failed_audits{", 1, 0),
+]
+
+
+def check_alert_counts(directory, name, values_by_series, counts_by_time):
+    series = [
+        {"series": f'lattice_{key}, job="lattice"}}', "values": values}
+        for key, values in values_by_series.items()
+    ]
+    expression = f'count(ALERTS{{alertname="{name}", alertstate="firing"}}) or vector(0)'
+    checks = [
+        {"expr": expression, "eval_time": time, "exp_samples": [{"labels": "{}", "value": count}]}
+        for time, count in counts_by_time.items()
+    ]
+    check_rules(directory, input_series=series, promql_expr_test=checks)
+
+
 @pytest.mark.parametrize(
     ("name", "metric", "bad_value", "good_value"),
-    [
-        ("LatticeReplicaDown", "store_unavailable_replicas{", 1, 0),
-        ("LatticeChunksDegraded", "degraded_chunks{", 3, 0),
-        ("LatticeStoreSpaceLow", "store_spare_bytes{", 0, 2**34),
-        ("LatticeArchiveLagging", "archive_lag_seconds{", 100, 1),
-        ("LatticePaymentHeld", 'oldest_open_payment_age_seconds{state="held", ', 300, 0),
-        ("LatticeAuditFailed", "unreviewed_failed_audits{", 1, 0),
-    ],
+    [*JOB_ALERTS, ("LatticeChunksDegraded", "degraded_chunks{", 3, 0)],
 )
 def test_outage_without_a_majority_resolves_no_alert(tmp_path, name, metric, bad_value, good_value):
     """Node `b` is removed while its value is bad, which must not prolong the alert."""
@@ -112,17 +127,24 @@ def test_outage_without_a_majority_resolves_no_alert(tmp_path, name, metric, bad
         f'{metric}instance="b"': f"{bad_value}x4 stale",
         'store_has_majority{store="main", instance="b"': "1x4 stale",
     }
-    series = [
-        {"series": f'lattice_{key}, job="lattice"}}', "values": values}
-        for key, values in values_by_series.items()
-    ]
-    expression = f'count(ALERTS{{alertname="{name}", alertstate="firing"}}) or vector(0)'
-    checks = [
-        {"expr": expression, "eval_time": time, "exp_samples": [{"labels": "{}", "value": count}]}
-        for time, count in [("19m", 1), ("21m", 1), ("59m", 1), ("61m", 0)]
-    ]
 
-    check_rules(tmp_path, input_series=series, promql_expr_test=checks)
+    check_alert_counts(tmp_path, name, values_by_series, {"19m": 1, "21m": 1, "59m": 1, "61m": 0})
+
+
+@pytest.mark.parametrize("is_last_value_bad", [False, True])
+@pytest.mark.parametrize(("name", "metric", "bad_value", "good_value"), JOB_ALERTS)
+def test_current_values_override_those_of_a_node_without_a_majority(
+    tmp_path, name, metric, bad_value, good_value, is_last_value_bad
+):
+    """Node `b` loses the majority at minute 5, and node `a` from minute 20 to minute 29."""
+    values_by_series = {
+        f'{metric}instance="a"': f"{good_value}x9 {bad_value}x9 stale _x9 {good_value}x9",
+        'store_has_majority{store="main", instance="a"': "1x19 0x9 1x9",
+        f'{metric}instance="b"': f"{bad_value if is_last_value_bad else good_value}x4 stale",
+        'store_has_majority{store="main", instance="b"': "1x4 0x34",
+    }
+
+    check_alert_counts(tmp_path, name, values_by_series, {"9m": 0, "19m": 1, "29m": 1, "31m": 0})
 
 
 def test_accelerated_rules_have_short_thresholds_of_time(tmp_path):

@@ -1,6 +1,6 @@
 # docs/operating/monitoring.md says what to do about each alert.
-# A node without a majority omits most gauges. The rules then use its last values, so that an
-# outage resolves no alert.
+# A node without a majority omits most gauges. If no node reports a gauge, the rules use the worst
+# of those nodes' last values, so that an outage resolves no alert.
 groups:
   - name: lattice
     rules:
@@ -22,9 +22,9 @@ groups:
 
       - alert: LatticeReplicaDown
         expr: |
-          max by (job, store) (
-            lattice_store_unavailable_replicas
-            or (last_over_time(lattice_store_unavailable_replicas[1d])
+          (
+            max by (job, store) (lattice_store_unavailable_replicas)
+            or max by (job, store) (last_over_time(lattice_store_unavailable_replicas[1d])
               and on (job, instance) lattice_store_has_majority == 0)
           ) > 0
         for: 2m
@@ -36,9 +36,9 @@ groups:
       - alert: LatticeStoreSpaceLow
         # Below 4 GiB, the buyers that have uploaded the most are refused.
         expr: |
-          min by (job, store) (
-            lattice_store_spare_bytes
-            or (last_over_time(lattice_store_spare_bytes[1d])
+          (
+            min by (job, store) (lattice_store_spare_bytes)
+            or min by (job, store) (last_over_time(lattice_store_spare_bytes[1d])
               and on (job, instance) lattice_store_has_majority == 0)
           ) < 5 * 2^30
         for: 1m
@@ -49,9 +49,9 @@ groups:
 
       - alert: LatticeArchiveLagging
         expr: |
-          min by (job) (
-            lattice_archive_lag_seconds
-            or (last_over_time(lattice_archive_lag_seconds[1d])
+          (
+            min by (job) (lattice_archive_lag_seconds)
+            or max by (job) (last_over_time(lattice_archive_lag_seconds[1d])
               and on (job, instance) lattice_store_has_majority == 0)
           ) > 60
         for: 1m
@@ -75,9 +75,9 @@ groups:
 
       - alert: LatticePaymentHeld
         expr: |
-          max by (job) (
-            lattice_oldest_open_payment_age_seconds{state="held"}
-            or (last_over_time(lattice_oldest_open_payment_age_seconds{state="held"}[1d])
+          (
+            max by (job) (lattice_oldest_open_payment_age_seconds{state="held"})
+            or max by (job) (last_over_time(lattice_oldest_open_payment_age_seconds{state="held"}[1d])
               and on (job, instance) lattice_store_has_majority == 0)
           ) > 180
         for: 1m
@@ -88,9 +88,9 @@ groups:
 
       - alert: LatticeAuditFailed
         expr: |
-          max by (job) (
-            lattice_unreviewed_failed_audits
-            or (last_over_time(lattice_unreviewed_failed_audits[1d])
+          (
+            max by (job) (lattice_unreviewed_failed_audits)
+            or max by (job) (last_over_time(lattice_unreviewed_failed_audits[1d])
               and on (job, instance) lattice_store_has_majority == 0)
           ) > 0
         for: 30s
