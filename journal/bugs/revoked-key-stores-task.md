@@ -32,5 +32,9 @@ If the node ends or loses the store between a quote's write and its deletion, th
 
 **Cost.** One write for each such change, which waits up to 2 s for a silent store, and one more read of the buyer store for each task. Not timed.
 
+A second model tester paused a node inside the task's transaction on healthy replicas. That transaction blocked the row's write for over 2 s, and committed after the revocation had returned, in 3 of 65 pauses.
+The server aborts it after at most 4.5 s. So the 2 s now limit only a read of the row, and the write may then take 8 s: `test_revocation_awaits_a_blocked_write_if_the_buyer_store_answers_reads`.
+That costs one more read for each change. A store that answers reads but no writes, such as SQLite whose lock a paused node holds, delays the change by 8 s and still gets no row.
+
 **Open.** A revocation must succeed without that store, and then writes no row. A task cannot be deleted afterwards either, since another key's upload may have returned it.
 `test_task_is_not_stored_in_a_buyer_store_after_the_revocation` is an expected failure.

@@ -339,7 +339,7 @@ async def test_revocation_returns_while_the_buyer_store_is_down(market, monkeypa
             await asyncio.Event().wait()
         raise StoreError(ErrorCode.OUTCOME_UNKNOWN, "down")
 
-    monkeypatch.setattr(directory_module, "_BUYER_STORE_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(directory_module, "_BUYER_WRITE_TIMEOUT_SECONDS", 0.01)
     (node,), store = market.nodes, AsyncMock(put_document=AsyncMock(side_effect=fail_write))
     node.directory._buyer_stores, node.directory.get_store_name = {"east": store}, lambda _: "east"
     arguments = {"party_id": BUYER_ID, "data": PartyUpdate(status="revoked")}
@@ -349,6 +349,33 @@ async def test_revocation_returns_while_the_buyer_store_is_down(market, monkeypa
     )
 
     assert (party.status, store.put_document.called) == ("revoked", True)
+
+
+@pytest.mark.parametrize("answers_reads", [False, True])
+@run_with_market()
+async def test_revocation_awaits_a_blocked_write_if_the_buyer_store_answers_reads(
+    market, monkeypatch, answers_reads
+):
+    written_keys = []
+
+    async def read_document(_):
+        if not answers_reads:
+            await asyncio.Event().wait()
+
+    async def delay_write(key, _):
+        await asyncio.sleep(0.1)
+        written_keys.append(key)
+
+    monkeypatch.setattr(directory_module, "_BUYER_STORE_TIMEOUT_SECONDS", 0.01)
+    (node,), store = market.nodes, AsyncMock(get_document=read_document, put_document=delay_write)
+    node.directory._buyer_stores, node.directory.get_store_name = {"east": store}, lambda _: "east"
+    arguments = {"party_id": BUYER_ID, "data": PartyUpdate(status="revoked")}
+
+    party = await call_route(
+        node, market.keys.operator_api_key, operator_routes.update_party, **arguments
+    )
+
+    assert (party.status, bool(written_keys)) == ("revoked", answers_reads)
 
 
 @pytest.mark.xfail(

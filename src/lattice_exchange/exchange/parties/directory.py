@@ -66,6 +66,8 @@ _PARTY_CHANGE_PREFIX = "directory/party-change/"
 # The same in a buyer store. Only a running node compares its revision, so no archive needs it.
 _BUYER_CHANGE_PREFIX = "index/party-change/"
 _BUYER_STORE_TIMEOUT_SECONDS = 2.0
+# A paused node's open transaction blocks the write until the server aborts it, after up to 4.5 s.
+_BUYER_WRITE_TIMEOUT_SECONDS = 8.0
 # The actions that have an entry under both prefixes.
 _LOGGED_ACTIONS = (
     "admit_party",
@@ -263,7 +265,9 @@ class Directory:
         if (store := self._buyer_stores.get(self.get_store_name(party_id) or "")) is not None:
             with suppress(StoreError, TimeoutError):
                 async with asyncio.timeout(_BUYER_STORE_TIMEOUT_SECONDS):
-                    await store.put_document(_BUYER_CHANGE_PREFIX + party_id, b"")
+                    await store.get_document(key := _BUYER_CHANGE_PREFIX + party_id)
+                async with asyncio.timeout(_BUYER_WRITE_TIMEOUT_SECONDS):
+                    await store.put_document(key, b"")
 
     async def require_majority(self) -> None:
         """Raise `unavailable` unless a majority of the store answers. It needs no primary."""
