@@ -8,6 +8,7 @@ import pytest
 
 from lattice_exchange.store.replication import maintenance
 from lattice_exchange.store.replication import supervisor as supervisor_module
+from lattice_exchange.store.replication.messages import Phase
 from lattice_exchange.store.replication.supervisor import Supervisor
 
 
@@ -92,8 +93,37 @@ def test_restart_waits_briefly_for_the_vote_of_a_running_peer(
         assert can_restart_server(supervisor, state) == should_stop
 
 
+@pytest.mark.parametrize(
+    ("index", "peer_phase", "wait_seconds", "should_stop"),
+    [
+        (1, Phase.VOTING, 0, True),
+        (1, Phase.STOPPED, 0, False),
+        (1, Phase.CATCHING_UP, 0, False),
+        (1, Phase.STOPPED, 60, True),
+        (0, Phase.STOPPED, 0, True),
+    ],
+)
+def test_secondary_waits_for_a_restarting_peer_despite_stale_heartbeats(
+    index, peer_phase, wait_seconds, should_stop
+):
+    supervisor, state = build_supervisor(index, peer_health=1, peer_votes=1)
+    with patch.object(supervisor_module, "time", wraps=time) as clock:
+        clock.monotonic.return_value = 1.0
+        can_restart_server(supervisor, state)
+        statuses = [Mock(phase=phase) for phase in (Phase.VOTING, Phase.VOTING, peer_phase)]
+        supervisor._peers.collect_statuses.return_value = dict(enumerate(statuses))
+        can_restart_server(supervisor, state)
+        clock.monotonic.return_value += wait_seconds
+
+        assert can_restart_server(supervisor, state) == should_stop
+
+
+@pytest.mark.parametrize("offset_seconds", [0.0, 3.0])
 @pytest.mark.parametrize("correction_time", [2.0, 5.0, 11.5])
-def test_secondaries_count_their_delays_from_the_correction(correction_time):
+def test_secondaries_count_their_delays_from_the_correction(correction_time, offset_seconds):
+    """The clock of replica 1 is corrected `offset_seconds` after that of replica 2."""
+    correction_times = {0: 0.0, 1: correction_time + offset_seconds, 2: correction_time}
+
     def simulate_until_stop(index):
         supervisor, _ = build_supervisor(index, peer_health=1, peer_votes=1)
         state = Mock(is_primary=False, is_removed=False, has_voting_peers=True)
@@ -104,9 +134,12 @@ def test_secondaries_count_their_delays_from_the_correction(correction_time):
         with patch.object(supervisor_module, "time", wraps=time) as clock:
             for step in range(1, 60):
                 now = clock.monotonic.return_value = step / 2
-                supervisor._wall_clock = Mock(has_delayed_timers=now < correction_time)
-                answering_indexes = () if now < correction_time else range(3)
-                supervisor._peers.collect_statuses.return_value = dict.fromkeys(answering_indexes)
+                is_early = now < correction_times[index]
+                supervisor._wall_clock = Mock(has_delayed_timers=is_early)
+                corrected_indexes = [x for x in range(3) if now >= correction_times[x]]
+                answering_indexes = () if is_early else corrected_indexes
+                statuses = dict.fromkeys(answering_indexes, Mock(phase=Phase.VOTING))
+                supervisor._peers.collect_statuses.return_value = statuses
                 asyncio.run(supervisor._run_maintenance(state))
                 if supervisor._stop_server.called:
                     return now

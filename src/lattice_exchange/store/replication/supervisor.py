@@ -91,7 +91,7 @@ class Supervisor:
         self._start_time = 0.0
         self._is_too_stale = False
         self._was_unreadable = False
-        # When a restart after a clock step was last deferred because no peer answered.
+        # When a restart after a clock step was last deferred, once no peer has answered.
         self._deferral_time: float | None = None
         self._peer_wait_start_time: float | None = None
         # The other starter of the latest plan, until the set has a primary.
@@ -339,7 +339,15 @@ class Supervisor:
     async def _can_restart_server(self, maintenance: ReplicaMaintenance) -> bool:
         """Return whether every replica that a recovery round could need is running."""
         statuses = await self._peers.collect_statuses()
-        if statuses.keys() == ALL_INDEXES and not maintenance.has_voting_peers:
+        # The heartbeats can show a peer's stop too late. A primary's late timers may block writes.
+        is_deferred_secondary = self._deferral_time is not None and not maintenance.is_primary
+        has_restarting_peer = is_deferred_secondary and any(
+            status.phase is not Phase.VOTING
+            for index, status in statuses.items()
+            if index != self._config.index
+        )
+        lacks_vote = has_restarting_peer or not maintenance.has_voting_peers
+        if statuses.keys() == ALL_INDEXES and lacks_vote:
             self._peer_wait_start_time = self._peer_wait_start_time or time.monotonic()
             return time.monotonic() - self._peer_wait_start_time > _PEER_ADMISSION_TIMEOUT_SECONDS
         self._peer_wait_start_time = None
@@ -349,7 +357,11 @@ class Supervisor:
             # Secondaries still replicate over those, and two that stopped would end the majority.
             self._deferral_time = time.monotonic()
             return maintenance.is_primary and maintenance.has_voting_peers
-        return ALL_INDEXES - statuses.keys() <= {maintenance.excluded_index}
+        can_restart = ALL_INDEXES - statuses.keys() <= {maintenance.excluded_index}
+        if self._deferral_time is not None and not can_restart:
+            # Both secondaries count their delays from the correction of the last clock.
+            self._deferral_time = time.monotonic()
+        return can_restart
 
     def _needs_restart(self, maintenance: ReplicaMaintenance) -> bool:
         """Return whether a timer may be late. One can stay so after the clock's correction."""
