@@ -1,6 +1,7 @@
 """The pool with real worker processes."""
 
 import asyncio
+import errno
 import os
 import signal
 import subprocess
@@ -9,6 +10,7 @@ import time
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -82,6 +84,21 @@ def test_errors_propagate_and_the_worker_survives():
         assert await pool.run_job(os.getenv, "OPENBLAS_NUM_THREADS") == "1"
 
     run_with_pool(check_errors)
+
+
+def test_worker_that_exits_without_a_free_file_descriptor_is_replaced(monkeypatch):
+    """Before it sends a signal, psutil opens a file to detect a reused PID."""
+
+    async def replace_worker(pool):
+        pid = await pool.run_job(os.getpid)
+        kill_process = Mock(side_effect=OSError(errno.EMFILE, "Too many open files"))
+        monkeypatch.setattr(psutil.Process, "kill", kill_process)
+        os.kill(pid, signal.SIGKILL)
+
+        assert await asyncio.wait_for(pool.run_job(os.getpid), 60) != pid
+        assert kill_process.called
+
+    run_with_pool(replace_worker)
 
 
 def run_large_job(pool, function, *arguments, task_key="task"):

@@ -126,7 +126,8 @@ class WorkerProcess:
         """Kill the process. Its parent reaps it."""
         self._writer.close()
         if self._process is not None:
-            with suppress(psutil.NoSuchProcess):
+            # psutil needs a file descriptor. Without one, the closed connection ends the process.
+            with suppress(psutil.NoSuchProcess, OSError):
                 self._process.kill()
 
     @contextmanager
