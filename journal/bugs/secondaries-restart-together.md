@@ -17,5 +17,6 @@ The one trial above was probably such a case.
 
 **Cost.** A secondary's timers stay late until the other's clock is corrected too, and for up to 15 s more if that peer cannot rejoin.
 
-**Open.** In 6 of those 32 trials, both secondaries stopped acknowledging writes at the step. Five of those stalls ended within about a second of the first correction. A timed wait inside the server is the likely cause, perhaps only under `libfaketime`.
+**Open.** In 6 of those 32 trials, both secondaries stopped acknowledging writes at the step. Five of those stalls ended within about a second of the first correction.
+The likely cause is the timed wait of `oplogBatchDelayMillis`, perhaps only under `libfaketime`: with 0 instead of 10, none of 20 trials stalled. That value is not adopted, because the delay [saves processor time](../store-reads.md), and no load or failover test has run without it.
 A restart is no remedy: a server whose clock precedes the certificates cannot reconnect, and stopping both [ends the majority](primary-with-early-clock-stops-writes.md#two-stops-that-ended-the-majority).
