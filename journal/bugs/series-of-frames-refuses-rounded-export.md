@@ -10,4 +10,4 @@
 
 **Tests.** `test_export_of_8_bits_matches_series_of_nearly_identical_frames`, and the test after it.
 
-**Cost.** Two nearly identical frames of one patient that swap their IDs count as unchanged, as in 0.4.0. A series is recognized only by its patient ID.
+**Cost.** Frames that swap their IDs counted as unchanged, until [a later fix](renumbered-frames-erase-other-frames.md). A series is recognized only by its patient ID.

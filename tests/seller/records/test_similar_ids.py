@@ -1,5 +1,6 @@
 """An ID that looks like a known one, or that has another image, is never accepted silently."""
 
+import csv
 from contextlib import closing
 from decimal import Decimal
 
@@ -22,6 +23,7 @@ from tests.seller.harness import (
     add_selection,
     create_state,
     erase_selection,
+    write_selection,
     write_sheet,
 )
 
@@ -119,12 +121,48 @@ def generate_frames(series_length):
 def test_export_of_8_bits_matches_series_of_nearly_identical_frames(state, series_length):
     indices, (features, patients) = np.arange(1_200), generate_frames(series_length)
     add_selection(state, indices[:600], features=features[:600], patients=patients[:600])
-    step = np.ptp(features) / 255
-    features = np.rint(features / step) * step
 
-    report = add_selection(state, indices, features=features, patients=patients)
+    report = add_selection(state, indices, features=quantize_features(features), patients=patients)
 
     assert (report.known_count, report.record_count) == (600, 600)
+
+
+def quantize_features(features):
+    """Round `features` to 8 bits with one scale."""
+    step = np.ptp(features) / 255
+    return np.rint(features / step) * step
+
+
+def test_export_of_8_bits_matches_alternating_frames_of_two_patients(state):
+    indices = np.arange(1_200).reshape(-1, 2, 24).transpose(0, 2, 1).ravel()
+    features, patients = (x[indices] for x in generate_frames(24))
+    add_selection(state, indices[:960], features=features[:960], patients=patients[:960])
+
+    report = add_selection(state, indices, features=quantize_features(features), patients=patients)
+
+    assert (report.known_count, report.record_count) == (960, 240)
+
+
+@pytest.mark.parametrize(("row_count", "is_rounded"), [(1, False), (6, False), (6, True)])
+def test_erasure_refuses_renumbered_frames(state, row_count, is_rounded):
+    features, patients = generate_frames(12)
+    add_selection(state, np.arange(600), features=features[:600], patients=patients[:600])
+    exported = (quantize_features(features) if is_rounded else features)[6 : 6 + row_count]
+    source = write_selection(state, np.arange(row_count), features=exported)
+
+    with pytest.raises(LatticeError, match="as after renumbering"):
+        erase_selection(state, sources=[source])
+
+
+def test_erasure_refuses_other_images_of_one_patient_far_from_the_reference_mean(state):
+    indices, features = np.arange(240), FEATURES[:240].copy()
+    features[200:] += 20
+    patients, options = np.minimum(indices, 200), {"clips_extreme_rows": True}
+    add_selection(state, indices, options, features=features, patients=patients)
+    source = write_selection(state, indices[200:220], features=FEATURES[300:320] + 20)
+
+    with pytest.raises(LatticeError, match="as after renumbering"):
+        erase_selection(state, sources=[source])
 
 
 def test_other_image_in_a_long_series_is_refused_far_from_the_reference_mean(state):
@@ -271,6 +309,25 @@ def test_coarse_export_of_nearly_identical_frames_under_new_ids_is_refused(state
     indices = np.arange(600, 1_200)
     report = add_selection(state, indices, features=features[600:], patients=patients[600:])
     assert report.record_count == 600
+
+
+@pytest.mark.parametrize("series_length", [1, 12])
+def test_conflict_of_a_coarse_export_names_a_record_only_if_it_is_unambiguous(
+    state, tmp_path, series_length
+):
+    features, patients = (x[:600] for x in generate_frames(series_length))
+    add_selection(state, np.arange(600), features=features, patients=patients)
+    indices, path = np.arange(5, 600, 12), tmp_path / "conflicts.csv"
+    arrays = {"features": np.rint(features[indices] / 0.73) * 0.73, "patients": indices + 2_000}
+    options = {"similarity": SimilarityOptions(conflicts_file=path)}
+
+    with pytest.raises(LatticeError, match="may be a rounded export with new IDs"):
+        add_selection(state, indices + 2_000, options, **arrays)
+
+    rows = list(csv.DictReader(path.read_text("utf-8-sig").splitlines()))
+    assert {bool(row["same_as"]) for row in rows} == {series_length == 1}
+    options = {"similarity": SimilarityOptions(distinct_ids_file=path)}
+    assert add_selection(state, indices + 2_000, options, **arrays).record_count == 50
 
 
 def test_new_records_near_one_stored_patient_of_a_distant_site_are_no_coarse_export(state):

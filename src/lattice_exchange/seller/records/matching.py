@@ -3,7 +3,7 @@
 import numpy as np
 
 from lattice_exchange.datasets.table import build_file_error
-from lattice_exchange.protocol.arrays import BoolArray, IntArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.identifiers import find_keys, record_spellings
 from lattice_exchange.seller.records.keys import Keys, find_first_occurrences, find_members, look_up
@@ -22,6 +22,7 @@ _BLOCK_ROW_COUNT = 65_536
 MAX_ROUNDING_DISTANCE = 0.1
 # Adjacent rows mostly come from one file, so their distances show that file's own scale.
 _NEIGHBOR_OFFSETS = np.r_[-16:0, 1:17]
+_SPREAD_RANK = len(_NEIGHBOR_OFFSETS) // 4
 
 
 class FileMatch:
@@ -84,6 +85,10 @@ class FileMatch:
             self.store.map_rows(),
             self.row_indices[indices],
             max_distance,
+        )
+        # A renumbered export of nearly identical frames has exactly another record's features.
+        is_different[indices] |= find_members(
+            self.records.identities["fingerprint"][indices], self.index.identities["fingerprint"]
         )
         indices = indices[~is_different[indices]]
         is_different[indices] = self._find_unrelated_rows(
@@ -165,26 +170,30 @@ class FileMatch:
     ) -> BoolArray:
         """Return the pairs that share no token, and are no nearer than neighbors in `other_rows`.
 
-        Far from the reference set's mean, `are_rows_near` holds for all rows.
+        Far from the reference set's mean, `are_rows_near` holds for all rows. The rows of a pair's
+        own patient count as neighbors unless the pair is at least as near as each of them.
         """
         records, other_tokens = self.records, identities["tokens"][other_indices]
         is_unrelated: BoolArray = (other_tokens != 0).any(axis=1)
         for tokens in (records.identities["tokens"], *records.other_tokens):
             is_unrelated &= (tokens[indices] != other_tokens).all(axis=1)
         positions = np.flatnonzero(is_unrelated)
-        run_bounds = _find_patient_runs(patient_keys)
+        run_bounds, record_keys = _find_patient_runs(patient_keys), identities["record"]
+        owners = np.where(patient_keys == NO_PATIENT, record_keys, patient_keys)
         block_count = len(positions) * len(_NEIGHBOR_OFFSETS) // _BLOCK_ROW_COUNT + 1
         for block in np.array_split(positions, block_count):
             rows = records.rows[indices[block]].astype(np.float32)
             centers = other_indices[block, None]
-            # One patient's consecutive rows can be frames that differ less than a rounding error.
+            own_distances = np.linalg.norm(other_rows[other_indices[block]] - rows, axis=1)
+            adjacent = _sort_neighbor_distances(rows, other_rows, record_keys, centers, centers)
+            # One patient's rows can be frames that differ by little more than a rounding error.
             runs = np.searchsorted(run_bounds, centers, "right")
             origins = np.where(_NEIGHBOR_OFFSETS < 0, run_bounds[runs - 1], run_bounds[runs] - 1)
-            neighbors = (origins + _NEIGHBOR_OFFSETS) % len(other_rows)
-            distances = np.linalg.norm(other_rows[neighbors] - rows[:, None], axis=2)
-            is_own = identities["record"][neighbors] == identities["record"][centers]
-            spreads = np.sort(np.where(is_own, np.inf, distances))[:, len(_NEIGHBOR_OFFSETS) // 4]
-            own_distances = np.linalg.norm(other_rows[other_indices[block]] - rows, axis=1)
+            foreign = _sort_neighbor_distances(rows, other_rows, owners, centers, origins)
+            is_nearest = own_distances <= adjacent[:, 0] + 1
+            spreads, foreign_spreads = adjacent[:, _SPREAD_RANK], foreign[:, _SPREAD_RANK]
+            is_frame = is_nearest & np.isfinite(foreign_spreads)
+            spreads = np.where(is_frame, np.maximum(spreads, foreign_spreads), spreads)
             # Quantization adds about 1 to a distance.
             is_unrelated[block] = 2 * (own_distances + 1) > spreads
         return is_unrelated
@@ -212,6 +221,15 @@ class FileMatch:
         is_own = find_keys(index, "patient_id", patient_ids) == stored_keys
         record_spellings(index, "record_id", record_ids[is_shown])
         record_spellings(index, "patient_id", patient_ids[is_own])
+
+
+def _sort_neighbor_distances(
+    rows: FloatArray, other_rows: Rows, keys: Keys, centers: IntArray, origins: IntArray
+) -> FloatArray:
+    """Return each row's distances to the rows around `origins`, infinite for its center's key."""
+    neighbors = (origins + _NEIGHBOR_OFFSETS) % len(other_rows)
+    distances = np.linalg.norm(other_rows[neighbors] - rows[:, None], axis=2)
+    return np.sort(np.where(keys[neighbors] == keys[centers], np.inf, distances))
 
 
 def _find_patient_runs(patient_keys: Keys) -> IntArray:

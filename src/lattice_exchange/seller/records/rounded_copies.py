@@ -29,6 +29,7 @@ def find_rounded_copies(match: FileMatch, is_checked: BoolArray) -> Conflicts:
     """
     index, stored = match.index, np.flatnonzero(match.index.is_stored)
     other_keys, indices = np.zeros(len(is_checked), np.uint64), _sample_indices(is_checked)
+    is_ambiguous = np.zeros(len(is_checked), bool)
     if min(len(indices), len(stored)) >= _MIN_COPIED_COUNT:
         rows, controls = match.store.map_rows(), _sample_indices(index.is_stored)
         queries = np.concatenate([match.records.rows[indices], rows[controls]])
@@ -37,6 +38,8 @@ def find_rounded_copies(match: FileMatch, is_checked: BoolArray) -> Conflicts:
         # A control stands for a new patient's row, so it is compared with no row of its patient.
         excluded = np.concatenate([np.zeros(len(indices), np.uint64), owners[controls]])
         nearest, distances = _find_nearest_rows(queries, rows, stored, owners, [excluded])
+        is_identified = distances[:, 0] < _MAX_DISTANCE_RATIO**2 * distances[:, 1]
+        is_ambiguous[indices] = ~is_identified[: len(indices)]
         comparisons = [(records, distances[:, 1])]
         if len(np.unique(owners[stored])) < len(stored):
             # A copy of one of a patient's nearly identical frames is as near to the other frames.
@@ -56,7 +59,7 @@ def find_rounded_copies(match: FileMatch, is_checked: BoolArray) -> Conflicts:
         f"among {len(indices)} sampled ones have nearly the features of a stored record, so the "
         "file may be a rounded export with new IDs"
     )
-    return Conflicts("record_id", other_keys, cause)
+    return Conflicts("record_id", other_keys, cause, is_ambiguous)
 
 
 def _sample_indices(is_selected: BoolArray) -> IntArray:

@@ -70,11 +70,17 @@ class SimilarityOptions:
 
 @dataclass(frozen=True)
 class Conflicts:
-    """The key that each row's ID of `role` resembles, or 0. `cause` is a plural predicate."""
+    """The key that each row's ID of `role` resembles, or 0.
+
+    Attributes:
+        cause: A plural predicate.
+        is_ambiguous: The rows that resemble several records of one patient, and get no `same_as`.
+    """
 
     role: IdRole
     other_keys: Keys
     cause: str
+    is_ambiguous: BoolArray | None = None
 
 
 def find_similar_spellings(match: FileMatch, role: IdRole, is_checked: BoolArray) -> Conflicts:
@@ -275,12 +281,14 @@ def _write_conflicts(
             other_name = (
                 _format_id(ids, texts, other_index) if other_index >= 0 else format_reference(key)
             )
+            is_ambiguous = conflicts.is_ambiguous is not None and conflicts.is_ambiguous[index]
+            suffix = ", or another record of its patient" if is_ambiguous else ""
             writer.writerow(
                 {
                     role: own_name,
-                    "same_as": other_name,
+                    "same_as": "" if is_ambiguous else other_name,
                     "data_row": index + 1,
-                    "resembles": description,
+                    "resembles": description + suffix,
                 }
             )
     write_private_file(path, output.getvalue().encode("utf-8-sig"))
