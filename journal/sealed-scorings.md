@@ -788,3 +788,178 @@ The report was printed twice from the same runs: the second time, projektor was 
 ### Fourth: Failed requests
 
 None.
+
+## Fifth scoring: estimator 12, at `2857807d`
+
+`release` and `release-simulated` are 0.4.0. Each release had new clusters of its own, so their privacy noise differs. The embeddings were rebuilt, on an AMD EPYC, and projektor was not run again.
+No result was read before both had ended. Two processes shared the markets, and a few large ones ran in both. Their later run counts, and neither was read before.
+
+| 1,490 quotes each | 0.4.0, fast | Fast | 0.4.0, simulated | Simulated |
+| --- | --- | --- | --- | --- |
+| MAE | 1.40 | 1.43 | 1.13 | 1.14 |
+| Mean width | 10.29 | 10.51 | 7.63 | 8.21 |
+| Coverage | 97.7% | 97.8% | 97.3% | 98.1% |
+
+The limits were 0.1 points more error and a tenth more width. Both estimates meet them overall, but single cells do not: simulated logistic intervals are 11 to 25% wider, and
+the logistic MAE rose by 0.14 for the fast AUROC and by 0.22 for the simulated sensitivity. The privacy noise alone moves a cell by about as much: 0.4.0's fast sensitivity had 2.01 in the fourth scoring, and 1.88 here.
+
+### Fifth: By metric
+
+| Group | Method | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| accuracy | fast | 344 / 342 | 0.90 / 1.79 | -0.2 / +0.7 | 96% / 99% | 6.2 / 13.3 | 0.89 / 0.73 |
+| accuracy | simulated | 344 / 342 | 0.68 / 1.17 | -0.2 / +0.1 | 97% / 98% | 5.1 / 9.1 | 0.91 / 0.75 |
+| accuracy | release | 344 / 342 | 0.84 / 1.81 | -0.2 / +0.8 | 97% / 99% | 6.1 / 13.3 | 0.91 / 0.74 |
+| accuracy | release-simulated | 344 / 342 | 0.69 / 1.22 | -0.1 / +0.2 | 98% / 98% | 4.6 / 8.9 | 0.91 / 0.80 |
+| accuracy | constant | 344 / 342 | 3.00 / 2.88 | +1.0 / +1.2 | - / - | - / - | - / - |
+| accuracy | ranking | 233 / 233 | 0.97 / 2.31 | -0.2 / +1.5 | 96% / 100% | 6.6 / 15.3 | - / - |
+| balanced_accuracy | fast | 134 / 134 | 0.96 / 1.68 | +0.1 / -0.1 | 98% / 100% | 7.3 / 14.3 | - / - |
+| balanced_accuracy | simulated | 134 / 134 | 0.74 / 1.57 | -0.2 / -0.6 | 99% / 99% | 6.9 / 10.4 | - / - |
+| balanced_accuracy | release | 134 / 134 | 0.94 / 1.63 | -0.0 / -0.2 | 97% / 99% | 6.9 / 14.0 | - / - |
+| balanced_accuracy | release-simulated | 134 / 134 | 0.75 / 1.61 | -0.2 / -0.5 | 97% / 99% | 5.5 / 9.9 | - / - |
+| balanced_accuracy | constant | 134 / 134 | 2.70 / 2.53 | +0.0 / +0.0 | - / - | - / - | - / - |
+| balanced_accuracy | ranking | 80 / 82 | 1.01 / 2.09 | -0.0 / +0.7 | 99% / 100% | 7.6 / 15.4 | - / - |
+| auroc | fast | 134 / 134 | 0.78 / 1.15 | -0.1 / +0.2 | 96% / 99% | 4.8 / 9.5 | - / - |
+| auroc | simulated | 134 / 134 | 0.61 / 0.90 | -0.2 / -0.1 | 97% / 100% | 4.2 / 7.4 | - / - |
+| auroc | release | 134 / 134 | 0.64 / 1.14 | +0.0 / +0.2 | 96% / 99% | 4.4 / 9.5 | - / - |
+| auroc | release-simulated | 134 / 134 | 0.57 / 0.93 | -0.1 / -0.1 | 95% / 99% | 3.4 / 7.3 | - / - |
+| auroc | constant | 134 / 134 | 2.27 / 1.61 | +0.0 / +0.0 | - / - | - / - | - / - |
+| auroc | ranking | 80 / 82 | 0.70 / 1.26 | +0.1 / +0.3 | 99% / 99% | 5.0 / 10.7 | - / - |
+| sensitivity | fast | 134 / 134 | 1.97 / 2.48 | -0.2 / -0.1 | 96% / 100% | 10.5 / 20.5 | - / - |
+| sensitivity | simulated | 134 / 134 | 1.76 / 2.32 | -0.4 / -0.7 | 96% / 100% | 9.6 / 16.4 | - / - |
+| sensitivity | release | 134 / 134 | 1.88 / 2.60 | -0.4 / -0.2 | 93% / 99% | 9.9 / 20.2 | - / - |
+| sensitivity | release-simulated | 134 / 134 | 1.54 / 2.34 | -0.5 / -0.6 | 93% / 99% | 8.4 / 15.9 | - / - |
+| sensitivity | constant | 134 / 134 | 3.50 / 3.16 | +0.0 / +0.0 | - / - | - / - | - / - |
+| sensitivity | ranking | 80 / 82 | 1.71 / 3.26 | -0.1 / +0.7 | 98% / 100% | 10.3 / 22.5 | - / - |
+
+### Fifth: By source
+
+| Group | Method | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `ham10000` | fast | 34 / 34 | 1.95 / 2.78 | -1.2 / +2.3 | 91% / 97% | 8.7 / 17.3 | 0.71 / 0.52 |
+| `ham10000` | simulated | 34 / 34 | 1.22 / 1.69 | -0.4 / +1.4 | 100% / 97% | 7.3 / 11.1 | 0.81 / 0.60 |
+| `ham10000` | release | 34 / 34 | 1.45 / 3.49 | -0.6 / +3.2 | 97% / 97% | 8.2 / 17.9 | 0.80 / 0.57 |
+| `ham10000` | release-simulated | 34 / 34 | 0.99 / 2.13 | -0.1 / +1.5 | 100% / 97% | 6.5 / 11.6 | 0.84 / 0.81 |
+| `ham10000` | constant | 34 / 34 | 2.07 / 1.86 | +0.9 / +1.1 | - / - | - / - | - / - |
+| `faces` | fast | 34 / 28 | 1.32 / 2.11 | +0.3 / +0.9 | 85% / 96% | 5.2 / 11.9 | 0.89 / 0.61 |
+| `faces` | simulated | 34 / 28 | 1.06 / 1.63 | +0.5 / +1.4 | 85% / 89% | 4.9 / 9.0 | 0.91 / 0.57 |
+| `faces` | release | 34 / 28 | 1.67 / 2.04 | -0.2 / +0.6 | 85% / 96% | 5.6 / 11.4 | 0.93 / 0.66 |
+| `faces` | release-simulated | 34 / 28 | 1.09 / 1.65 | +0.3 / +1.5 | 88% / 86% | 5.3 / 8.3 | 0.90 / 0.66 |
+| `faces` | constant | 34 / 28 | 1.94 / 1.61 | +0.3 / -0.4 | - / - | - / - | - / - |
+| `malaria` | fast | 28 / 34 | 1.10 / 1.82 | +0.6 / +1.4 | 93% / 97% | 6.2 / 10.5 | 0.93 / 0.42 |
+| `malaria` | simulated | 28 / 34 | 0.84 / 1.43 | -0.2 / -0.1 | 100% / 97% | 5.6 / 8.3 | 0.95 / 0.39 |
+| `malaria` | release | 28 / 34 | 1.10 / 1.65 | +0.6 / +1.2 | 96% / 97% | 6.2 / 10.9 | 0.89 / 0.45 |
+| `malaria` | release-simulated | 28 / 34 | 0.91 / 1.49 | -0.1 / -0.4 | 100% / 97% | 5.3 / 8.5 | 0.87 / 0.54 |
+| `malaria` | constant | 28 / 34 | 3.95 / 3.17 | +2.7 / +2.2 | - / - | - / - | - / - |
+| `scenes` | fast | 34 / 34 | 0.51 / 0.78 | -0.1 / +0.4 | 100% / 100% | 4.4 / 9.9 | 0.95 / 0.84 |
+| `scenes` | simulated | 34 / 34 | 0.41 / 0.94 | -0.1 / +0.6 | 100% / 100% | 3.6 / 6.8 | 0.93 / 0.89 |
+| `scenes` | release | 34 / 34 | 0.44 / 0.79 | -0.0 / +0.4 | 100% / 100% | 4.4 / 9.4 | 0.99 / 0.85 |
+| `scenes` | release-simulated | 34 / 34 | 0.41 / 0.81 | -0.0 / +0.5 | 100% / 100% | 3.5 / 6.1 | 0.96 / 0.94 |
+| `scenes` | constant | 34 / 34 | 1.59 / 1.86 | +0.3 / +0.6 | - / - | - / - | - / - |
+| `flows` | fast | 42 / 42 | 1.05 / 1.22 | -0.6 / +0.7 | 98% / 100% | 7.9 / 9.7 | 0.75 / 0.51 |
+| `flows` | simulated | 42 / 42 | 0.90 / 0.63 | -0.7 / +0.2 | 98% / 100% | 6.3 / 7.1 | 0.86 / 0.64 |
+| `flows` | release | 42 / 42 | 0.85 / 1.41 | -0.3 / +0.9 | 100% / 100% | 7.7 / 9.7 | 0.79 / 0.45 |
+| `flows` | release-simulated | 42 / 42 | 0.82 / 0.61 | -0.5 / +0.2 | 98% / 100% | 5.4 / 7.1 | 0.90 / 0.63 |
+| `flows` | constant | 42 / 42 | 2.05 / 1.16 | +0.0 / +0.4 | - / - | - / - | - / - |
+| `imaging` | fast | 33 / 32 | 0.43 / 3.14 | -0.3 / +1.2 | 100% / 100% | 4.1 / 17.5 | 0.95 / 0.70 |
+| `imaging` | simulated | 33 / 32 | 0.33 / 1.63 | -0.2 / -1.0 | 100% / 100% | 3.0 / 12.1 | 0.97 / 0.87 |
+| `imaging` | release | 33 / 32 | 0.52 / 2.99 | -0.3 / +1.1 | 100% / 100% | 4.0 / 17.4 | 0.95 / 0.74 |
+| `imaging` | release-simulated | 33 / 32 | 0.54 / 1.77 | -0.2 / -1.0 | 100% / 100% | 3.0 / 11.9 | 0.90 / 0.83 |
+| `imaging` | constant | 33 / 32 | 1.59 / 1.94 | +0.4 / +0.5 | - / - | - / - | - / - |
+| `stages` | fast | 34 / 34 | 0.69 / 1.77 | -0.0 / +1.2 | 100% / 100% | 7.3 / 16.0 | 0.98 / 0.95 |
+| `stages` | simulated | 34 / 34 | 0.48 / 0.79 | +0.1 / +0.5 | 100% / 100% | 5.6 / 10.4 | 0.98 / 0.92 |
+| `stages` | release | 34 / 34 | 0.63 / 1.56 | -0.2 / +1.1 | 100% / 100% | 7.2 / 16.0 | 0.97 / 0.95 |
+| `stages` | release-simulated | 34 / 34 | 0.46 / 0.91 | +0.2 / +0.6 | 100% / 100% | 5.0 / 10.2 | 0.99 / 0.91 |
+| `stages` | constant | 34 / 34 | 6.84 / 6.40 | +2.4 / +2.5 | - / - | - / - | - / - |
+| `styles` | fast | 33 / 32 | 0.91 / 1.49 | +0.2 / +1.1 | 94% / 100% | 7.3 / 13.6 | 0.76 / 0.97 |
+| `styles` | simulated | 33 / 32 | 0.87 / 0.86 | -0.4 / -0.2 | 88% / 100% | 5.7 / 9.4 | 0.76 / 0.87 |
+| `styles` | release | 33 / 32 | 0.81 / 1.45 | +0.1 / +1.1 | 91% / 100% | 7.0 / 13.5 | 0.79 / 0.89 |
+| `styles` | release-simulated | 33 / 32 | 0.85 / 0.70 | -0.5 / -0.1 | 91% / 100% | 4.9 / 8.9 | 0.76 / 0.87 |
+| `styles` | constant | 33 / 32 | 3.71 / 3.58 | -0.2 / +1.0 | - / - | - / - | - / - |
+| `topics` | fast | 27 / 32 | 0.55 / 1.37 | -0.3 / -0.3 | 96% / 100% | 5.0 / 11.5 | 0.99 / 0.88 |
+| `topics` | simulated | 27 / 32 | 0.42 / 0.81 | -0.1 / +0.1 | 100% / 100% | 5.1 / 8.0 | 0.96 / 0.95 |
+| `topics` | release | 27 / 32 | 0.55 / 1.25 | -0.3 / -0.5 | 100% / 100% | 4.1 / 11.3 | 0.99 / 0.97 |
+| `topics` | release-simulated | 27 / 32 | 0.44 / 0.81 | -0.2 / +0.3 | 100% / 100% | 3.0 / 7.3 | 0.98 / 0.95 |
+| `topics` | constant | 27 / 32 | 4.21 / 3.95 | +2.2 / +2.3 | - / - | - / - | - / - |
+| `translations` | fast | 28 / 23 | 0.65 / 1.85 | -0.4 / -1.7 | 100% / 100% | 7.5 / 20.3 | 0.96 / 0.92 |
+| `translations` | simulated | 28 / 23 | 0.42 / 1.88 | -0.1 / -1.7 | 100% / 100% | 5.4 / 12.3 | 0.95 / 0.89 |
+| `translations` | release | 28 / 23 | 0.62 / 1.87 | -0.4 / -1.6 | 100% / 100% | 7.3 / 20.3 | 0.97 / 0.91 |
+| `translations` | release-simulated | 28 / 23 | 0.60 / 1.80 | -0.1 / -1.7 | 100% / 100% | 4.7 / 12.2 | 0.92 / 0.91 |
+| `translations` | constant | 28 / 23 | 2.86 / 3.99 | +1.0 / +2.3 | - / - | - / - | - / - |
+| `folded` | fast | 17 / 17 | 0.26 / 1.41 | -0.2 / -0.6 | 100% / 100% | 2.8 / 9.0 | 0.98 / 0.83 |
+| `folded` | simulated | 17 / 17 | 0.14 / 0.91 | -0.1 / -0.3 | 100% / 94% | 2.1 / 6.0 | 0.98 / 0.83 |
+| `folded` | release | 17 / 17 | 0.27 / 1.34 | -0.2 / -0.6 | 100% / 100% | 2.8 / 9.0 | 0.98 / 0.81 |
+| `folded` | release-simulated | 17 / 17 | 0.17 / 0.99 | -0.2 / -0.2 | 100% / 94% | 2.1 / 5.9 | 0.98 / 0.84 |
+| `folded` | constant | 17 / 17 | 2.45 / 2.64 | +1.7 / +1.0 | - / - | - / - | - / - |
+
+### Fifth: By mix size
+
+| Group | Method | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Up to 50,000 rows | fast | 214 / 215 | 0.97 / 1.83 | -0.2 / +1.0 | 96% / 99% | 6.6 / 13.4 | 0.85 / 0.70 |
+| Up to 50,000 rows | simulated | 214 / 215 | 0.71 / 1.23 | -0.1 / +0.2 | 97% / 98% | 5.6 / 9.5 | 0.95 / 0.82 |
+| Up to 50,000 rows | release | 214 / 215 | 0.89 / 1.88 | -0.2 / +1.1 | 97% / 99% | 6.4 / 13.3 | 0.65 / 0.75 |
+| Up to 50,000 rows | release-simulated | 214 / 215 | 0.70 / 1.28 | -0.1 / +0.3 | 98% / 98% | 4.9 / 9.1 | 0.90 / 0.85 |
+| Up to 50,000 rows | constant | 214 / 215 | 3.62 / 3.35 | +1.2 / +1.6 | - / - | - / - | - / - |
+| Up to 250,000 rows | fast | 120 / 117 | 0.79 / 1.74 | -0.3 / +0.3 | 96% / 99% | 5.7 / 13.3 | - / - |
+| Up to 250,000 rows | simulated | 120 / 117 | 0.65 / 1.02 | -0.2 / +0.1 | 98% / 98% | 4.4 / 8.5 | - / - |
+| Up to 250,000 rows | release | 120 / 117 | 0.77 / 1.71 | -0.2 / +0.3 | 98% / 100% | 5.6 / 13.4 | - / - |
+| Up to 250,000 rows | release-simulated | 120 / 117 | 0.69 / 1.10 | -0.2 / +0.0 | 98% / 97% | 4.1 / 8.5 | - / - |
+| Up to 250,000 rows | constant | 120 / 117 | 1.94 / 2.18 | +0.5 / +0.6 | - / - | - / - | - / - |
+| Up to 1,000,000 rows | fast | 7 / 5 | 0.75 / 1.56 | +0.6 / -0.3 | 100% / 100% | 6.0 / 13.2 | - / - |
+| Up to 1,000,000 rows | simulated | 7 / 5 | 0.42 / 1.66 | +0.2 / -1.2 | 86% / 100% | 4.7 / 9.7 | - / - |
+| Up to 1,000,000 rows | release | 7 / 5 | 0.88 / 1.52 | +0.6 / -0.4 | 100% / 100% | 6.0 / 13.5 | - / - |
+| Up to 1,000,000 rows | release-simulated | 7 / 5 | 0.59 / 0.80 | +0.1 / -0.7 | 100% / 100% | 4.2 / 9.2 | - / - |
+| Up to 1,000,000 rows | constant | 7 / 5 | 1.74 / 1.06 | +1.2 / -0.5 | - / - | - / - | - / - |
+| Up to 5,000,000 rows | fast | 3 / 5 | 0.45 / 1.52 | -0.4 / -1.4 | 100% / 100% | 3.6 / 11.5 | - / - |
+| Up to 5,000,000 rows | simulated | 3 / 5 | 0.30 / 1.66 | -0.2 / -1.2 | 100% / 100% | 2.4 / 7.1 | - / - |
+| Up to 5,000,000 rows | release | 3 / 5 | 0.50 / 1.54 | -0.3 / -1.4 | 100% / 100% | 3.5 / 11.1 | - / - |
+| Up to 5,000,000 rows | release-simulated | 3 / 5 | 0.26 / 1.64 | -0.1 / -1.2 | 100% / 100% | 2.3 / 7.3 | - / - |
+| Up to 5,000,000 rows | constant | 3 / 5 | 3.09 / 0.84 | -2.5 / -0.6 | - / - | - / - | - / - |
+
+### Fifth: Intervals of all metrics
+
+| Method | Coverage | Width over MAE | Sources under 85% | Markets under 85% |
+| --- | --- | --- | --- | --- |
+| fast | 98% | 7.35 | 2 of 88 | 17 of 208 |
+| simulated | 98% | 7.21 | 1 of 88 | 12 of 208 |
+| release | 98% | 7.33 | 4 of 88 | 21 of 208 |
+| release-simulated | 97% | 6.73 | 4 of 88 | 24 of 208 |
+
+### Fifth: Markets under 85%
+
+| Method | Market | Model | Metric | Quotes | MAE | Bias | Coverage | Width | Rank |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fast | ham10000-resnet18-cameras0 | MLP | auroc | 6 | 4.22 | +4.2 | 83% | 14.2 | - |
+| fast | ham10000-dinov2-cameras0 | Logistic | accuracy | 17 | 3.39 | -2.7 | 82% | 11.2 | 0.52 |
+| fast | ham10000-dinov2-cameras0 | Logistic | auroc | 6 | 3.35 | -1.7 | 83% | 9.8 | - |
+| fast | ham10000-dinov2-cameras0 | Logistic | sensitivity | 6 | 3.95 | -3.6 | 83% | 16.3 | - |
+| fast | faces-resnet18-cameras0 | Logistic | accuracy | 17 | 1.47 | +1.4 | 82% | 4.7 | 0.84 |
+| fast | faces-resnet18-cameras0 | Logistic | auroc | 6 | 1.60 | +1.5 | 83% | 5.1 | - |
+| fast | faces-resnet18-cameras0 | Logistic | sensitivity | 6 | 2.83 | +2.4 | 67% | 7.0 | - |
+| fast | faces-resnet18-cameras1 | Logistic | auroc | 6 | 1.06 | +0.8 | 83% | 5.6 | - |
+| fast | faces-resnet18-cameras1 | Logistic | sensitivity | 6 | 1.01 | -0.5 | 83% | 5.6 | - |
+| fast | scenes-dinov2-cameras1 | Logistic | sensitivity | 6 | 9.53 | -3.3 | 83% | 23.8 | - |
+| fast | imaging-cameras0 | Logistic | auroc | 6 | 1.10 | +0.1 | 83% | 3.2 | - |
+| fast | imaging-cameras0 | Logistic | sensitivity | 6 | 1.61 | -0.8 | 83% | 6.2 | - |
+| fast | imaging-cameras1 | Logistic | auroc | 4 | 0.82 | -0.8 | 75% | 2.6 | - |
+| fast | styles-cameras0 | Logistic | balanced_accuracy | 6 | 0.80 | +0.5 | 83% | 2.9 | - |
+| fast | topics-wide0 | Logistic | auroc | 4 | 1.84 | -1.8 | 75% | 4.9 | - |
+| fast | imaging-tall0 | Logistic | balanced_accuracy | 4 | 1.36 | +1.4 | 75% | 4.4 | - |
+| fast | flows-tall6 | Logistic | balanced_accuracy | 4 | 2.19 | +1.0 | 75% | 9.0 | - |
+| simulated | ham10000-dinov2-cameras0 | Logistic | auroc | 6 | 2.52 | -1.2 | 83% | 9.6 | - |
+| simulated | ham10000-dinov2-cameras0 | Logistic | sensitivity | 6 | 4.40 | -3.7 | 83% | 15.5 | - |
+| simulated | faces-resnet18-cameras0 | Logistic | accuracy | 17 | 1.56 | +1.4 | 71% | 4.4 | 0.85 |
+| simulated | faces-resnet18-cameras0 | Logistic | auroc | 6 | 1.98 | +1.9 | 83% | 4.8 | - |
+| simulated | faces-resnet18-cameras0 | Logistic | sensitivity | 6 | 2.83 | +2.4 | 83% | 8.4 | - |
+| simulated | scenes-dinov2-cameras1 | Logistic | sensitivity | 6 | 9.07 | -2.6 | 67% | 19.5 | - |
+| simulated | imaging-cameras0 | Logistic | sensitivity | 6 | 1.72 | -0.7 | 83% | 5.1 | - |
+| simulated | imaging-cameras1 | Logistic | auroc | 4 | 0.77 | -0.8 | 50% | 1.9 | - |
+| simulated | styles-cameras1 | Logistic | accuracy | 12 | 1.32 | -1.1 | 83% | 8.4 | 1.00 |
+| simulated | imaging-tall0 | MLP | balanced_accuracy | 4 | 4.16 | -4.2 | 75% | 10.9 | - |
+| simulated | flows-tall6 | Logistic | accuracy | 4 | 0.51 | +0.3 | 75% | 3.4 | - |
+| simulated | flows-tall6 | Logistic | balanced_accuracy | 4 | 1.80 | +1.8 | 50% | 6.8 | - |
+
+### Fifth: Failed requests
+
+None.
