@@ -801,7 +801,7 @@ No result was read before both had ended. Two processes shared the markets, and 
 | Coverage | 97.7% | 97.8% | 97.3% | 98.1% |
 
 The limits were 0.1 points more error and a tenth more width. Both estimates meet them overall, but single cells do not: simulated logistic intervals are 11 to 25% wider, and
-the logistic MAE rose by 0.14 for the fast AUROC and by 0.22 for the simulated sensitivity. The privacy noise alone moves a cell by about as much: 0.4.0's fast sensitivity had 2.01 in the fourth scoring, and 1.88 here.
+the logistic MAE rose by 0.14 for the fast AUROC and by 0.22 for the simulated sensitivity. Part of that is the noise between runs: 0.4.0's fast sensitivity had 2.01 in the fourth scoring, and 1.88 here.
 
 ### Fifth: By metric
 
