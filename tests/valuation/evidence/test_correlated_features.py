@@ -10,6 +10,7 @@ from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.market.copy_evidence import CopyEvidence
 from lattice_exchange.valuation.market.market import find_copy
+from lattice_exchange.valuation.statistics.clones import is_reference_copy
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.statistics.shared_coordinates import build_coordinate_maps
 
@@ -101,3 +102,31 @@ def test_exact_copy_of_low_rank_with_two_classes_is_found(rank):
 
     assert all(map(find_copy, originals, copies))
     assert not any(find_copy(*pair) for pair in combinations(originals, 2))
+
+
+@pytest.mark.parametrize(
+    "reference_seed",
+    [
+        3,
+        pytest.param(
+            32,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="its means are close by chance"
+            ),
+        ),
+    ],
+)
+def test_independent_table_of_low_rank_is_no_public_data(reference_seed):
+    def draw_records(seed, row_count):
+        rng, fixed_rng = np.random.default_rng(seed), np.random.default_rng(0)
+        labels = rng.integers(2, size=row_count)
+        factors = 0.4 * fixed_rng.normal(size=(2, 4))[labels] + rng.normal(size=(row_count, 4))
+        jitter = 0.02 * rng.normal(size=(row_count, 32))
+        return (factors @ fixed_rng.normal(size=(4, 32)) + jitter).astype(np.float32), labels
+
+    reference = draw_records(reference_seed, 1_000)
+    context = build_context(build_schema(*reference).transform, *reference, 2)
+
+    tables = build_evidence(draw_records, reference, range(9_000, 9_004))
+
+    assert not any(is_reference_copy(x.fingerprint, context.reference_moments) for x in tables)
