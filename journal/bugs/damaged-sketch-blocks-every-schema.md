@@ -15,3 +15,4 @@ Each schema is refreshed although another needs a damaged row. On real processes
 
 **Open.** If the manifest is damaged too, no row names the seller. Omitting that table could exclude an original, so the refresh still fails: `test_damaged_sketch_and_manifest_of_an_ended_table_block_no_snapshot` is an expected failure.
 As in 0.4.0, a schema's own refresh fails while it must build a prior or a profile from a damaged sketch.
+The expected failures for a listed sketch are `test_damaged_listed_sketch_blocks_no_other_seller_of_its_schema` and `test_copy_stays_a_duplicate_while_the_sketch_of_its_original_is_damaged`.

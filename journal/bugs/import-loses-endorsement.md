@@ -13,3 +13,6 @@
 
 **Cost.** One more read for each copied purchase, not timed, and two optional fields in the copy. A payment that is imported from a buyer's receipt alone still
 needs a repeated `revoke-key`.
+
+**Open.** A receipt has neither the endorsement nor the quote's digest. Signing a new one during the import, for a quote that has survived, was not tried.
+`test_quote_keeps_its_endorsement_after_the_import_of_a_receipt_alone` is an expected failure.

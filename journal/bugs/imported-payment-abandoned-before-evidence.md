@@ -16,3 +16,6 @@ script covers a real clinic's pilots.
 
 **Cost.** The payment's other sellers wait too, and each sweep makes a few reads for it. A clinic that is offline for over a day still ends the delivery, and the
 buyer then keeps its credit. A node of 0.4.0 does not wait.
+
+**Open.** `test_imported_payment_gets_its_model_if_its_seller_returns_after_a_day` is an expected failure. A wait without a limit would block the repurchase and the
+other sellers' funds for good. A delivery after the release was not tried.

@@ -14,3 +14,6 @@ used it since.
 **Cost.** A new optional field in the row, and one more small file, `receipts/*.idempotency`, for each payment that is confirmed without the archive; not timed.
 The key is unknown if only a buyer's receipt is imported, or if a node of 0.4.0 has written the row. A further key that only returned the existing payment is not
 copied; it has moved no funds.
+
+**Open.** No signed receipt has the key, so no import can recover it from those that buyers hold.
+`test_idempotency_key_pays_no_other_quote_after_the_import_of_a_receipt_alone` is an expected failure.

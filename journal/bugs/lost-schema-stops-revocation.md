@@ -11,3 +11,6 @@
 **Test.** `test_lost_schema_omits_only_the_provenance_from_the_listed_documents`.
 
 **Cost.** Without an archive, a buyer can have that provenance. It is listed once the operator publishes the schema again and repeats the command.
+
+**Open.** The provenance names the schema's encoder, which no copy has. Adding it to the copies was not tried.
+`test_provenance_is_listed_after_a_restore_has_lost_its_schema` is an expected failure.

@@ -21,3 +21,4 @@
 **Test.** `test_store_that_fails_stops_admissions_only_for_30_days_after_a_recovery`.
 
 **Cost.** In those 30 days, a buyer that is really new is also refused while a buyer store is down. A first admission reads one more row. With a longer `task_lifetime_seconds`, a readmission after the 30 days still omits a silent store.
+`test_late_readmission_finds_a_task_with_a_lifetime_of_60_days` is the expected failure. A row that never expires would end that, but every later admission would need all buyer stores. Deriving its expiry from the setting was not tried.

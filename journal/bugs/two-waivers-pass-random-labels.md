@@ -14,3 +14,4 @@ Sellers that answered only the challenge, and then with noise, were paid too.
 **Test.** `test_passed_challenge_does_not_excuse_both_the_direction_and_a_shortfall`.
 
 **Cost.** An honest table near chance fails if it has both such a shortfall and a low alignment, as it did for the alignment alone before the waiver. A buyer could craft that task. The clinic is not locked, and the operator can reinstate its pilots. No format changes.
+A shortfall clears `has_passed_challenge`, so `test_honest_audit_near_chance_needs_no_challenge` is the expected failure for this case too.

@@ -10,6 +10,7 @@ from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.opening import decode_opening, encode_opening
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.protocol.api import MAX_CLASS_COUNT
 from lattice_exchange.protocol.errors import LatticeError
 from tests.audit import harness
@@ -111,3 +112,16 @@ def test_table_with_the_most_classes_enrolls():
     sketch = prover.verify_answer(prover.prove_honestly().encoded)
 
     assert len(sketch.header.class_ids) == MAX_CLASS_COUNT
+
+
+@pytest.mark.xfail(raises=SelfCheckError, strict=True, reason="the clipped rows nearly coincide")
+def test_honest_table_with_a_large_offset_from_the_reference_set_enrolls():
+    features, labels = harness.generate_records(7_000)
+    transform = fit_transform(features[:2_000].astype(np.float32), labels[:2_000])
+    offset = 20 * features.std() * np.random.default_rng(1).normal(size=harness.DIMENSION)
+    rows = quantize_rows(transform.project_rows(features[2_000:] + offset))
+    prover = harness.create_prover(harness.arrange_honestly(rows, labels[2_000:]))
+
+    sketch = prover.verify_answer(prover.prove_honestly().encoded)
+
+    assert harness.estimate_row_count(sketch.header) == pytest.approx(5_000, rel=0.05)

@@ -308,17 +308,45 @@ async def test_damaged_former_sketch_excludes_no_original_and_is_read_after_its_
     assert await find_original_ids(market) == {copier.seller_id: original.seller_id}
 
 
-@pytest.mark.usefixtures("immediate_retries")
-@run_with_market()
-async def test_damaged_listed_sketch_blocks_no_other_schema(market):
-    original, copier, segment_id = await list_original_and_copy(market)
+async def restart_with_damaged_sketch(market, segment_id):
+    """Return the caches of a new node, which has no stored profile."""
     await find_original_ids(market)
     await market.crash_node(0)
     toggle_damage(market, segment_id)
     with closing(sqlite3.connect(market.directory / "store.db")) as connection, connection:
         connection.execute("DELETE FROM documents WHERE key LIKE 'index/%'")
     await market.start_node()
-    caches = market.nodes[-1].market_caches
+    return market.nodes[-1].market_caches
+
+
+@pytest.mark.xfail(raises=DamagedStoreError, strict=True, reason="the refresh reads each sketch")
+@run_with_market()
+async def test_damaged_listed_sketch_blocks_no_other_seller_of_its_schema(market):
+    other = await market.add_seller()
+    _, _, segment_id = await list_original_and_copy(market)
+    market.schema = await market.nodes[0].schemas.require_schema(1)
+    await enroll_rows(market, other, OTHER_ROWS)
+    caches = await restart_with_damaged_sketch(market, segment_id)
+
+    assert other.seller_id in (await caches.get_cache(1).refresh_snapshot()).profiles
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the comparison omits that table")
+@run_with_market()
+async def test_copy_stays_a_duplicate_while_the_sketch_of_its_original_is_damaged(market):
+    original, copier, segment_id = await list_original_and_copy(market)
+    caches = await restart_with_damaged_sketch(market, segment_id)
+
+    snapshot = await caches.get_cache(2).refresh_snapshot()
+
+    assert snapshot.summary.original_ids == {copier.seller_id: original.seller_id}
+
+
+@pytest.mark.usefixtures("immediate_retries")
+@run_with_market()
+async def test_damaged_listed_sketch_blocks_no_other_schema(market):
+    original, copier, segment_id = await list_original_and_copy(market)
+    caches = await restart_with_damaged_sketch(market, segment_id)
 
     with pytest.raises(DamagedStoreError):
         await caches.refresh_snapshots()

@@ -2,7 +2,7 @@
 
 import asyncio
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from unittest.mock import AsyncMock, Mock, patch
 
 import msgspec
@@ -150,6 +150,29 @@ def test_new_buyer_gets_a_full_store_only_if_all_are_full(tmp_path, spare_bytes,
         return [directory.get_store_name(buyer_id) for buyer_id in ("a", "b")]
 
     assert asyncio.run(admit_buyers()) == expected_names
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the search ends after 30 days")
+def test_late_readmission_finds_a_task_with_a_lifetime_of_60_days(tmp_path):
+    async def admit_buyer():
+        stores = {x: await SqliteStore.open(tmp_path / f"{x}.db") for x in ("", "one", "two")}
+        now, error = stores[""].read_time(), StoreError(ErrorCode.UNAVAILABLE, "down")
+        await stores["two"].put_document("task/late/t", b"", expires_at=now + 60 * 86_400)
+        await request_node_imports(stores[""])
+        directory = Directory(stores[""], "", {name: stores[name] for name in ("one", "two")})
+        try:
+            with patch.object(stores[""], "read_time", return_value=now + 31 * 86_400):
+                with (
+                    patch.object(stores["two"], "scan_documents", side_effect=error),
+                    suppress(StoreError),
+                ):
+                    await directory.admit_party(AdmissionRequest("late", "buyer"))
+                await directory.admit_party(AdmissionRequest("late", "buyer"))
+        finally:
+            await asyncio.gather(*(store.close() for store in stores.values()))
+        return directory.get_store_name("late")
+
+    assert asyncio.run(admit_buyer()) == "two"
 
 
 def test_backup_and_restore_cover_every_buyer_store_or_fail(tmp_path):

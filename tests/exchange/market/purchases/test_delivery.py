@@ -15,6 +15,7 @@ from lattice_exchange.client import load_estimator
 from lattice_exchange.exchange import wiring
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.errors import WorkerCrashError
+from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import delivery_queue, model_building, purchases
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
@@ -699,3 +700,30 @@ async def test_memory_shortage_is_no_build_failure(market, build_errors, monkeyp
     await wait_for_release(market, payment)
     purchase = await purchases.PurchaseStore(market.nodes[0].store).get_purchase(payment.payment_id)
     assert (errors, purchase.build_failure_count, purchase.is_failed) == ([], 0, False)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="any exit counts as a shortage")
+@pytest.mark.usefixtures("build_errors")
+@run_with_market()
+async def test_build_that_always_crashes_its_worker_is_refunded_after_five_attempts(
+    market, monkeypatch
+):
+    pool = worker_pool.WorkerPool(worker_count=1, max_queue_seconds=60.0, metrics=NodeMetrics())
+    program = "import resource as r, signal; r.setrlimit(r.RLIMIT_CORE, (0, 0)); "
+    async with pool.start_workers():
+        with pytest.raises(WorkerCrashError) as crash:
+            await pool.run_job(exec, program + "signal.raise_signal(signal.SIGSEGV)", {})
+    build_model = AsyncMock(side_effect=crash.value)
+    monkeypatch.setattr(model_building.ModelBuilder, "build_model", build_model)
+
+    payment = await market.pay_quote([await market.add_listed_seller()])
+
+    async def get_refunded_cents():
+        return (await market.ledger.get_payment(payment.payment_id)).refunded_cents
+
+    async def has_ended():
+        has_extra_attempt = build_model.call_count > purchases.MAX_BUILD_FAILURE_COUNT
+        return has_extra_attempt or await get_refunded_cents()
+
+    await wait_until(has_ended)
+    assert await get_refunded_cents() == LINE_CENTS

@@ -197,15 +197,21 @@ async def test_idempotency_key_of_an_imported_payment_pays_no_other_quote(market
         assert (await verify_store(store)).problems == []
 
 
-@run_with_market()
-async def test_import_restores_the_endorsement_of_a_quote(market):
+def endorse_every_quote(market):
+    """Return the first node's signer, which now acts as after the revocation of a quote's key."""
     signer = market.nodes[0].signer
 
-    async def endorse_document(signed, document_type):  # As after the revocation of its key.
+    async def endorse_document(signed, document_type):
         digest = hash_payload(document_type, signed.payload)
         await signer.ring_store.put_endorsement(digest, signer.sign_document(Endorsement(digest)))
 
     signer.endorse_document = endorse_document
+    return signer
+
+
+@run_with_market()
+async def test_import_restores_the_endorsement_of_a_quote(market):
+    signer = endorse_every_quote(market)
     payment = await purchase_after_backup(market)
     purchase = await purchases.PurchaseStore(market.nodes[0].store).get_purchase(payment.payment_id)
 
