@@ -233,6 +233,31 @@ def test_black_last_rows_are_no_padding_if_columns_is_too_small(column_count):
         decode_pixels(content)
 
 
+@pytest.mark.parametrize("column_count", [30, 31])
+def test_padding_does_not_hide_further_columns(column_count):
+    values = PICTURE.copy()
+    values[-2:] = 0
+    attributes = {"Columns": column_count, "PixelData": values.tobytes() + bytes(128)}
+    content = encode_dicom(values, "RGB", uid.ExplicitVRLittleEndian, **attributes)
+
+    with pytest.raises(LatticeError, match="Columns"):
+        decode_pixels(content)
+
+
+def test_black_last_rows_are_no_padding_if_color_planes_have_further_rows():
+    values = np.dstack([PICTURE[..., 2]] * 3)
+    values[-6:] = 0
+    pixel_data = values.transpose(2, 0, 1).tobytes() + bytes(128)
+    attributes = {"PlanarConfiguration": 1, "PixelData": pixel_data}
+    arguments = values, "RGB", uid.ExplicitVRLittleEndian
+
+    actual = decode_pixels(encode_dicom(*arguments, **attributes))
+
+    np.testing.assert_array_equal(actual, decode_pixels(encode_dicom(*arguments)))
+    with pytest.raises(LatticeError, match="Rows"):
+        decode_pixels(encode_dicom(*arguments, Rows=len(values) - 2, **attributes))
+
+
 def test_unused_metadata_does_not_refuse_an_image():
     orientation_and_gps = struct.pack("<HHHIIHHIII", 2, 0x0112, 3, 1, 6, 0x8825, 4, 1, 38, 0)
     negative_altitude = struct.pack("<HHHIII2i", 1, 6, 10, 1, 56, 0, -3, 1)

@@ -22,6 +22,8 @@ _UNCONVERTED_INTERPRETATIONS = ("YBR_PARTIAL_420", "YBR_PARTIAL_422", "HSV", "AR
 _JPEG_2000_INTERPRETATIONS = ("YBR_ICT", "YBR_RCT")
 _CODESTREAM_START, _CODING_STYLE_MARKER = b"\xff\x4f\xff\x51", b"\xff\x52"
 _COLOR_TRANSFORM_OFFSET = 8
+# Besides the longest one. Each costs two passes over the frame.
+_MAX_STRIDE_COUNT = 16
 
 
 def decode_frame(dataset: pydicom.Dataset) -> NDArray[Any]:
@@ -68,7 +70,7 @@ def _require_native_layout(dataset: pydicom.Dataset) -> None:
         data = dataset.PixelData
         # pydicom would return long padding as further frames.
         dataset.PixelData = data[: expected_bytes + expected_bytes % 2]
-        if any(data[expected_bytes:]) or _has_further_columns(dataset, len(data)):
+        if any(data[expected_bytes:]) or _has_larger_frame(dataset, len(data)):
             raise build_file_error(
                 f"Rows and Columns are {dataset.Rows} and {dataset.Columns}, but PixelData has "
                 f"{excess_bytes} further bytes"
@@ -81,22 +83,32 @@ def _require_native_layout(dataset: pydicom.Dataset) -> None:
         )
 
 
-def _has_further_columns(dataset: pydicom.Dataset, byte_count: int) -> bool:
-    """Return whether a wider frame has exactly `byte_count` bytes, and more similar adjacent rows.
+def _has_larger_frame(dataset: pydicom.Dataset, byte_count: int) -> bool:
+    """Return whether a frame within `byte_count` bytes has more similar adjacent rows or planes.
 
     The length alone cannot tell padding from the black last rows of such a frame.
     """
-    column_bits = dataset.Rows * dataset.SamplesPerPixel * dataset.BitsAllocated
-    column_count, remaining_bits = divmod(8 * byte_count, column_bits)
-    if remaining_bits > 8:  # An odd length has one byte of padding.
-        return False
+    row_count, column_count = dataset.Rows, dataset.Columns
+    pixel_count = 8 * byte_count // (dataset.SamplesPerPixel * dataset.BitsAllocated)
     values = pixel_array(dataset, raw=True).reshape(-1, dataset.SamplesPerPixel).astype(np.float32)
-    pair_count = max(len(values) - column_count, 0)
-    stated_difference, wider_difference = (
-        np.abs(values[offset : offset + pair_count] - values[:pair_count]).sum()
-        for offset in (dataset.Columns, column_count)
-    )
-    return bool(wider_difference < stated_difference)
+    if _has_better_stride(values, range(column_count, pixel_count // row_count + 1)):
+        return True
+    plane_sizes = range(row_count * column_count, pixel_count + 1, column_count)
+    is_planar = dataset.SamplesPerPixel > 1 and dataset.get("PlanarConfiguration") == 1
+    return is_planar and _has_better_stride(values.T.ravel(), plane_sizes)
+
+
+def _has_better_stride(values: NDArray[np.float32], strides: range) -> bool:
+    """Return whether `values` differ less at a later one of `strides` than at the first."""
+    for stride in (*strides[1:-1][:_MAX_STRIDE_COUNT], strides[-1]):
+        pair_count = max(len(values) - stride, 0)
+        stated_difference, other_difference = (
+            np.abs(values[offset : offset + pair_count] - values[:pair_count]).sum()
+            for offset in (strides[0], stride)
+        )
+        if other_difference < stated_difference:
+            return True
+    return False
 
 
 def _decode_jpeg_colors(image: JpegImageFile, dataset: pydicom.Dataset) -> NDArray[Any]:
