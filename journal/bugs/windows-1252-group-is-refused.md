@@ -10,4 +10,4 @@
 
 **Tests.** `test_group_of_windows_1252_may_have_typographic_punctuation`, the test after it, and `test_group_of_windows_1252_may_have_a_dash`.
 
-**Cost.** `París` in Mac OS Roman is named `Par’s`, unless the file has CR line ends or another accented group. Its rows are the right ones. `mid–west` has the form of `España`, and still needs UTF-8.
+**Cost.** `París` in Mac OS Roman was named `Par’s`, until [a later fix](possessive-garbles-mac-group.md). `mid–west` has the form of `España`, and still needs UTF-8.

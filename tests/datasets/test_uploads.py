@@ -234,7 +234,9 @@ def test_group_of_windows_1252_may_have_typographic_punctuation(tmp_path, group)
     assert list(validation.groups) == [group]
 
 
-@pytest.mark.parametrize("group", ["España", "Almería", "León", "Zürich"])
+@pytest.mark.parametrize(
+    "group", ["España", "Almería", "León", "Zürich", "País Vasco", "París", "Potosí"]
+)
 def test_group_of_mac_os_roman_is_refused_only_in_the_validation_set(tmp_path, group):
     path = tmp_path / "table.csv"
     path.write_text(f"f0,f1,label,group\r\n0.5,1.5,nv,{group}\r\n", "mac_roman")

@@ -53,7 +53,10 @@ _MAX_TOTALS_ERROR = 0.02
 _MAC_LETTER = rb"[\x80-\x9f\xa7\xae\xaf\xbe\xbf]"
 _MAC_WORD_PATTERN = re.compile(rb"[A-Za-z]%b|%b[A-Za-z]" % (_MAC_LETTER, _MAC_LETTER))
 # The dashes of "I-II" and the apostrophes of "O'Brien" and "Women's", in typographic form.
-_PUNCTUATION_PATTERN = re.compile(rb"[\x92\x96\x97](?=[A-Z0-9])|\x92(?=s\b)|(?<=s)\x92(?!\w)")
+# In Mac OS Roman, other possessives can be words with an acute i, such as "París" and "Potosí".
+_PUNCTUATION_PATTERN = re.compile(
+    rb"[\x92\x96\x97](?=[A-Z0-9])|(?i:\b(?:(?:men|women|children)\x92s|veterans\x92))(?!\w)"
+)
 
 
 def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
