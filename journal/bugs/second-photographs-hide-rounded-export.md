@@ -11,3 +11,11 @@
 **Tests.** `test_coarse_export_is_refused_if_patients_have_second_photographs`, and the two tests after it.
 
 **Cost.** The search runs twice if a patient has several records. The open refusal for eight or more distant sites now also applies if one patient of each is stored.
+
+**Without patient IDs,** another model tester showed, the pairs still counted as chance. The least share of copies is now at most halfway between the chance share and 1.
+That refuses the export with 900, 1,800 or 3,000 paired rows of 3,000, and none of 3,000 simulated files of new patients that vary in 1 to 8 directions.
+The test is `test_coarse_export_is_refused_if_second_photographs_have_no_patients`. A file that consists mostly of second photographs of such records needs `--distinct-ids`.
+
+**Open.** With 20 stored patients of 12 frames each, a file with a third of copies passes, because the allowance for few independent controls requires a share of 8 divided by the patient count.
+Counting the controls' rows instead refused that file, but also 15 of 1,000 simulated files of new patients, so it was not kept.
+The test is `test_file_with_a_third_of_coarse_copies_is_refused_with_20_stored_patients`. Without patient IDs, a copy of one of many nearly identical frames has no isolated neighbor, and passes too.

@@ -154,6 +154,32 @@ def test_erasure_refuses_renumbered_frames(state, row_count, is_rounded):
         erase_selection(state, sources=[source])
 
 
+def add_frames_within_the_rounding_error(state):
+    """Add series of 24 frames that are 0.012 deviations apart, and return them at 8 bits."""
+    patients = np.arange(1_200) // 24
+    features = FEATURES[patients] + 0.012 * FEATURES[1_200:2_400]
+    add_selection(state, np.arange(1_200), features=features, patients=patients)
+    return quantize_features(features)
+
+
+@pytest.mark.xfail(raises=LatticeError, strict=True, reason="some rows are nearer to other frames")
+def test_export_matches_frames_within_the_rounding_error(state):
+    features = add_frames_within_the_rounding_error(state)
+    source = write_selection(state, np.arange(1_200), features=features)
+
+    assert erase_selection(state, sources=[source]).erased_count == 1_200
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="both frames are as near")
+def test_erasure_refuses_a_renumbered_frame_within_the_rounding_error(state):
+    features = add_frames_within_the_rounding_error(state)
+    nearest_index = 1 + np.linalg.norm(features[1:] - features[0], axis=1).argmin()
+    source = write_selection(state, np.arange(1), features=features[[nearest_index]])
+
+    with pytest.raises(LatticeError, match="as after renumbering"):
+        erase_selection(state, sources=[source])
+
+
 def test_erasure_refuses_other_images_of_one_patient_far_from_the_reference_mean(state):
     indices, features = np.arange(240), FEATURES[:240].copy()
     features[200:] += 20
@@ -296,6 +322,27 @@ def test_coarse_export_is_refused_if_patients_have_second_photographs(state, pai
 
     indices += 2_000
     assert add_selection(state, indices, patients=indices).record_count == 1_000
+
+
+def test_coarse_export_is_refused_if_second_photographs_have_no_patients(state):
+    features, second = FEATURES[:1_000].copy(), np.arange(1, 600, 2)
+    features[second] = features[second - 1] + 0.4 * FEATURES[1_000 + second]
+    add_selection(state, np.arange(1_000), features=features)
+
+    with pytest.raises(LatticeError, match="may be a rounded export with new IDs"):
+        add_rounded_export(state, features=np.rint(features / 0.73) * 0.73)
+
+    assert add_selection(state, np.arange(2_000, 3_000)).record_count == 1_000
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the share may be chance")
+def test_file_with_a_third_of_coarse_copies_is_refused_with_20_stored_patients(state):
+    features, patients = generate_frames(12)
+    add_selection(state, np.arange(240), features=features[:240], patients=patients[:240])
+    indices, rounded = np.arange(0, 720, 12), np.rint(features / 0.73) * 0.73
+
+    with pytest.raises(LatticeError, match="may be a rounded export with new IDs"):
+        add_selection(state, indices + 2_000, features=rounded[indices], patients=indices + 2_000)
 
 
 def test_coarse_export_of_nearly_identical_frames_under_new_ids_is_refused(state):

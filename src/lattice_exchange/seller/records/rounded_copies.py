@@ -70,7 +70,9 @@ def _sample_indices(is_selected: BoolArray) -> IntArray:
 
 
 def _exceeds_chance(is_copy: BoolArray, nearest_keys: Keys, chance_share: float) -> bool:
-    min_share = max(_MIN_COPIED_SHARE, _MIN_CHANCE_MULTIPLE * chance_share)
+    # Second photographs without a patient ID count as chance, so the multiple can exceed 1.
+    min_share = min(_MIN_CHANCE_MULTIPLE * chance_share, (1 + chance_share) / 2)
+    min_share = max(_MIN_COPIED_SHARE, min_share)
     # All rows of a new site can be nearest to the only stored record, or patient, of that site.
     original_count = len(np.unique(nearest_keys[is_copy]))
     return original_count >= _MIN_COPIED_COUNT and bool(is_copy.mean() >= min_share)
