@@ -46,6 +46,13 @@ async def answer_challenge(request):
     return TrainingUpdate(weights.mean(axis=1).repeat(2).tobytes())
 
 
+def replay_solo_model(seller):
+    solo_parameters = next(
+        x.parameters for x in seller.list_requests(TrainingRound) if not x.learning_rates
+    )
+    seller.overrides[TrainingRound] = AsyncMock(return_value=TrainingUpdate(solo_parameters))
+
+
 def list_audit_ids(seller):
     return [key for key in seller.opened_sessions if key.startswith("outcome")]
 
@@ -53,10 +60,7 @@ def list_audit_ids(seller):
 @run_with_market(outcome_audit_share=1.0)
 async def test_seller_that_replays_its_solo_model_is_not_paid_and_sells_only_its_sketch(market):
     seller, quote_fields = await add_challenged_seller(market)
-    solo_parameters = next(
-        x.parameters for x in seller.list_requests(TrainingRound) if not x.learning_rates
-    )
-    seller.overrides[TrainingRound] = AsyncMock(return_value=TrainingUpdate(solo_parameters))
+    replay_solo_model(seller)
 
     payment = await market.pay_quote([seller], **quote_fields)
 
@@ -111,6 +115,20 @@ async def test_audit_has_no_challenge_before_the_upgrade_is_finalized(market):
     payment = await market.pay_quote([seller], **quote_fields)
 
     assert (payment.status, len(list_audit_ids(seller))) == ("settled", 1)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its earlier audit is reused")
+@run_with_market(outcome_audit_share=1.0)
+async def test_seller_that_replayed_before_the_finalization_is_not_paid_after_it(market):
+    market.nodes[0].cluster_version.progress = MigrationProgress(3)
+    seller, quote_fields = await add_piloted_seller(market)
+    replay_solo_model(seller)
+    await market.pay_quote([seller], **quote_fields)
+    market.nodes[0].cluster_version.progress = MigrationProgress(LATEST_CLUSTER_VERSION)
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert payment.void_reason == "outcome_audit_failed"
 
 
 @run_with_market(outcome_audit_share=1.0)
