@@ -17,3 +17,7 @@ The owed kinds are stored with the selection, because a scored audit is no longe
 
 **Cost.** One more read for an audited payment, which can wait for two audits. The selection has the new field `due_kinds`, with a default. A node of 0.4.0 ignores it, and settles such a payment as before.
 For a gain of under half a point, a node uses the owed audits that it already knows, as it does for its quotes.
+
+**Open.** An independent model tester of this fix raised a ceiling from 5 to 8 after a voided MLP payment, which paid for the linear audit only. Any higher budget offers the pilots again, so a new logistic quote was
+voided for the owed MLP audit. It settled before this fix. Withholding the pilots until that audit is affordable was not tried.
+`test_logistic_quote_is_settled_while_an_owed_mlp_audit_is_unaffordable` is an expected failure.

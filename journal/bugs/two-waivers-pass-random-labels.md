@@ -15,3 +15,7 @@ Sellers that answered only the challenge, and then with noise, were paid too.
 
 **Cost.** An honest table near chance fails if it has both such a shortfall and a low alignment, as it did for the alignment alone before the waiver. A buyer could craft that task. The clinic is not locked, and the operator can reinstate its pilots. No format changes.
 A shortfall clears `has_passed_challenge`, so `test_honest_audit_near_chance_needs_no_challenge` is the expected failure for this case too.
+
+**Open.** An independent model tester of this fix used tasks of 100 validation rows, or of 30 positives, on which no shortfall is significant. Of 14 payments to sellers that had already failed, 6 settled.
+Each task decides the waiver again, and a pass clears the stored failure. Keeping that failure, and deciding the waiver on the operator's task, were not tried.
+`test_failed_audit_near_chance_stays_failed_on_a_small_task` is an expected failure.
