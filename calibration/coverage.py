@@ -16,7 +16,7 @@ from calibration.requests import RequestBuilder
 from calibration.samples import Sample, list_samples
 from calibration.simulate import MarketSimulation
 from lattice_exchange.valuation.estimation.constants import load_constants
-from lattice_exchange.valuation.estimation.estimator import predict_interval
+from lattice_exchange.valuation.estimation.estimator import predict_interval_margins
 from lattice_exchange.valuation.estimation.model_inputs import build_score_inputs
 from testing.caching import load_or_compute
 
@@ -25,8 +25,8 @@ def describe_sample(sample: Sample) -> dict[str, object]:
     """Return the result of `describe_error` under the shipped constants."""
     constants, measurements = load_constants(), sample.measurements
     score_model = constants.score_models[measurements.kind]
-    fitted_score = score_model.predict_score(build_score_inputs(measurements))
-    score, margins = predict_interval(constants.error_model, measurements, fitted_score)
+    score = score_model.predict_score(build_score_inputs(measurements))
+    margins = predict_interval_margins(constants.error_model, measurements, score)
     return describe_error(
         sample.key, measurements.stage, measurements.metric, sample.true_score, score, margins
     )

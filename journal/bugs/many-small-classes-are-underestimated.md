@@ -24,3 +24,5 @@ missed. The expected failure is `test_gain_is_accurate_for_small_sellers_of_many
 
 The [gain of unlisted classes](narrow-small-clinic-interval-misses.md) later removed about half of that error. On four markets of each family, quotes went from 11 to 20 points too low to between 12 too low and 3 too high,
 and all eight intervals hold. The test's `spherical` case passes, and a `histogram` case is now its expected failure.
+
+That gain was then [removed from the prediction](unlisted-gain-overstates-absent-classes.md), and only raises the interval's upper end. Both cases are expected failures again, and `test_interval_holds_for_small_sellers_of_many_nonlinear_classes` checks their intervals.

@@ -15,6 +15,8 @@ The corpus shows only a part of this, because the calibration tunes every free m
 screening, fast and simulated intervals. A fast quote's prediction gets it times the `clean_share` of the labels. No constant was fitted or changed, and `estimator_version` starts with 12.
 Ranking metrics, and mixes without unlisted classes, keep their estimates. The fits do not subtract this gain, so check for double counting after a refit.
 
+The prediction's part was [later undone](unlisted-gain-overstates-absent-classes.md), with its test. The fast intervals below still apply, but the MAE is again the earlier one.
+
 ## Results
 
 The design was chosen on 88 markets. These 84 are new seeds, scored once, in one process, with the free model tuned for the task's metric. No sealed source was scored.

@@ -1,10 +1,13 @@
 """Intervals for clinics of about 2,400 records, the tutorial's size, with 512 or 64 features."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import simulate_mixture
+from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.estimation import measurements
 from lattice_exchange.valuation.pricing.screening import get_ranked_gain
@@ -77,8 +80,8 @@ def test_intervals_hold_for_small_clinics_with_wide_features(misses, kind):
     assert misses[kind] == [0, 0, 0]
 
 
-def build_narrow_market(held_class_count, seed=1):
-    """Return a market, a task and three clinics with the `held_class_count` largest classes."""
+def build_narrow_market(held_class_count, seed=1, row_count=2_500, seller_count=3):
+    """Return a market, a task and clinics with the `held_class_count` largest classes."""
     random, shares = np.random.default_rng(seed), 0.65 ** np.arange(10)
     means = 0.5 * random.normal(size=(10, 64))
 
@@ -89,7 +92,7 @@ def build_narrow_market(held_class_count, seed=1):
 
     market = InProcessMarket(draw_rows(2_000))
     task = TaskData(*draw_rows(500), *draw_rows(2_000), ModelSpec(), "balanced_accuracy")
-    tables = {f"clinic{index}": draw_rows(2_500, held_class_count) for index in range(3)}
+    tables = {f"clinic{x}": draw_rows(row_count, held_class_count) for x in range(seller_count)}
     return market.add_sellers(**tables), task, tables
 
 
@@ -116,20 +119,48 @@ def test_simulated_interval_holds_for_a_small_clinic_with_rare_classes_and_few_f
         assert measure_interval_miss(interval, measure_task_gain(task, [tables[seller_id]])) == 0
 
 
-def test_unlisted_classes_raise_the_prediction_but_no_price(monkeypatch):
-    market, task, tables = build_narrow_market(held_class_count=10)
+def test_unlisted_classes_raise_only_the_upper_end_of_the_interval(monkeypatch):
+    market, task, _ = build_narrow_market(held_class_count=10)
 
     def estimate_clinic():
         valuator = market.create_valuator(task)
         screening = valuator.session.screen_seller(market.snapshot.profiles["clinic0"])
         quote = market.request_quote(valuator, ["clinic0"])
         price_inputs = screening.predicted_gain, screening.gain_interval[0], screening.cap_gain
-        return quote.predicted_gain, (*price_inputs, quote.price_cents)
+        gains = quote.predicted_gain, quote.gain_interval[0], quote.class_gains
+        return quote.gain_interval[1], (*price_inputs, quote.price_cents, *gains)
 
-    gain, prices = estimate_clinic()
+    upper, figures = estimate_clinic()
     monkeypatch.setattr(measurements, "measure_unlisted_gain", lambda *_, **__: 0.0)
-    uncorrected_gain, uncorrected_prices = estimate_clinic()
+    uncorrected_upper, uncorrected_figures = estimate_clinic()
 
-    assert gain == pytest.approx(measure_task_gain(task, [tables["clinic0"]]), abs=6)
-    assert gain > uncorrected_gain + 6
-    assert prices == uncorrected_prices
+    assert upper > uncorrected_upper + 6
+    assert figures == uncorrected_figures
+
+
+def quote_skewed_seller(row_count, held_class_count, model, seed=1):
+    """Return the quote and the true gains of a seller of the `held_class_count` largest classes."""
+    market, task, tables = build_narrow_market(held_class_count, seed, row_count, seller_count=1)
+    train = task.train_features, task.train_labels
+    validation = task.validation_features, task.validation_labels
+    truth = measure_true_gain(train, validation, list(tables.values()), model)
+    return market.quote_task(replace(task, model=model)), truth
+
+
+def measure_max_class_error(quote, truth):
+    pooled, baseline = truth.combined.class_recalls, truth.baseline.class_recalls
+    return max(abs(gain - (pooled[x] - baseline[x])) for x, gain in quote.class_gains.items())
+
+
+def test_gains_are_accurate_for_a_seller_that_lacks_the_rare_classes():
+    quote, truth = quote_skewed_seller(8_000, held_class_count=6, model=ModelSpec())
+
+    assert quote.predicted_gain == pytest.approx(truth.get_gain("balanced_accuracy"), abs=4)
+    assert measure_max_class_error(quote, truth) < 20
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no sketch shows a class's few rows")
+def test_class_gains_are_accurate_for_a_small_clinic_that_holds_unlisted_classes():
+    quote, truth = quote_skewed_seller(2_500, held_class_count=10, model=ModelSpec())
+
+    assert measure_max_class_error(quote, truth) < 20

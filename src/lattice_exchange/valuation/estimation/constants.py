@@ -16,7 +16,7 @@ from lattice_exchange.valuation.estimation.error_model import END_NAMES, ErrorMo
 from lattice_exchange.valuation.estimation.score_model import ScoreModel
 
 CONSTANTS_FILE_NAME = "constants.json"
-METHOD_VERSION = 12
+METHOD_VERSION = 13
 """Increase it with any change to the code that changes estimates or needs new constants."""
 
 

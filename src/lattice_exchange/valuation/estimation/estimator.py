@@ -15,7 +15,6 @@ from lattice_exchange.valuation.estimation.model_inputs import (
     build_score_inputs,
     compute_baseline_weight,
 )
-from lattice_exchange.valuation.estimation.overfitting_terms import measure_clean_share
 from lattice_exchange.valuation.estimation.scaling_law import interpolate_learning_curve
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS, RowPredictions
 from lattice_exchange.valuation.market.mix import Mix
@@ -53,8 +52,7 @@ class Prediction(NamedTuple):
     """The part of an `Estimate` that decides who is sold. Most mixes never need the rest.
 
     Attributes:
-        score: In [0, 1]. `gain` is its distance from the baseline's, in points. A final
-            estimate adds to both: see `predict_interval`.
+        score: In [0, 1]. `gain` is its distance from the baseline's, in points.
     """
 
     gain: float
@@ -81,10 +79,9 @@ def build_estimate(
     task: PreparedTask, mix: Mix, prediction: Prediction, constants: Constants, cache: ResultCache
 ) -> Estimate:
     """Add the interval, the cap and the rows' values to the `prediction` for `mix`."""
-    measurements, rows = prediction.measurements, prediction.rows
+    gain, score, measurements, rows = prediction
     scorer, is_final = task.scorer, measurements.stage in FINAL_STAGES.values()
-    score, margins = predict_interval(constants.error_model, measurements, prediction.score)
-    gain = 100 * score - task.baseline_score
+    margins = predict_interval_margins(constants.error_model, measurements, score)
     lower, upper = margins.compute_interval(score)
     baseline = cache.get_or_compute(("baseline_accuracies",), lambda: _score_baseline_rows(task))
     baseline_weight = compute_baseline_weight(measurements)
@@ -107,19 +104,17 @@ def build_estimate(
     )
 
 
-def predict_interval(
-    model: ErrorModel, measurements: Measurements, fitted_score: float
-) -> tuple[float, ErrorMargins]:
-    """Add `unlisted_gain` to the score model's `fitted_score`. Return the sum and its margins.
+def predict_interval_margins(
+    model: ErrorModel, measurements: Measurements, score: float
+) -> ErrorMargins:
+    """Return the margins of `score`, with `unlisted_gain` added to the upper one.
 
     No sketch shows whether a seller has any row of an unlisted class, so the interval spans the
-    scores with and without that gain. A screening score caps a price, and therefore lacks it.
+    scores with and without that gain, and `score` excludes it.
     """
-    below, above = model.predict_margins(build_error_inputs(measurements, fitted_score))
+    below, above = model.predict_margins(build_error_inputs(measurements, score))
     gain = (1 - compute_baseline_weight(measurements)) * measurements.unlisted_gain
-    is_final = measurements.stage in FINAL_STAGES.values()
-    change = min(measure_clean_share(measurements) * gain, 1 - fitted_score) if is_final else 0.0
-    return fitted_score + change, ErrorMargins(below + change, above + gain - change)
+    return ErrorMargins(below, above + gain)
 
 
 def _predict_cap_margin(model: ErrorModel, measurements: Measurements, score: float) -> float:

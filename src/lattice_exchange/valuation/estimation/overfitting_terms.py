@@ -86,11 +86,6 @@ def build_overfitting_defects(measurements: Measurements, score: float) -> dict[
     }
 
 
-def measure_clean_share(measurements: Measurements) -> float:
-    """Return how correct the sellers' labels look, from 0 to 1."""
-    return _measure_conditions(measurements).clean_share
-
-
 def _measure_conditions(measurements: Measurements) -> _FitConditions:
     covariates, sellers = measurements.covariates, measurements.sellers
     scores = measurements.scores.scores
