@@ -164,3 +164,21 @@ def test_class_gains_are_accurate_for_a_small_clinic_that_holds_unlisted_classes
     quote, truth = quote_skewed_seller(2_500, held_class_count=10, model=ModelSpec())
 
     assert measure_max_class_error(quote, truth) < 20
+
+
+@pytest.mark.parametrize("seed", [7, 8])
+def test_weighted_interval_holds_for_a_seller_that_lacks_the_rare_classes(seed):
+    quote, truth = quote_skewed_seller(12_000, 7, ModelSpec(class_weight="balanced"), seed)
+
+    assert measure_interval_miss(quote.gain_interval, truth.get_gain("balanced_accuracy")) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="screening assumes unlisted rows")
+def test_weighted_approximate_ranking_interval_holds_for_a_seller_without_rare_classes():
+    market, task, tables = build_narrow_market(7, seed=8, row_count=12_000, seller_count=1)
+    task = replace(task, model=ModelSpec(class_weight="balanced"))
+    session = market.create_valuator(task).session
+
+    ranked = get_ranked_gain(session, market.snapshot.profiles["clinic0"])
+
+    assert ranked.lower <= measure_task_gain(task, [tables["clinic0"]]) <= ranked.upper

@@ -1,6 +1,6 @@
 """The gain of one mix on one task. docs/internals/estimator.md describes the method."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -8,6 +8,11 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Classifiers
 from lattice_exchange.valuation.estimation.constants import Constants
+from lattice_exchange.valuation.estimation.effects.untested_rows import (
+    UntestedRows,
+    estimate_untested_rows,
+    has_unlisted_classes,
+)
 from lattice_exchange.valuation.estimation.error_model import ErrorMargins, ErrorModel
 from lattice_exchange.valuation.estimation.measurements import Measurements, measure_mix
 from lattice_exchange.valuation.estimation.model_inputs import (
@@ -115,6 +120,33 @@ def predict_interval_margins(
     below, above = model.predict_margins(build_error_inputs(measurements, score))
     gain = (1 - compute_baseline_weight(measurements)) * measurements.unlisted_gain
     return ErrorMargins(below, above + gain)
+
+
+def include_class_absence(
+    task: PreparedTask,
+    mix: Mix,
+    classifiers: Classifiers,
+    estimate: Estimate,
+    constants: Constants,
+    cache: ResultCache,
+) -> Estimate:
+    """Extend the lower end of a final `estimate` to that of sellers without any unlisted row.
+
+    With balanced class weights, a logistic model's recall of a rare class depends on those rows far
+    more than the error model allows. See journal/bugs/weighted-interval-misses-absent-classes.md.
+    """
+    model, untested = task.model, estimate_untested_rows(task, mix)
+    is_weighted = model.kind == "logistic_regression" and model.class_weight == "balanced"
+    is_affected = is_weighted and task.scorer.metric == "balanced_accuracy"
+    if not is_affected or not has_unlisted_classes(classifiers.counts, untested):
+        return estimate
+    absent = UntestedRows(untested.margin_counts, *np.zeros((2, task.class_count)))
+    measurements, _ = measure_mix(task, mix, classifiers, cache, absent)
+    score = constants.score_models[model.kind].predict_score(build_score_inputs(measurements))
+    margins = predict_interval_margins(constants.error_model, measurements, score)
+    absent_lower = 100 * (score - margins.below) - task.baseline_score
+    lower, upper = estimate.gain_interval
+    return replace(estimate, gain_interval=(min(lower, absent_lower), upper))
 
 
 def _predict_cap_margin(model: ErrorModel, measurements: Measurements, score: float) -> float:

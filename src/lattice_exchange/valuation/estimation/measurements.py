@@ -29,6 +29,7 @@ from lattice_exchange.valuation.estimation.effects.recalibration import recalibr
 from lattice_exchange.valuation.estimation.effects.site_adaptation import adapt_classifiers
 from lattice_exchange.valuation.estimation.effects.unlisted_gain import measure_unlisted_gain
 from lattice_exchange.valuation.estimation.effects.untested_rows import (
+    UntestedRows,
     add_unlisted_classes,
     estimate_untested_rows,
 )
@@ -161,10 +162,18 @@ class Measurements(NamedTuple):
 
 
 def measure_mix(
-    task: PreparedTask, mix: Mix, classifiers: Classifiers, cache: ResultCache
+    task: PreparedTask,
+    mix: Mix,
+    classifiers: Classifiers,
+    cache: ResultCache,
+    untested: UntestedRows | None = None,
 ) -> tuple[Measurements, RowPredictions]:
-    """Complete the `classifiers` of `mix`, and compare them on the validation rows of `task`."""
-    scorer, kind, untested = task.scorer, task.model.kind, estimate_untested_rows(task, mix)
+    """Complete the `classifiers` of `mix`, and compare them on the validation rows of `task`.
+
+    `untested` defaults to the result of `estimate_untested_rows`.
+    """
+    scorer, kind = task.scorer, task.model.kind
+    untested = untested or estimate_untested_rows(task, mix)
     transport_gain = measure_transport_gain(task, mix, classifiers)
     listed, unadapted = classifiers, add_unlisted_classes(classifiers, untested)
     classifiers = adapt_classifiers(task, mix, unadapted)

@@ -18,6 +18,7 @@ from lattice_exchange.valuation.estimation.estimator import (
     Estimate,
     Prediction,
     build_estimate,
+    include_class_absence,
     predict_gain,
 )
 from lattice_exchange.valuation.estimation.fusion.task_fusion import TaskFusion
@@ -157,8 +158,11 @@ class TaskSession:
         stored = self.include_stored_rows(mix)
 
         def compute_estimate() -> Estimate:
-            prediction = self._compute_prediction(stored, FINAL_STAGES[self.task.model.kind])
+            task, constants, cache = self.task, load_constants(), self.cache
+            classifiers = self._classifiers.build_classifiers(stored, FINAL_STAGES[task.model.kind])
+            prediction = predict_gain(task, stored, classifiers, constants, cache)
             estimate = self._build_estimate(stored, prediction)
+            estimate = include_class_absence(task, stored, classifiers, estimate, constants, cache)
             estimate = include_unsketched_classes(self.fusion, mix, estimate)
             return include_relabelled_rows(self.task, mix, estimate)
 
