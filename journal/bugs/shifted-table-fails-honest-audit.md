@@ -12,7 +12,7 @@ The least ratio with a false shortfall was 1.15, and seven tables under 1 had no
 
 **Test.** `test_shifted_table_excuses_a_loss_on_other_rows_than_the_sketch_has` and `test_honest_seller_with_an_extreme_offset_has_no_shortfall`. The latter had been an expected failure on the operator's task, which no longer decides alone.
 
-**Fixed later.** At an offset of 100 in every feature, the clipped rows are nearly equal and the pilots score near chance. The test of the direction failed 4 of 6 such pairs, and none of 6 at an offset of 30.
-Their updates are noise, like a faked audit's, and such a table had no challenge. Waiving the test would let any node pass with noise, so [a passed challenge replaces it](weak-mlp-audit-fails-direction.md).
+**Still open.** At an offset of 100 in every feature, the clipped rows are nearly equal and the pilots score near chance. The test of the direction failed 4 of 6 such pairs, and none of 6 at an offset of 30.
+Their updates are noise, like a faked audit's, and such a table has no challenge. Waiving the test would let any node pass with noise. The expected failure is `test_honest_seller_with_an_extreme_offset_in_every_feature_has_useful_updates`.
 
 **Cost.** A seller with a shifted table and a borrowed solo pilot is judged only on its sketch's rows, its challenge and its direction. Declaring patients already gave it that. No format changes.

@@ -7,15 +7,11 @@ Sellers that answered only the challenge, and then with noise, were paid too.
 
 **Cause.** Any table passes the challenge, which replaced the test of the direction for a start near chance. With patients, an erasure or a shift, a shortfall counts only if the sketch's rows show it, and no model beats chance on those. No test remained.
 
-**Fix.** A passed challenge replaces the direction only if the audit has no shortfall on the buyer's task, excused or not.
+**What failed.** We kept the waiver only for an audit without a shortfall on the buyer's task. A second tester then used tasks of 100 validation rows, or of 30 positives, on which no shortfall is significant.
+Of 14 payments to sellers that had already failed, 6 settled, and that pass cleared the stored failure. Counting the shortfall instead would lock honest clinics with [shifted features](shifted-table-fails-honest-audit.md) again.
 
-**Rejected.** Counting the shortfall instead would lock honest clinics with [shifted features](shifted-table-fails-honest-audit.md) again.
+**Fix.** The waiver is removed, so no task affects the test of the direction. Deciding it on the operator's task was not tried.
 
-**Test.** `test_passed_challenge_does_not_excuse_both_the_direction_and_a_shortfall`.
+**Test.** `test_failed_audit_near_chance_stays_failed_on_a_small_task`.
 
-**Cost.** An honest table near chance fails if it has both such a shortfall and a low alignment, as it did for the alignment alone before the waiver. A buyer could craft that task. The clinic is not locked, and the operator can reinstate its pilots. No format changes.
-A shortfall clears `has_passed_challenge`, so `test_honest_audit_near_chance_needs_no_challenge` is the expected failure for this case too.
-
-**Open.** An independent model tester of this fix used tasks of 100 validation rows, or of 30 positives, on which no shortfall is significant. Of 14 payments to sellers that had already failed, 6 settled.
-Each task decides the waiver again, and a pass clears the stored failure. Keeping that failure, and deciding the waiver on the operator's task, were not tried.
-`test_failed_audit_near_chance_stays_failed_on_a_small_task` is an expected failure.
+**Cost.** Honest tables near chance can fail the direction again, as 2 of 316 audits did. Only their sketch is then sold.

@@ -70,9 +70,7 @@ def test_audit_has_no_challenge_whose_answer_the_privacy_noise_could_hide(seller
 
 
 def check_honest_answer(width, row_count, *, offset_kind=None, unit_count=0):
-    """Return whether a node that divides each sum by `unit_count` passes a required challenge.
-
-    It is None if no challenge is required.
+    """Return whether a node that divides each sum by `unit_count` passes; None for no challenge.
 
     Args:
         offset_kind: The seller's features have a large offset in "all" or in "dropped" directions.
@@ -93,7 +91,7 @@ def check_honest_answer(width, row_count, *, offset_kind=None, unit_count=0):
     solo = PilotResult("solo", build_architecture(context.transform, 2), (), ("table",), (), (), ())
     plan = plan_outcome_pilot(PilotCandidate("seller", "table", row_count, 0.37), solo)
     plan = add_challenge(context, initialize_plan(context, plan, sketch), sketch, rng, unit_count)
-    if plan.challenge is None or not plan.challenge.is_required:
+    if plan.challenge is None:
         return None
     request, factor = build_round(plan, start_pilot(plan)), row_count / (unit_count or row_count)
     request = replace(request, learning_rates=tuple(factor * x for x in request.learning_rates))

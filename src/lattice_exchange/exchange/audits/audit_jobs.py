@@ -65,7 +65,7 @@ def compare_pilots(
     erased_shares: Mapping[int, float],
     sketch: ListingSketch,
     may_have_erasures: bool,
-) -> Literal["passed", "excused_shortfall", "shortfall", "confirmed_shortfall"]:
+) -> Literal["passed", "shortfall", "confirmed_shortfall"]:
     """Return whether `audit` falls short of `solo` on the buyer's task, and on the operator's.
 
     Args:
@@ -84,7 +84,7 @@ def compare_pilots(
     if may_lack_task_rows and not has_sketch_shortfall(
         context, released, audit, solo, erased_shares
     ):
-        return "excused_shortfall"
+        return "passed"
     depleted_class_ids = list_depleted_class_ids(erased_shares)
     is_confirmed = has_operator_shortfall(context, audit, solo, depleted_class_ids)
     return "confirmed_shortfall" if is_confirmed else "shortfall"

@@ -261,10 +261,7 @@ class OutcomeAuditor:
             await self.evidence.get_sketch(solo.commitment_ids[0]),
             await self._may_have_erasures(solo, commitment_id),
         )
-        verdict = _Verdict.PASSED if comparison == "excused_shortfall" else _Verdict(comparison)
-        if comparison != "passed":
-            # Near chance, the sketch's rows excuse any shortfall, so the direction must decide.
-            result = msgspec.structs.replace(result, has_passed_challenge=False)
+        verdict = _Verdict(comparison)
         is_same_table = result.commitment_ids == solo.commitment_ids
         if not (verdict is _Verdict.CONFIRMED_SHORTFALL and is_same_table):
             sketch = await self.evidence.get_sketch(result.commitment_ids[0])

@@ -39,8 +39,6 @@ _MIN_PARAMETER_COUNT = 500
 _MIN_RELATIVE_CHANGE = 1e-3
 # Under this mean probability of a wrong class, the start leaves honest gradients too little signal.
 _MIN_START_ERROR = 0.07
-# Over this share of the error of guessing, a small audit can end before it has learned anything.
-_MAX_CHANCE_ERROR_SHARE = 0.85
 _GRADIENT_ROW_COUNT = 8_192
 
 
@@ -76,7 +74,7 @@ def has_useless_updates(
         and audit.commitment_ids == solo.commitment_ids
         and not list_depleted_class_ids(erased_shares)
         and is_large_enough(audit.checkpoints[-1].effective_size, architecture)
-        and _requires_alignment(_load_start(context, sketch, audit), audit)
+        and _compute_error(_load_start(context, sketch, audit), architecture) >= _MIN_START_ERROR
     )
 
 
@@ -110,14 +108,6 @@ def _load_start(context: MarketContext, sketch: ReleasedSketch, audit: PilotResu
     input_map = InputMap.decode(start.input_map, architecture.dimension, start.residual_scale)
     rows = draw_mapped_rows(moments, input_map, _GRADIENT_ROW_COUNT, np.random.default_rng(0))
     return _Start(input_map, decode_parameters(start.initial_parameters), *rows)
-
-
-def _requires_alignment(start: _Start, audit: PilotResult) -> bool:
-    """Return False if `start` already fits, or is near chance and `audit` passed a challenge."""
-    error, class_counts = _compute_error(start, audit.architecture), np.bincount(start.labels)
-    chance_error = 1 - float(np.square(class_counts / len(start.labels)).sum())
-    is_near_chance = error > _MAX_CHANCE_ERROR_SHARE * chance_error
-    return error >= _MIN_START_ERROR and not (is_near_chance and audit.has_passed_challenge)
 
 
 def _compute_error(start: _Start, architecture: Architecture) -> float:

@@ -21,13 +21,11 @@ class Challenge(msgspec.Struct, frozen=True):
     Attributes:
         parameters: Float32 bytes.
         min_descent: The least `Response.descent` that passes.
-        is_required: False if an honest node of 0.4.0 can fail it, so that only passing counts.
     """
 
     parameters: bytes
     learning_rate: float
     min_descent: float
-    is_required: bool = True
 
 
 class Response(NamedTuple):

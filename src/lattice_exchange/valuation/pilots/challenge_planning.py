@@ -53,7 +53,8 @@ def add_challenge(
             It raises the learning rate, and never lowers `Challenge.min_descent`.
     """
     architecture, (participant,) = plan.architecture, plan.participants
-    is_required = not architecture.residual_width or measure_saturation(sketch) <= _MAX_SATURATION
+    if architecture.residual_width and measure_saturation(sketch) > _MAX_SATURATION:
+        return plan
     moments = estimate_moments(context, sketch)
     moments = replace(moments, counts=np.sign(moments.counts))
     inputs, labels = draw_mapped_rows(moments, plan.decode_input_map(), _ROW_COUNT, rng)
@@ -76,9 +77,7 @@ def add_challenge(
         return plan
     learning_rate = _WEIGHT_DEVIATION / (plan.steps_per_round * plan.clip_norm)
     learning_rate = min(learning_rate * max(unit_count / participant.weight, 1), MAX_MAGNITUDE)
-    challenge = Challenge(
-        encode_parameters(parameters), learning_rate, _MIN_DESCENT * noise, is_required
-    )
+    challenge = Challenge(encode_parameters(parameters), learning_rate, _MIN_DESCENT * noise)
     return msgspec.structs.replace(plan, challenge=challenge)
 
 

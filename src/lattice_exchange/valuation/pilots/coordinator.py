@@ -160,8 +160,7 @@ class PilotResult(msgspec.Struct, frozen=True):
         completed_round_count: Its rounds of training. None in release 0.2.0 and earlier.
         mixture_rho: What a solo pilot's generation has left for its mixture. 0 up to release 0.3.0.
         start: That of an outcome pilot, for its verdict. None up to release 0.4.0.
-        has_failed_challenge: Its seller answered a required challenge without gradient steps.
-        has_passed_challenge: It had a challenge, and its seller answered with gradient steps.
+        has_failed_challenge: Its seller answered `PilotPlan.challenge` without gradient steps.
     """
 
     pilot_id: str
@@ -182,7 +181,6 @@ class PilotResult(msgspec.Struct, frozen=True):
     mixture_rho: float = 0.0
     start: PilotStart | None = None
     has_failed_challenge: bool = False
-    has_passed_challenge: bool = False
 
     @property
     def priced_size(self) -> float:
@@ -294,8 +292,6 @@ def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
     # Rows have low weights in a continued pilot because earlier generations trained on them.
     row_counts = [x.weight if plan.initial_effective_size else x.row_count for x in shares]
     start = PilotStart(plan.initial_parameters, plan.input_map, plan.residual_scale)
-    has_answered_challenge = plan.challenge is not None and state.round_index > 0
-    is_challenge_optional = plan.challenge is not None and not plan.challenge.is_required
     return PilotResult(
         pilot_id=plan.pilot_id,
         architecture=plan.architecture,
@@ -315,8 +311,7 @@ def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
         has_all_rounds=state.round_index >= plan.round_count,
         completed_round_count=min(state.round_index, plan.round_count),
         start=start if plan.pilot_id.startswith(OUTCOME_PILOT_PREFIX) else None,
-        has_failed_challenge=state.has_failed_challenge and not is_challenge_optional,
-        has_passed_challenge=has_answered_challenge and not state.has_failed_challenge,
+        has_failed_challenge=state.has_failed_challenge,
     )
 
 

@@ -6,8 +6,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.audits import audit_jobs
-from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.cluster_version import LATEST_CLUSTER_VERSION, MigrationProgress
 from lattice_exchange.protocol.gateway.training_messages import (
     OpenTraining,
@@ -15,7 +13,7 @@ from lattice_exchange.protocol.gateway.training_messages import (
     TrainingRound,
     TrainingUpdate,
 )
-from lattice_exchange.valuation.pilots import alignment, challenge_planning, shortfall
+from lattice_exchange.valuation.pilots import challenge_planning, shortfall
 from lattice_exchange.valuation.pilots.coordinator import PilotState
 from tests.exchange.market import harness
 from tests.exchange.market.harness import run_with_market
@@ -147,27 +145,3 @@ async def test_challenge_has_longer_steps_if_its_seller_counts_erased_units(mark
         learning_rates.append(request.learning_rates[0])
 
     assert learning_rates[1] == pytest.approx(20 * learning_rates[0])
-
-
-@pytest.mark.parametrize(
-    ("has_shortfall", "alignment_score", "expected_status"),
-    [(False, 0.0, "settled"), (True, 0.0, "voided"), (True, 10.0, "settled")],
-)
-@run_with_market(outcome_audit_share=1.0)
-async def test_passed_challenge_does_not_excuse_both_the_direction_and_a_shortfall(
-    market, monkeypatch, has_shortfall, alignment_score, expected_status
-):
-    # A start near chance, whose sketch shows no shortfall. Unseeded noise would decide real scores.
-    monkeypatch.setattr(alignment, "_MIN_PARAMETER_COUNT", 0)
-    monkeypatch.setattr(alignment, "_compute_error", lambda *_: 0.5)
-    monkeypatch.setattr(alignment, "measure_alignment", lambda *_: alignment_score)
-    monkeypatch.setattr(audit_jobs, "has_shortfall", lambda *_: has_shortfall)
-    monkeypatch.setattr(audit_jobs, "has_sketch_shortfall", lambda *_: False)
-    monkeypatch.setattr(OutcomeAuditor, "_may_have_erasures", AsyncMock(return_value=True))
-    seller, quote_fields = await add_challenged_seller(market)
-    seller.overrides[TrainingRound] = answer_challenge
-
-    payment = await market.pay_quote([seller], **quote_fields)
-
-    assert payment.status == expected_status
-    assert await count_offered_pilots(market, seller) == (2 if expected_status == "settled" else 0)

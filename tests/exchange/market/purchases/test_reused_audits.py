@@ -25,7 +25,6 @@ from tests.exchange.market.purchases.test_owed_audits import build_mlp_quote_fie
 allow_challenges_on_small_tables = test_audit_challenge.allow_challenges_on_small_tables
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each task decides the waiver again")
 @run_with_market(outcome_audit_share=1.0)
 async def test_failed_audit_near_chance_stays_failed_on_a_small_task(market, monkeypatch):
     monkeypatch.setattr(alignment, "_MIN_PARAMETER_COUNT", 0)
