@@ -54,7 +54,7 @@ from lattice_exchange.ledger.recovery.retention import postpone_purges
 from lattice_exchange.ledger.recovery.sources import select_newest_copies, sort_copies
 from lattice_exchange.ledger.verification import (
     add_problems,
-    require_consistent_ledger,
+    verify_saved_stores,
 )
 from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.migrations.store.runner import migrate_restored_buyer_store, migrate_stores
@@ -326,7 +326,8 @@ def _read_intact_archive(config_file: Path, location: str) -> Snapshot | None:
     """Return None if the archive is absent, damaged or inconsistent, or lacks its last commits."""
     try:
         archive = read_snapshot(open_objects(location))
-        asyncio.run(require_consistent_ledger(archive))
+        if verify_saved_stores(archive).problems:
+            return None
         is_damaged = any(isinstance(result, Damage) for result in scrub_snapshot(archive))
         return None if is_damaged or describe_lost_archive_end(config_file, archive) else archive
     except (LatticeError, OSError):

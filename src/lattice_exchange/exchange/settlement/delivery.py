@@ -207,11 +207,15 @@ class DeliveryService:
 
     async def _abandon_lost_import(self, payment: Payment, error: Exception) -> None:
         """Inputs that a restore has lost are no cause for a refund of an imported `payment`."""
-        is_input_lost = isinstance(error, LatticeError) and error.code is ErrorCode.NOT_FOUND
-        if is_input_lost and payment.imported_receipt is not None:
-            purchase = await self._purchases.get_purchase(payment.payment_id)
-            if purchase.build_failure_count + 1 >= MAX_BUILD_FAILURE_COUNT:
-                await self.ledger.abandon_delivery(payment.payment_id)
+        if payment.imported_receipt is None:
+            return
+        purchase = await self._purchases.get_purchase(payment.payment_id)
+        if purchase.build_failure_count + 1 < MAX_BUILD_FAILURE_COUNT:
+            return
+        await self.evidence.refresh_index()
+        is_not_found = isinstance(error, LatticeError) and error.code is ErrorCode.NOT_FOUND
+        if is_not_found or not all(map(self._has_evidence, purchase.decode_quote().lines)):
+            await self.ledger.abandon_delivery(payment.payment_id)
 
 
 def _is_outage(error: Exception, payment_age_seconds: float) -> bool:

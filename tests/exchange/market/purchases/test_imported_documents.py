@@ -28,6 +28,7 @@ from tests.exchange.market.purchases.test_delivery import (
     block_deliveries,
     create_task,
     wait_for_release,
+    wait_for_solo_pilots,
 )
 from tests.exchange.market.purchases.test_imported_deliveries import (
     BUYER_ACCOUNT_ID,
@@ -126,6 +127,32 @@ async def test_imported_payment_ends_if_its_evidence_does_not_return(market, mon
     payment = await wait_for_release(market, payment)
 
     assert (payment.is_purchase_lost, payment.refunded_cents) == (True, 0)
+
+
+@pytest.mark.parametrize("cause", ["timeout", "withdrawn_approval"])
+@pytest.mark.usefixtures("build_errors")
+@run_with_market()
+async def test_lost_pilot_of_an_imported_payment_causes_no_refund(market, monkeypatch, cause):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    await write_backup(market.nodes[0].store, market.directory / "backup")
+    policy_without_pilots = seller.policy
+    await wait_for_solo_pilots(market, seller)
+    block_deliveries(market)
+    payment = await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
+    await confirm_payment(market, payment)
+    await seller.close_connection()
+    await restore_and_restart(market)
+
+    if cause == "timeout":
+        monkeypatch.setattr(delivery, "_MAX_OUTAGE_SECONDS", 0.0)
+    else:
+        seller.policy = policy_without_pilots
+        await seller.connect_to_gateway(-1)
+    payment = await wait_for_release(market, payment)
+
+    assert (payment.is_purchase_lost, payment.refunded_cents) == (True, 0)
+    account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
+    assert account.available_cents == payment.amount_cents
 
 
 @pytest.mark.parametrize("has_settlement", [False, True])
@@ -291,3 +318,24 @@ async def test_ignoring_an_inconsistent_archive_imports_the_nodes_copies(market,
     async with open_restored_store(market) as restored:
         account = await Ledger(restored).get_account(BUYER_ACCOUNT_ID)
     assert (restore.exit_code, account.available_cents) == (0, DEPOSIT_CENTS + 7)
+
+
+@run_with_market()
+async def test_ignoring_an_archive_with_a_damaged_purchase_imports_the_nodes_copies(market):
+    store, archive = market.nodes[0].store, market.directory / "archive"
+    payment = await purchase_after_backup(market)
+    await confirm_transfer(market, market.ledger.record_deposit, 7)
+    expected_account = await market.ledger.get_account(BUYER_ACCOUNT_ID)
+    flip_stored_bit(market.directory / "store.db", f"purchase/{payment.payment_id}")
+    await write_backup(store, archive)
+    assert (await invoke_command("verify-backup", archive)).exit_code == 1
+    config = write_restore_config(market, archive=str(archive))
+
+    restore = await invoke_command(
+        "restore", market.directory / "backup", "--ignore-archive", *config
+    )
+
+    async with open_restored_store(market) as restored:
+        account = await Ledger(restored).get_account(BUYER_ACCOUNT_ID)
+        assert (restore.exit_code, account) == (0, expected_account)
+        assert (await Ledger(restored).get_payment(payment.payment_id)).is_released
