@@ -417,3 +417,26 @@ def test_new_records_near_many_stored_outliers_are_no_coarse_export(state):
     add_selection(state, np.arange(300), features=features[:300])
 
     assert add_selection(state, np.arange(300, 600), features=features[300:]).record_count == 300
+
+
+def test_erasure_refuses_a_frame_that_is_stored_far_from_its_id(state):
+    features, patients = generate_frames(100)
+    add_selection(state, np.arange(1_200), features=features, patients=patients)
+
+    for index in range(10, 1_200, 100):
+        source = write_selection(state, [index], features=features[[index + 60]].round(4))
+        with pytest.raises(LatticeError, match="as after renumbering"):
+            erase_selection(state, sources=[source])
+
+
+def test_rounded_export_matches_after_a_duplicate_image_is_declared(state, tmp_path):
+    indices, features = np.arange(201), FEATURES[[*range(200), 7, 201]].round(4)
+    add_selection(state, indices[:200], features=FEATURES[:200])
+    path = tmp_path / "conflicts.csv"
+    options = {"similarity": SimilarityOptions(conflicts_file=path)}
+    with pytest.raises(LatticeError):
+        add_selection(state, indices, options, features=features[:201])
+    options = {"similarity": SimilarityOptions(distinct_ids_file=path)}
+    add_selection(state, indices, options, features=features[:201])
+
+    assert add_selection(state, np.arange(202), features=features).known_count == 201

@@ -87,9 +87,11 @@ class FileMatch:
             max_distance,
         )
         # A renumbered export of nearly identical frames has exactly another record's features.
-        is_different[indices] |= find_members(
-            self.records.identities["fingerprint"][indices], self.index.identities["fingerprint"]
-        )
+        # So has a rounded row of a duplicated image, but only quantization moves it from its own.
+        fingerprints = self.records.identities["fingerprint"][indices]
+        repeats = indices[find_members(fingerprints, self.index.identities["fingerprint"])]
+        own_rows = self.store.map_rows()[self.row_indices[repeats]].astype(np.float32)
+        is_different[repeats] |= np.linalg.norm(own_rows - self.records.rows[repeats], axis=1) > 1
         indices = indices[~is_different[indices]]
         is_different[indices] = self._find_unrelated_rows(
             indices,
@@ -180,6 +182,8 @@ class FileMatch:
         positions = np.flatnonzero(is_unrelated)
         run_bounds, record_keys = _find_patient_runs(patient_keys), identities["record"]
         owners = np.where(patient_keys == NO_PATIENT, record_keys, patient_keys)
+        owner_order = np.argsort(owners if len(positions) else owners[:0])
+        sorted_owners = owners[owner_order]
         block_count = len(positions) * len(_NEIGHBOR_OFFSETS) // _BLOCK_ROW_COUNT + 1
         for block in np.array_split(positions, block_count):
             rows = records.rows[indices[block]].astype(np.float32)
@@ -193,6 +197,18 @@ class FileMatch:
             is_nearest = own_distances <= adjacent[:, 0] + 1
             spreads, foreign_spreads = adjacent[:, _SPREAD_RANK], foreign[:, _SPREAD_RANK]
             is_frame = is_nearest & np.isfinite(foreign_spreads)
+            # The exported frame can be stored anywhere among its patient's rows.
+            is_frame &= 2 * (own_distances + 1) > spreads
+            for owner in np.unique(owners[centers[is_frame, 0]]):
+                is_owned = is_frame & (owners[centers[:, 0]] == owner)
+                start, end = (
+                    sorted_owners.searchsorted(owner),
+                    sorted_owners.searchsorted(owner, "right"),
+                )
+                frames = owner_order[start:end]
+                distances = _compute_distances(rows[is_owned], other_rows[frames])
+                distances[record_keys[centers[is_owned]] == record_keys[frames]] = np.inf
+                is_frame[is_owned] = own_distances[is_owned] <= distances.min(axis=1) + 1
             spreads = np.where(is_frame, np.maximum(spreads, foreign_spreads), spreads)
             # Quantization adds about 1 to a distance.
             is_unrelated[block] = 2 * (own_distances + 1) > spreads
@@ -237,6 +253,13 @@ def _find_patient_runs(patient_keys: Keys) -> IntArray:
     is_start = np.ones(len(patient_keys) + 1, bool)
     is_start[1:-1] = (patient_keys[1:] != patient_keys[:-1]) | (patient_keys[1:] == NO_PATIENT)
     return np.flatnonzero(is_start)
+
+
+def _compute_distances(first_rows: FloatArray, second_rows: Rows) -> FloatArray:
+    """Return the distance of each pair. Quantized rows are integers, so the squares are exact."""
+    first, second = first_rows.astype(np.float64), second_rows.astype(np.float64)
+    squares = np.vecdot(first, first)[:, None] + np.vecdot(second, second) - 2 * first @ second.T
+    return np.asarray(np.sqrt(squares))
 
 
 def are_rows_near(

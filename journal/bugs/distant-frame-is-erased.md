@@ -1,0 +1,16 @@
+# `erase --records` destroyed another frame, and a declared duplicate blocked exports
+
+**Found by** an independent model tester of the matching of nearly identical frames.
+
+**How it showed.** A row at 6 decimals had the ID of another frame of its patient, stored 40 rows away. `erase` accepted 6 of 10 such files, and destroyed the frame of that ID.
+And once a rounded export had a declared duplicate of a stored image, `add`, `erase --records` and `correct-records` refused that export.
+
+**Cause.** A row counted as its ID's frame if none of the 32 adjacent rows was nearer. A row with another record's exact features always counted as renumbered, even if both records were one image.
+
+**Fix.** The row must be nearest among all rows of its patient. Exact features of another record are refused only if the row differs from its own record by more than one quantization step.
+
+**What failed.** Exempting rows with all of their own record's tokens still refused the test's export, whose rounding changes a token.
+
+**Tests.** `test_erasure_refuses_a_frame_that_is_stored_far_from_its_id` and `test_rounded_export_matches_after_a_duplicate_image_is_declared`.
+
+**Cost.** A coarsely rounded frame is compared with each row of its patient. Not timed.
