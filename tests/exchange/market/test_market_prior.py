@@ -31,3 +31,16 @@ async def test_prior_is_refitted_only_without_a_segment_that_it_averaged(market)
 
     await seller.publish_segments(seller.segments[1:])
     assert await get_sample_id(node) != sample_id
+
+
+@run_with_market(node_count=2)
+async def test_nodes_agree_on_the_prior_if_a_withdrawal_makes_its_sample_too_small(market):
+    sellers = [await market.add_listed_seller() for _ in range(4)]
+    sample_id = await get_sample_id(market.nodes[0])
+    await market.add_listed_seller()
+    assert [await get_sample_id(node) for node in market.nodes] == [sample_id] * 2
+
+    await sellers[0].publish_segments(())
+
+    first_id, second_id = [await get_sample_id(node) for node in market.nodes]
+    assert first_id == second_id != sample_id

@@ -326,17 +326,18 @@ class MarketCache:
         listed_ids = {key for item in listings for key in get_segment_ids(item.commitment_id)}
 
         def choose_sample(stored: _PriorSample | None) -> _PriorSample:
-            stored_size = len(stored.commitment_ids) if stored else 0
-            has_grown = len(proposal.commitment_ids) > _PRIOR_REFIT_GROWTH * stored_size
-            if stored is not None and stored.catalogue_version > catalogue.version:
-                return stored
-            if has_grown or stored is None:
+            if stored is None:
                 return proposal
-            # The rest is not refilled, so that one seller cannot cause refit after refit.
+            if stored.catalogue_version > catalogue.version:
+                return stored
             kept_ids = tuple(
                 key for key in stored.commitment_ids if listed_ids.issuperset(get_segment_ids(key))
             )
-            if len(kept_ids) == stored_size:
+            # Growth is measured from `kept_ids`, so that the next node keeps this choice.
+            if len(proposal.commitment_ids) > _PRIOR_REFIT_GROWTH * len(kept_ids):
+                return proposal
+            # The rest is not refilled, so that one seller cannot cause refit after refit.
+            if len(kept_ids) == len(stored.commitment_ids):
                 return stored
             return _PriorSample(kept_ids, catalogue_version=catalogue.version)
 
