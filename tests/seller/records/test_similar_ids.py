@@ -431,12 +431,32 @@ def test_erasure_refuses_a_frame_that_is_stored_far_from_its_id(state):
 
 def test_rounded_export_matches_after_a_duplicate_image_is_declared(state, tmp_path):
     indices, features = np.arange(201), FEATURES[[*range(200), 7, 201]].round(4)
-    add_selection(state, indices[:200], features=FEATURES[:200])
+    add_selection(state, indices[:200], features=FEATURES[:200], patients=indices[:200])
     path = tmp_path / "conflicts.csv"
     options = {"similarity": SimilarityOptions(conflicts_file=path)}
     with pytest.raises(LatticeError):
-        add_selection(state, indices, options, features=features[:201])
+        add_selection(state, indices, options, features=features[:201], patients=indices)
     options = {"similarity": SimilarityOptions(distinct_ids_file=path)}
-    add_selection(state, indices, options, features=features[:201])
+    add_selection(state, indices, options, features=features[:201], patients=indices)
 
-    assert add_selection(state, np.arange(202), features=features).known_count == 201
+    report = add_selection(state, np.arange(202), features=features, patients=np.arange(202))
+
+    assert report.known_count == 201
+
+
+def test_erasure_refuses_the_exact_features_of_a_frame_within_one_quantization_step(
+    state, tmp_path
+):
+    indices, path = np.arange(200), tmp_path / "distinct.csv"
+    features = FEATURES[indices // 4] + 0.001 * FEATURES[200:400]
+    arrays = {"features": features, "patients": indices // 4}
+    options = {"similarity": SimilarityOptions(conflicts_file=path)}
+    with pytest.raises(LatticeError):
+        add_selection(state, indices, options, **arrays)
+    options = {"similarity": SimilarityOptions(distinct_ids_file=path)}
+    add_selection(state, indices, options, **arrays)
+
+    for index in range(0, 20, 4):
+        source = write_selection(state, [index], features=features[[index + 1]])
+        with pytest.raises(LatticeError, match="as after renumbering"):
+            erase_selection(state, sources=[source])

@@ -92,6 +92,12 @@ class FileMatch:
         repeats = indices[find_members(fingerprints, self.index.identities["fingerprint"])]
         own_rows = self.store.map_rows()[self.row_indices[repeats]].astype(np.float32)
         is_different[repeats] |= np.linalg.norm(own_rows - self.records.rows[repeats], axis=1) > 1
+        # One patient's frames can be as near as that.
+        patients = self.index.metadata["patient"]
+        is_different[repeats] |= find_members(
+            self.records.identities["fingerprint"][repeats] ^ patients[self.row_indices[repeats]],
+            self.index.identities["fingerprint"] ^ patients,
+        )
         indices = indices[~is_different[indices]]
         is_different[indices] = self._find_unrelated_rows(
             indices,
