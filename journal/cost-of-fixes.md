@@ -89,3 +89,21 @@ A quote takes about 20 ms longer, all of it in the storing stage, which has that
 | p99, s | 1.51; 2.02; 1.24 | 1.38; 1.56; 1.27 |
 
 The median of the medians rose by 0.06 s in both cases, and the ranges overlap. The cause of the one p99 of 5 s was not examined.
+
+## All fixes of 0.5.0
+
+The same commands ran alternately with `4a562861` on an idle 32-core AMD EPYC machine. The throughput is that of `3808eeca`, and the settlement that of `b345c6b6`.
+
+| Three runs each | `4a562861` | 0.5.0 |
+| --- | --- | --- |
+| Thousands of quotes an hour, saturated for 15 s | 1,574; 1,712; 1,608 | 1,173; 1,290; 1,334 |
+| Core-ms a quote then: workers | 48.5; 48.7; 49.7 | 65.6; 64.2; 61.7 |
+| Median latency at about 170,000 an hour, ms | 133; 127; 118 | 176; 164; 174 |
+| p99 then, ms | 269; 253; 254 | 347; 341; 309 |
+| Settlement, one client: median, s | 0.59; 0.59; 0.60 | 0.59; 0.61; 0.67 |
+| p99 of its 30 payments, s | 1.03; 1.01; 1.05 | 3.12; 2.85; 3.74 |
+| Settlement, eight clients: median, s | 0.77; 1.37; 1.49 | 0.80; 0.81; 0.83 |
+| p99 of their 48 payments, s | 2.65; 3.52; 4.20 | 1.28; 1.44; 1.40 |
+
+**The median throughput is 20% lower,** and a quote takes about 45 ms longer: 30 in storing it, and the rest in its valuation. The median settlement is unchanged, but one client's slowest payment takes about 3 s instead of 1 s.
+That cause was not examined. The host delayed the processors in the last two runs of `4a562861` and the last of 0.5.0, so the figures for eight clients show no gain.

@@ -803,6 +803,8 @@ No result was read before both had ended. Two processes shared the markets, and 
 The limits were 0.1 points more error and a tenth more width. Both estimates meet them overall, but single cells do not: simulated logistic intervals are 11 to 25% wider, and
 the logistic MAE rose by 0.14 for the fast AUROC and by 0.22 for the simulated sensitivity. Part of that is the noise between runs: 0.4.0's fast sensitivity had 2.01 in the fourth scoring, and 1.88 here.
 
+Estimator 13 followed, for a tester's finds on unsealed markets, and was not scored. It differs only for sellers whose sketch omits a class: their predicted gain is again that of estimator 11, and weighted intervals are wider.
+
 ### Fifth: By metric
 
 | Group | Method | Quotes | MAE | Bias | Coverage | Width | Rank |

@@ -166,6 +166,13 @@ def test_class_gains_are_accurate_for_a_small_clinic_that_holds_unlisted_classes
     assert measure_max_class_error(quote, truth) < 20
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no sketch shows a class's few rows")
+def test_gain_is_accurate_for_a_small_clinic_that_holds_unlisted_classes():
+    quote, truth = quote_skewed_seller(2_500, held_class_count=10, model=ModelSpec())
+
+    assert quote.predicted_gain == pytest.approx(truth.get_gain("balanced_accuracy"), abs=6)
+
+
 @pytest.mark.parametrize("seed", [7, 8])
 def test_weighted_interval_holds_for_a_seller_that_lacks_the_rare_classes(seed):
     quote, truth = quote_skewed_seller(12_000, 7, ModelSpec(class_weight="balanced"), seed)
