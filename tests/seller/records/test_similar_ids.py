@@ -444,12 +444,13 @@ def test_rounded_export_matches_after_a_duplicate_image_is_declared(state, tmp_p
     assert report.known_count == 201
 
 
+@pytest.mark.parametrize("patient_row_count", [1, 4])
 def test_erasure_refuses_the_exact_features_of_a_frame_within_one_quantization_step(
-    state, tmp_path
+    state, tmp_path, patient_row_count
 ):
     indices, path = np.arange(200), tmp_path / "distinct.csv"
     features = FEATURES[indices // 4] + 0.001 * FEATURES[200:400]
-    arrays = {"features": features, "patients": indices // 4}
+    arrays = {"features": features, "patients": indices // patient_row_count}
     options = {"similarity": SimilarityOptions(conflicts_file=path)}
     with pytest.raises(LatticeError):
         add_selection(state, indices, options, **arrays)

@@ -73,8 +73,15 @@ class FileMatch:
         self.is_erased: BoolArray = self.is_first & ~self.is_stored & is_blocked
         self.is_new: BoolArray = self.is_first & ~self.is_stored & ~is_blocked
 
-    def find_other_features(self, max_distance: float = MAX_ROUNDING_DISTANCE) -> BoolArray:
-        """Return the rows whose stored record has other features. See `are_rows_near`."""
+    def find_other_features(
+        self, max_distance: float = MAX_ROUNDING_DISTANCE, *, accepts_duplicates: bool = False
+    ) -> BoolArray:
+        """Return the rows whose stored record has other features. See `are_rows_near`.
+
+        Args:
+            accepts_duplicates: Whether a row may have the exact features of another patient's
+                record. It may then be renumbered, so its own record must not be changed.
+        """
         indices = np.flatnonzero(self.row_indices >= 0)
         stored_fingerprints = self.index.identities["fingerprint"][self.row_indices[indices]]
         indices = indices[self.records.identities["fingerprint"][indices] != stored_fingerprints]
@@ -90,6 +97,7 @@ class FileMatch:
         # So has a rounded row of a duplicated image, but only quantization moves it from its own.
         fingerprints = self.records.identities["fingerprint"][indices]
         repeats = indices[find_members(fingerprints, self.index.identities["fingerprint"])]
+        is_different[repeats] |= not accepts_duplicates
         own_rows = self.store.map_rows()[self.row_indices[repeats]].astype(np.float32)
         is_different[repeats] |= np.linalg.norm(own_rows - self.records.rows[repeats], axis=1) > 1
         # One patient's frames can be as near as that.
@@ -141,10 +149,10 @@ class FileMatch:
                     f"same record ID, or linked ones, and different {noun}: {advice}"
                 )
 
-    def require_stored_features(self) -> None:
+    def require_stored_features(self, *, accepts_duplicates: bool = False) -> None:
         """Refuse a known record ID with other features."""
         refuse_rows(
-            self.find_other_features(),
+            self.find_other_features(accepts_duplicates=accepts_duplicates),
             "have the ID of a stored record with other features. If the images were embedded "
             "again, run `lattice seller replace-features` on the file. If the export was "
             "renumbered, use IDs that never change",

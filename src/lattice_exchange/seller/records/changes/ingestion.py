@@ -159,7 +159,7 @@ def _require_declared_identities(
     """Refuse a file that contradicts a stored record, or may have one under another ID."""
     index = match.index
     match.require_consistent_repeats()
-    match.require_stored_features()
+    match.require_stored_features(accepts_duplicates=True)
     match.require_stored_labels()
     features = similarity.find_similar_features(match, match.is_new)
     if options.uses_feature_hashes:  # Its first file and its plain files may have similar rows.
