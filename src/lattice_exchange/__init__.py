@@ -12,7 +12,7 @@ from lattice_exchange.protocol.specs import BoostingSpec, ModelSpec
 if TYPE_CHECKING:
     from lattice_exchange.client import Client, OperatorClient, Quote, SellerClient
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"
 __all__ = [
     "BoostingSpec",
     "Client",

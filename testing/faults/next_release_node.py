@@ -9,7 +9,9 @@ import runpy
 
 import msgspec
 
-from lattice_exchange.exchange import cluster_version, wiring
+from lattice_exchange.exchange import cluster_version
+from lattice_exchange.exchange.wiring import lifecycle
+from lattice_exchange.exchange.wiring.node import ExchangeNode
 from lattice_exchange.migrations.store import runner
 from lattice_exchange.migrations.store.migration import Migration
 from lattice_exchange.protocol.gateway import seller_handshake
@@ -37,7 +39,7 @@ async def convert_purchases(store: Store) -> None:
         )
 
 
-def install_purchase_format(node: wiring.ExchangeNode) -> None:
+def install_purchase_format(node: ExchangeNode) -> None:
     """Make the node read both formats, and write the one of its cluster version."""
     store = node.store
     get_many, write_documents = store.get_many, store.write_documents
@@ -61,7 +63,7 @@ def install_purchase_format(node: wiring.ExchangeNode) -> None:
     store.get_many, store.write_documents = read_both_formats, write_current_format
 
 
-class NextReleaseNode(wiring.ExchangeNode):
+class NextReleaseNode(ExchangeNode):
     """A node with the next format of purchases."""
 
     def __init__(self, *arguments) -> None:
@@ -73,5 +75,5 @@ if __name__ == "__main__":
     cluster_version.LATEST_CLUSTER_VERSION = NEXT_VERSION
     runner.MIGRATIONS += (Migration("purchases", convert_purchases, is_online=True),)
     seller_handshake.PROTOCOL_VERSION += 1
-    wiring.ExchangeNode = NextReleaseNode
+    lifecycle.ExchangeNode = NextReleaseNode
     runpy.run_module("lattice_exchange.exchange", run_name="__main__")

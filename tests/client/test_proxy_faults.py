@@ -17,10 +17,9 @@ from lattice_exchange import Client, LatticeError, OperatorClient, __version__
 from lattice_exchange.cli import buyer, operator
 from lattice_exchange.client import events
 from lattice_exchange.client.network import quote_stream
-from lattice_exchange.ledger.types import derive_payment_id
 from lattice_exchange.models.export import ExportedModel, encode_model
 from lattice_exchange.protocol.api import ATTEMPT_HEADER
-from lattice_exchange.protocol.api_payments import Delivery, Payment, StatementEntry
+from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_quotes import QuoteRequest
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE
 from lattice_exchange.protocol.network.certificates import CertificateAuthority
@@ -69,11 +68,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
         if "Upgrade" in self.headers:
             return self.relay_handshake()
         status, content = 200, self.server.health
-        if self.path == "/ready" and not self.server.is_ready:
-            status, content = 503, {"code": "unavailable", "message": "the disk is full"}
-        elif (path := self.path.partition("?")[0]) in self.server.reads:
-            status, content = self.server.reads[path]
-        elif self.path not in ("/ready", "/health"):
+        if self.path not in ("/ready", "/health"):
             self.server.bodies.append(body)
             responses = self.server.responses
             status, content = responses.pop(0) if len(responses) > 1 else responses[0]
@@ -114,8 +109,7 @@ def proxy(tmp_path):
     ):
         context = create_server_context(files, ssl.CERT_NONE)
         server.socket = context.wrap_socket(server.socket, server_side=True)
-        server.health, server.is_ready = {"node_id": "node", "version": __version__}, True
-        server.reads = {"/v1/identity": (200, {"role": "buyer", "party_id": "b"})}
+        server.health = {"node_id": "node", "version": __version__}
         server.bodies, url = [], f"https://127.0.0.1:{server.server_port}"
         server.connect_client = lambda client_type=Client, **options: clients.enter_context(
             client_type(url, api_key="key", ca_file=files.ca_file, **options)
@@ -154,7 +148,6 @@ def test_payment_is_repeated_with_its_key_after_the_answer_of_a_proxy(proxy, fau
 @pytest.mark.parametrize(("status", "code"), [(404, "not_found"), (400, "invalid_request")])
 def test_common_code_after_a_timeout_leaves_the_payment_in_doubt(proxy, status, code):
     """A gateway that has lost its route may use the same code as the exchange."""
-    proxy.health["version"] = "0.4.0"
     proxy.responses = [FAULTS["timeout code"], (status, {"code": code, "message": "text"})]
 
     with pytest.raises(LatticeError, match="outcome_unknown"):
@@ -171,90 +164,15 @@ def test_refusal_that_repeats_its_attempt_id_is_final(proxy, is_header_forwarded
     assert len(proxy.bodies) == 1
 
 
-def test_refusal_of_an_earlier_release_counts_only_if_it_repeats(proxy):
-    proxy.health["version"], client = "0.4.0", proxy.connect_client(retry_seconds=0)
-
-    proxy.responses = [(402, REFUSAL), (200, PAYMENT)]
-    assert client.settle_quote(SIGNED_QUOTE) == PAYMENT
-
-    proxy.responses = [(402, REFUSAL)]
-    with pytest.raises(LatticeError, match=r"^insufficient_funds"):
-        client.settle_quote(SIGNED_QUOTE)
-
-
-@pytest.mark.parametrize(
-    ("payment_response", "expected_code"),
-    [
-        ((200, PAYMENT), "outcome_unknown"),
-        (FAULTS["no route"], "outcome_unknown"),
-        (FAULTS["timeout code"], "outcome_unknown"),
-        (NOT_FOUND, "insufficient_funds"),
-    ],
-)
-def test_repeated_refusal_of_an_earlier_release_needs_an_absent_payment(
-    proxy, payment_response, expected_code
-):
-    proxy.health["version"], proxy.responses = "0.4.0", [(402, REFUSAL)]
-    proxy.reads[f"/v1/payments/{derive_payment_id('q')}"] = payment_response
-    quote = SignedDocument('{"quote_id": "q"}', b"signature", "key")
-
-    with pytest.raises(LatticeError, match=f"^{expected_code}"):
-        proxy.connect_client(retry_seconds=0).settle_quote(quote)
-
-
-@pytest.mark.parametrize(
-    ("method", "entry", "expected_code"),
-    [
-        ("record_deposit", (5, "key"), "outcome_unknown"),
-        ("record_withdrawal", (-5, "key"), "outcome_unknown"),
-        ("record_withdrawal", (5, "key"), "insufficient_funds"),
-        ("record_withdrawal", (-5, "other"), "insufficient_funds"),
-    ],
-)
-def test_repeated_refusal_of_an_earlier_release_needs_an_absent_transfer(
-    proxy, method, entry, expected_code
-):
-    proxy.health["version"], proxy.responses = "0.4.0", [(402, REFUSAL)]
-    page = {"items": [StatementEntry(1, 0.0, "transfer", *entry)], "next_cursor": None}
-    proxy.reads["/v1/operator/parties/b/statement"] = 200, page
-    client = proxy.connect_client(OperatorClient, retry_seconds=0)
-
-    with pytest.raises(LatticeError, match=f"^{expected_code}"):
-        getattr(client, method)("b", 5, idempotency_key="key")
-
-
-@pytest.mark.parametrize(
-    ("refusal", "expected_code"),
-    [(FORBIDDEN, "outcome_unknown"), (UNAUTHENTICATED, "unauthenticated")],
-)
-def test_refusal_of_every_request_counts_only_for_an_invalid_key(proxy, refusal, expected_code):
-    proxy.health["version"], proxy.responses, proxy.reads = "0.4.0", [refusal], {}
-
-    with pytest.raises(LatticeError, match=f"^{expected_code}"):
-        proxy.connect_client(retry_seconds=0).settle_quote(SIGNED_QUOTE)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the key cannot read the statement")
-def test_imitated_refusal_of_an_earlier_release_is_doubted_without_the_read_scope(proxy):
-    proxy.health["version"], proxy.responses = "0.4.0", [(402, REFUSAL)]
-    proxy.reads["/v1/operator/parties/b/statement"] = FORBIDDEN
+@pytest.mark.parametrize("refusal", [(402, REFUSAL), FORBIDDEN, UNAUTHENTICATED])
+def test_repeated_refusal_without_the_attempt_id_leaves_a_transfer_in_doubt(proxy, refusal):
+    proxy.responses = [refusal]
     client = proxy.connect_client(OperatorClient, retry_seconds=0)
 
     with pytest.raises(LatticeError) as error:
         client.record_withdrawal("b", 5, idempotency_key="key")
 
     assert error.value.code == "outcome_unknown"
-
-
-@pytest.mark.parametrize(
-    ("version", "expected_code"),
-    [("0.4.0", "insufficient_funds"), (__version__, "outcome_unknown")],
-)
-def test_release_of_a_node_that_is_not_ready_decides_a_refusal(proxy, version, expected_code):
-    proxy.health["version"], proxy.is_ready, proxy.responses = version, False, [(402, REFUSAL)]
-
-    with pytest.raises(LatticeError, match=f"^{expected_code}"):
-        proxy.connect_client(retry_seconds=0).settle_quote(SIGNED_QUOTE)
 
 
 def test_proxy_with_a_code_and_status_of_the_exchange_cannot_refuse(proxy):

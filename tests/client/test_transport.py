@@ -26,7 +26,7 @@ from lattice_exchange.client.network import connections, transport
 from lattice_exchange.client.network.messages import Failure, Request, Response, decode_failure
 from lattice_exchange.exchange.http.middleware import UPLOAD_GRACE_SECONDS
 from lattice_exchange.protocol.api import MIN_UPLOAD_BYTES_PER_SECOND, UPLOAD_CHUNK_BYTES
-from lattice_exchange.protocol.api_operator import Quota, SettingsUpdate
+from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_routes import CREATE_TASK, GET_READINESS, UPLOAD_TASK_CHUNK
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -397,13 +397,6 @@ def test_dead_node_does_not_hide_a_used_up_quota(network):
         client._transport.submit_request(Request(CREATE_TASK, "/", b"task")).result()
 
 
-def test_refusal_of_an_exchange_of_0_3_0_keeps_its_code(network):
-    with pytest.raises(LatticeError) as error:
-        network.create_client(build_refusal(409, "already_purchased")).settle_quote(SIGNED_QUOTE)
-
-    assert error.value.code == "already_purchased"
-
-
 @pytest.mark.parametrize("has_slow_probes", [False, True])
 @pytest.mark.parametrize("bytes_per_second", [MIN_UPLOAD_BYTES_PER_SECOND, 40_000, 70_000])
 def test_chunks_arrive_on_a_link_with_the_minimum_rate(
@@ -435,15 +428,3 @@ def test_chunks_arrive_on_a_link_with_the_minimum_rate(
     chunk_upload.upload_chunks(network.create_client()._transport, UPLOAD_TASK_CHUNK, chunks)
 
     assert next(chunks, None) is None
-
-
-def test_default_options_work_at_an_exchange_of_0_3_0(network):
-    refusal = Failure(ErrorCode.INVALID_REQUEST, "Object contains unknown field `exact_count`")
-    client = network.create_client(refusal, {"job_id": "j", "status": "pending", "created_at": 0})
-    client.submit_ranking_job("task")
-    operator = network.create_client({}, client_type=OperatorClient)
-    operator.update_settings(SettingsUpdate(default_quota=Quota(5)), directory_version=1)
-
-    _, job_request, update = (json.loads(request.content) for request in network.requests)
-    assert job_request["ranking"] == {"task_id": "task"}
-    assert update["default_quota"] == {"tasks_per_day": 5}

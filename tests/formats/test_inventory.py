@@ -68,8 +68,7 @@ RAW_DECODER_COUNTS = {
     "datasets.sources.periods": 1,
     "datasets.class_lists": 1,
     # The HTTP API: this file.
-    "client.network.earlier_refusals": 4,
-    "client.network.messages": 2,
+    "client.network.messages": 1,
     "client.network.quote_stream": 1,
     "datasets.name_lists": 1,
     "exchange.http.quote_stream": 1,

@@ -13,13 +13,13 @@ import pytest
 
 from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.cli import replica as replica_cli
-from lattice_exchange.exchange import wiring
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.recovery.receipt_import import ReceiptImporter
 from lattice_exchange.exchange.settlement.sold_documents import build_quote_key
 from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.exchange.tasks.task_store import TaskStore
+from lattice_exchange.exchange.wiring import maintenance
 from lattice_exchange.ledger.recovery import archiver
 from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.service import Ledger
@@ -314,12 +314,12 @@ async def test_recovery_keeps_unsold_rows_for_an_import(open_store, tmp_path, mo
 async def test_store_is_not_purged_during_its_restore(open_store, monkeypatch):
     await (store := await open_store("east")).put_document("quote/b/q", b"", expires_at=1.0)
     await store.put_document(RESTORE_MARKER_KEY, b"")
-    monkeypatch.setattr(wiring, "run_periodically", lambda function, _: function())
+    monkeypatch.setattr(maintenance, "run_periodically", lambda function, _: function())
 
-    await wiring._run_purges(store)
+    await maintenance._run_purges(store)
     assert await store.get_document("quote/b/q") is not None
     await store.delete_document(RESTORE_MARKER_KEY)
-    await wiring._run_purges(store)
+    await maintenance._run_purges(store)
     assert await store.get_document("quote/b/q") is None
 
 

@@ -117,17 +117,13 @@ def test_latest_cluster_version_counts_the_migrations():
     assert len(runner.MIGRATIONS) == LATEST_CLUSTER_VERSION
 
 
-async def test_upgrade_from_release_0_4_0_is_final_only_without_its_nodes(store):
-    await runner.migrate_stores(store, (), runner.MIGRATIONS[:3])
-    assert (await runner.migrate_stores(store)).cluster_version == 3
-    version, new_node = ClusterVersion(store), describe_node("new", 3, LATEST_CLUSTER_VERSION)
+@pytest.mark.parametrize("migration_count", [3, 4])
+async def test_first_start_excludes_the_earlier_releases(store, migration_count):
+    await runner.migrate_stores(store, (), runner.MIGRATIONS[:migration_count])
 
-    with pytest.raises(LatticeError, match="old last ran another release"):
-        await version.finalize_upgrade([describe_node("old", 3, 3), new_node], [])
-    await version.finalize_upgrade([new_node], [])
-
+    assert (await runner.migrate_stores(store)).cluster_version == LATEST_CLUSTER_VERSION
     with pytest.raises(LatticeError, match="unsupported_version"):
-        await runner.migrate_stores(store, (), runner.MIGRATIONS[:3])
+        await runner.migrate_stores(store, (), runner.MIGRATIONS[:migration_count])
 
 
 def describe_node(node_id, cluster_version, latest_version):

@@ -4,7 +4,6 @@ import asyncio
 import time
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
 from functools import partial
 from numbers import Real
 from pathlib import Path
@@ -157,9 +156,7 @@ class Client(AccountHolderClient):
         )
         query = {"has_text_labels": "true"} if spelling.has_text_labels else {}
         if spelling.feature_name_pattern:
-            names = {"feature_name_pattern": spelling.feature_name_pattern}
-            with _suppress_unknown_option("feature_name_pattern"):  # 0.4.0 takes no list of names.
-                return upload_task(self._transport, request, query | names)
+            query["feature_name_pattern"] = spelling.feature_name_pattern
         return upload_task(self._transport, request, query)
 
     def get_task(self, task_id: str) -> Task:
@@ -587,19 +584,8 @@ def _send_ranking_request(
 ) -> ResponseT:
     task_id = _get_id(task, "task_id")
     if exact_count is None and seller_ids is None:
-        with _suppress_unknown_option("exact_count"):  # 0.3.0 ranks every seller exactly.
-            return send_request(RankingRequest(task_id, exact_count=DEFAULT_EXACT_COUNT))
+        exact_count = DEFAULT_EXACT_COUNT
     return send_request(RankingRequest(task_id, _list_seller_ids(seller_ids), exact_count))
-
-
-@contextmanager
-def _suppress_unknown_option(name: str) -> Iterator[None]:
-    """Ignore an older exchange's refusal of the option `name`, which the caller has not set."""
-    try:
-        yield
-    except InputError as error:
-        if error.code is not ErrorCode.INVALID_REQUEST or name not in error.message:
-            raise
 
 
 def _list_seller_ids(sellers: Iterable[str] | None) -> list[str] | None:

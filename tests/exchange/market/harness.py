@@ -21,7 +21,8 @@ from lattice_exchange.exchange.background import run_in_background, run_periodic
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
-from lattice_exchange.exchange.wiring import ExchangeNode, run_market_services
+from lattice_exchange.exchange.wiring.lifecycle import run_market_services
+from lattice_exchange.exchange.wiring.node import ExchangeNode
 from lattice_exchange.ledger.credit_rules import find_credit_conflict
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE

@@ -14,8 +14,8 @@ import pytest
 
 from lattice_exchange.audit.commitment import commit_table
 from lattice_exchange.datasets.transform import quantize_rows
-from lattice_exchange.exchange import wiring
 from lattice_exchange.exchange.settlement import delivery_queue, model_selection
+from lattice_exchange.exchange.wiring import settlement as settlement_wiring
 from lattice_exchange.ledger.types import build_buyer_account_id, derive_payment_id
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest, SettingsUpdate
@@ -65,7 +65,7 @@ def configure_market(monkeypatch):
 
     monkeypatch.setattr(harness.TestMarket, "prepare_market", prepare_market)
     monkeypatch.setattr(delivery_queue, "_FAILURE_BACKOFF_SECONDS", 0.0)
-    monkeypatch.setattr(wiring, "SWEEP_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(settlement_wiring, "SWEEP_INTERVAL_SECONDS", 0.05)
 
 
 async def add_sellers(market, seller_count):

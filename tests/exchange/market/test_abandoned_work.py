@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from lattice_exchange.exchange import wiring
+from lattice_exchange.exchange.wiring import maintenance
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store import leases
 from lattice_exchange.store.base import LeaseLostError, StoreError
@@ -74,10 +74,10 @@ async def test_maintenance_deletes_what_ended_work_has_left(market):
     for round_index in range(MAINTENANCE_ROUND_COUNT):
         now = start_time + round_index * 2 * leases.ABANDONMENT_SECONDS
         with (
-            patch.object(wiring, "run_periodically", call_once),
+            patch.object(maintenance, "run_periodically", call_once),
             patch.object(node.leases, "_clock", return_value=now),
         ):
-            await node.run_maintenance(None)
+            await maintenance.run_maintenance(node, None)
 
     keys = [job.key, "pilot/state/p", "lease/pilot/p", "lease/delivery/finished"]
     assert list(await store.get_many(keys)) == []

@@ -7,11 +7,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.http import access_routes, operator_routes
 from lattice_exchange.exchange.parties.approvals import APPROVAL_LIFETIME_SECONDS
 from lattice_exchange.exchange.parties.directory import LOG_PREFIX, LogEntry, hash_request
-from lattice_exchange.ledger.keys import DEPOSIT_WINDOW_KEY
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SettingsUpdate, TransferRequest
@@ -292,17 +290,6 @@ async def test_divided_deposit_awaits_a_second_key(market, status):
     assert staff.get_approval(approval_id).status == status
     assert await staff.get_debit_cents() == (-THRESHOLD_CENTS if status == "completed" else 0)
     assert (await verify_store(staff.node.store)).problems == []
-
-
-@run_with_market()
-async def test_deposit_needs_no_approval_before_the_upgrade_is_finalized(market):
-    staff = await Staff(market).set_threshold()
-
-    with patch.object(ClusterVersion, "value", 3):
-        await staff.call_route("alice", operator_routes.record_deposit, data=TRANSFER)
-
-    assert await staff.get_debit_cents() == -AMOUNT_CENTS
-    assert await staff.node.store.get_document(DEPOSIT_WINDOW_KEY) is None
 
 
 @run_with_market()

@@ -16,7 +16,7 @@ from lattice_exchange.exchange.market import peer_queries
 from lattice_exchange.exchange.market.mapped_market import report_missing_profiles
 from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
 from lattice_exchange.exchange.market.worker_state import load_market
-from lattice_exchange.exchange.wiring import ExchangeNode
+from lattice_exchange.exchange.wiring.node import ExchangeNode
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
 from lattice_exchange.protocol.gateway.seller_messages import Policy

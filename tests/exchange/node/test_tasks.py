@@ -12,7 +12,7 @@ from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.market.worker_state import load_task
 from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
-from lattice_exchange.exchange.wiring import open_node
+from lattice_exchange.exchange.wiring.lifecycle import open_node
 from lattice_exchange.migrations.store.runner import migrate_stores
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest

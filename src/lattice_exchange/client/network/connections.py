@@ -17,7 +17,6 @@ import aiohttp
 from yarl import URL
 
 from lattice_exchange.client.errors import InputError, classify_errors
-from lattice_exchange.client.network.earlier_refusals import confirm_refusal
 from lattice_exchange.client.network.event_loop import get_loop_time
 from lattice_exchange.client.network.messages import (
     Failure,
@@ -25,7 +24,6 @@ from lattice_exchange.client.network.messages import (
     Response,
     decode_failure,
     find_body_failure,
-    predates_attempt_ids,
 )
 from lattice_exchange.client.network.quote_stream import (
     QuoteStream,
@@ -38,7 +36,7 @@ from lattice_exchange.protocol.api import (
     TASK_NODE_HEADER,
     TIMEOUT_HEADER,
 )
-from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_HEALTH, GET_READINESS
+from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.network.proxies import find_proxy_url
 from lattice_exchange.protocol.quote_stream import MAX_STREAMED_BODY_BYTES, QUOTE_STREAM_PATH
@@ -306,26 +304,11 @@ class ConnectionPool:
 async def _send_change(
     fetch: Callable[..., Awaitable[Response | Failure]], request: Request
 ) -> Response | Failure:
-    """Mark a refusal as foreign unless it repeats the attempt's ID.
-
-    A release before 0.5.0 repeats no ID. Its refusal counts if a second attempt gets it too, and
-    `confirm_refusal` finds no contradiction.
-    """
+    """Mark a refusal as foreign unless it repeats the attempt's ID."""
     attempt_id = secrets.token_hex(16)
     result = await fetch(request, attempt_id)
     if isinstance(result, Response) or result.is_foreign or result.attempt_id in (attempt_id, ""):
         return result
-    if result.attempt_id is None and not result.is_ambiguous:
-        with suppress(aiohttp.ClientError, OSError):
-            health = await fetch(PROBE_REQUEST)
-            if isinstance(health, Failure):  # A node that is not ready still decides requests.
-                health = await fetch(Request(GET_HEALTH, GET_HEALTH.path))
-            if predates_attempt_ids(health):
-                repeated = await fetch(request, attempt_id)
-                if isinstance(repeated, Response) or (
-                    repeated.code == result.code and await confirm_refusal(fetch, request, result)
-                ):
-                    return repeated
     return result if result.is_ambiguous else replace(result, is_foreign=True)
 
 

@@ -18,7 +18,7 @@ from lattice_exchange.client.errors import (
 )
 from lattice_exchange.models.export import decode_model
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import ErrorResponse, Health, RequestBody
+from lattice_exchange.protocol.api import ErrorResponse, RequestBody
 from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
 from lattice_exchange.protocol.api_routes import ResponseT, Route
 from lattice_exchange.protocol.chunks import ChunkReader, derive_task_id
@@ -48,9 +48,6 @@ _INCONCLUSIVE_CODES = (
 )
 # A gateway without a route has these codes too, so they cannot settle a movement of funds.
 _GATEWAY_CODES = (ErrorCode.NOT_FOUND, ErrorCode.INVALID_REQUEST)
-# Only an exchange of 0.3.0 or earlier refuses a payment with these.
-_RETIRED_REFUSALS = ((409, "already_purchased"), (409, "purchase_refunded"))
-_RELEASES_WITHOUT_ATTEMPT_IDS = ("0.1.", "0.2.", "0.3.", "0.4.")
 _PROXY_CODES_BY_STATUS = {413: ErrorCode.BODY_TOO_LARGE, 429: ErrorCode.RATE_LIMITED}
 # With these, as with a server error, a proxy may have forwarded the request.
 _PROXY_TIMEOUT_STATUSES = (408, 499)
@@ -232,21 +229,8 @@ def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) 
     )
 
 
-def predates_attempt_ids(readiness: Response | Failure) -> bool:
-    """Return whether a probe's result names a release whose errors have no `attempt_id`."""
-    if isinstance(readiness, Failure):
-        return False
-    try:
-        version = msgspec.json.decode(readiness.content, type=Health).version
-    except msgspec.DecodeError:
-        return False
-    return version.startswith(_RELEASES_WITHOUT_ATTEMPT_IDS)
-
-
 def _is_exchange_error(status: int, code: ErrorCode | str) -> bool:
-    if isinstance(code, ErrorCode):
-        return status == get_http_status(code)
-    return (status, code) in _RETIRED_REFUSALS
+    return isinstance(code, ErrorCode) and status == get_http_status(code)
 
 
 def classify_failure(route: Route[Any], failure: Failure) -> Failure:

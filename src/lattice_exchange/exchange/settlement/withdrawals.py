@@ -12,7 +12,6 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.parties.accounts import build_account_id
 from lattice_exchange.exchange.parties.approvals import build_failure, is_final_refusal
 from lattice_exchange.exchange.parties.callers import Caller
@@ -26,9 +25,6 @@ from lattice_exchange.protocol.api_access import Approval, ApprovalAction, Trans
 from lattice_exchange.protocol.api_operator import TransferRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors, suppress_error
 
-# Release 0.4.0 can decode neither the approval of a deposit nor the window of deposits.
-_DEPOSIT_APPROVAL_VERSION = 4
-
 
 @dataclass(kw_only=True)
 class WithdrawalService:
@@ -37,7 +33,6 @@ class WithdrawalService:
     directory: Directory
     ledger: Ledger
     confirmations: Confirmations
-    cluster_version: ClusterVersion
 
     async def record_transfer(
         self, caller: Caller, action: TransferAction, request: TransferRequest
@@ -55,7 +50,7 @@ class WithdrawalService:
             return await self._bind_transfer(action, request)(
                 key_name=key_name,
                 approved_by=approval.decided_by,
-                threshold_cents=await self._read_threshold(action),
+                threshold_cents=self.directory.settings.approval_threshold_cents,
                 authorization=authorization,
             )
 
@@ -139,16 +134,6 @@ class WithdrawalService:
         verb = "deposited" if approval.action == "record_deposit" else "withdrawn"
         message = f"another request has already {verb} with idempotency_key={entry.reference!r}"
         return build_failure(approval, LatticeError(ErrorCode.IDEMPOTENCY_CONFLICT, message))
-
-    async def _read_threshold(self, action: TransferAction) -> int | None:
-        threshold_cents = self.directory.settings.approval_threshold_cents
-        if threshold_cents is None or action == "record_withdrawal":
-            return threshold_cents
-        if self.cluster_version.value < _DEPOSIT_APPROVAL_VERSION:
-            await self.cluster_version.refresh_progress()
-        # Version 0 is a store that states none, which must not lift the control.
-        is_upgrading = 0 < self.cluster_version.value < _DEPOSIT_APPROVAL_VERSION
-        return None if is_upgrading else threshold_cents
 
     def _bind_transfer(
         self, action: ApprovalAction, request: TransferRequest

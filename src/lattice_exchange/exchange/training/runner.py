@@ -18,7 +18,6 @@ import structlog
 
 from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
-from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.failure_backoff import FailureBackoff
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
@@ -49,8 +48,6 @@ _RETRY_DELAY_SECONDS = 0.5
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 1.0, 600.0
 _MAX_PILOT_ATTEMPT_COUNT = 8
 _SOLO_STATE_INTERVAL_ROUNDS = 8
-# A node of an earlier cluster version would train on the answer to a challenge.
-_CHALLENGE_CLUSTER_VERSION = 4
 # Attempts at one round without a quorum, after which a pilot ends with what it has. A buyer waits
 # for an outcome audit or a training job; nobody waits for a solo pilot, which is suspended instead
 # if its seller has failed to answer.
@@ -106,7 +103,6 @@ class PilotRunner:
     market_caches: MarketCaches
     router: SellerRouter
     archive: ArchiveMonitor
-    cluster_version: ClusterVersion
     solo_backoff: FailureBackoff = field(default_factory=FailureBackoff)
 
     def build_candidate(
@@ -251,8 +247,7 @@ class PilotRunner:
         if len(plan.participants) == 1:
             sketch = await self._get_sketch(job)
         context_file = await self.market_caches.get_context_file(plan.participants[0].commitment_id)
-        supports_challenge = self.cluster_version.value >= _CHALLENGE_CLUSTER_VERSION
-        seed = secrets.randbits(128) if job.kind == "outcome" and supports_challenge else None
+        seed = secrets.randbits(128) if job.kind == "outcome" else None
         heartbeat = self.presence.find_heartbeat(plan.participants[0].seller_id)
         unit_count = heartbeat.budget.unit_count if heartbeat else 0
         return await self.workers.run_job(

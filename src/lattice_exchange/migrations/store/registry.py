@@ -12,6 +12,7 @@ MIGRATIONS: tuple[Migration, ...] = (
     Migration("credit", convert_payments_to_credit, delete_lineage_documents),
     Migration("transfer_spellings", convert_market_store=index_transfer_spellings),
     Migration("model_files", convert_market_store=convert_purchased_models),
-    # It converts nothing. Its version excludes the nodes of release 0.4.0.
-    Migration("release_0_5_0", is_online=True),
+    # These convert nothing. Each one's version excludes the nodes of the release before it.
+    Migration("release_0_5_0"),
+    Migration("release_0_6_0"),
 )

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.cluster_version import LATEST_CLUSTER_VERSION, MigrationProgress
 from lattice_exchange.protocol.gateway.training_messages import (
     OpenTraining,
     TrainingOpened,
@@ -31,11 +30,6 @@ def allow_challenges_on_small_tables(monkeypatch):
     monkeypatch.setattr(challenge_planning, "_MIN_PREDICTED_DESCENT", 0)
 
 
-async def add_challenged_seller(market):
-    market.nodes[0].cluster_version.progress = MigrationProgress(LATEST_CLUSTER_VERSION)
-    return await add_piloted_seller(market)
-
-
 async def answer_challenge(request):
     """Remove the class-specific part of the first round's weights, as enough steps would."""
     if request.round_index:
@@ -57,7 +51,7 @@ def list_audit_ids(seller):
 
 @run_with_market(outcome_audit_share=1.0)
 async def test_seller_that_replays_its_solo_model_is_not_paid_and_sells_only_its_sketch(market):
-    seller, quote_fields = await add_challenged_seller(market)
+    seller, quote_fields = await add_piloted_seller(market)
     replay_solo_model(seller)
 
     payment = await market.pay_quote([seller], **quote_fields)
@@ -69,7 +63,7 @@ async def test_seller_that_replays_its_solo_model_is_not_paid_and_sells_only_its
 
 @run_with_market(outcome_audit_share=1.0)
 async def test_passed_challenge_is_archived_before_the_next_round(market):
-    seller, quote_fields = await add_challenged_seller(market)
+    seller, quote_fields = await add_piloted_seller(market)
     seller.overrides[TrainingRound] = answer_challenge
     node, archived_rounds = market.nodes[0], []
 
@@ -86,7 +80,7 @@ async def test_passed_challenge_is_archived_before_the_next_round(market):
 
 @run_with_market(outcome_audit_share=1.0)
 async def test_audit_restarts_if_its_seller_is_ahead_of_a_lost_challenge(market):
-    seller, quote_fields = await add_challenged_seller(market)
+    seller, quote_fields = await add_piloted_seller(market)
 
     async def resume_first_session(request):
         await seller.answer_honestly(request)
@@ -105,24 +99,16 @@ async def test_audit_restarts_if_its_seller_is_ahead_of_a_lost_challenge(market)
     assert await list_failures(market) == []
 
 
-@run_with_market(outcome_audit_share=1.0)
-async def test_audit_has_no_challenge_before_the_upgrade_is_finalized(market):
-    market.nodes[0].cluster_version.progress = MigrationProgress(3)
-    seller, quote_fields = await add_piloted_seller(market)
-
-    payment = await market.pay_quote([seller], **quote_fields)
-
-    assert (payment.status, len(list_audit_ids(seller))) == ("settled", 1)
-
-
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="its earlier audit is reused")
 @run_with_market(outcome_audit_share=1.0)
-async def test_seller_that_replayed_before_the_finalization_is_not_paid_after_it(market):
-    market.nodes[0].cluster_version.progress = MigrationProgress(3)
+async def test_seller_that_replayed_in_an_audit_without_a_challenge_is_not_paid_again(
+    market, monkeypatch
+):
     seller, quote_fields = await add_piloted_seller(market)
     replay_solo_model(seller)
-    await market.pay_quote([seller], **quote_fields)
-    market.nodes[0].cluster_version.progress = MigrationProgress(LATEST_CLUSTER_VERSION)
+    with monkeypatch.context() as patch:  # Release 0.4.0 stored such audits.
+        patch.setattr(challenge_planning, "_MIN_PREDICTED_DESCENT", np.inf)
+        await market.pay_quote([seller], **quote_fields)
 
     payment = await market.pay_quote([seller], **quote_fields)
 
@@ -133,7 +119,7 @@ async def test_seller_that_replayed_before_the_finalization_is_not_paid_after_it
 async def test_challenge_has_longer_steps_if_its_seller_counts_erased_units(market, monkeypatch):
     learning_rates = []
     for factor in (1, 20):
-        seller, quote_fields = await add_challenged_seller(market)
+        seller, quote_fields = await add_piloted_seller(market)
         row_count = market.nodes[0].evidence.get_row_count(seller.commitment_id)
         budget = replace(harness.BUDGET, unit_count=factor * row_count)
         monkeypatch.setattr(harness, "BUDGET", budget)

@@ -12,13 +12,13 @@ import numpy as np
 import pytest
 
 from lattice_exchange.client import load_estimator
-from lattice_exchange.exchange import wiring
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import delivery_queue, model_building, purchases
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
+from lattice_exchange.exchange.wiring import settlement as settlement_wiring
 from lattice_exchange.exchange.workers import worker_pool, worker_process
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol.api import encode_dataset
@@ -106,7 +106,7 @@ def build_errors(monkeypatch):
 
     monkeypatch.setattr(model_building, "select_model", fail_or_select_model)
     monkeypatch.setattr(delivery_queue, "_FAILURE_BACKOFF_SECONDS", 0.0)
-    monkeypatch.setattr(wiring, "SWEEP_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(settlement_wiring, "SWEEP_INTERVAL_SECONDS", 0.05)
     return error_codes
 
 

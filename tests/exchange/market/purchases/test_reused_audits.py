@@ -13,7 +13,6 @@ from tests.exchange.market import harness
 from tests.exchange.market.harness import run_with_market
 from tests.exchange.market.purchases import test_audit_challenge
 from tests.exchange.market.purchases.test_audit_challenge import (
-    add_challenged_seller,
     answer_challenge,
 )
 from tests.exchange.market.purchases.test_audit_verdicts import (
@@ -33,7 +32,7 @@ async def test_failed_audit_near_chance_stays_failed_on_a_small_task(market, mon
     monkeypatch.setattr(audit_jobs, "has_shortfall", lambda *_: True)
     monkeypatch.setattr(audit_jobs, "has_sketch_shortfall", lambda *_: False)
     monkeypatch.setattr(OutcomeAuditor, "_may_have_erasures", AsyncMock(return_value=True))
-    seller, quote_fields = await add_challenged_seller(market)
+    seller, quote_fields = await add_piloted_seller(market)
     seller.overrides[TrainingRound] = answer_challenge
     first = await market.pay_quote([seller], **quote_fields)
     monkeypatch.setattr(audit_jobs, "has_shortfall", lambda *_: False)  # Too few rows show none.

@@ -1,0 +1,46 @@
+"""The upkeep of the store, which one node does for the market."""
+
+import asyncio
+
+from lattice_exchange.exchange.background import run_periodically
+from lattice_exchange.exchange.parties.transfer_log import reconcile_transfer_log
+from lattice_exchange.exchange.settlement import suspensions
+from lattice_exchange.exchange.training import reservations, runner
+from lattice_exchange.exchange.wiring.settlement import SettlementServices
+from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
+from lattice_exchange.store import leases
+from lattice_exchange.store.base import Fence, Store
+
+_PURGE_INTERVAL_SECONDS = 10.0
+
+
+async def run_maintenance(node: SettlementServices, _: Fence) -> None:
+    """Complete the operator's changes, end reservations and purge, until cancelled."""
+
+    async def release_reservations() -> None:
+        await reservations.release_reservations(node.store, node.ledger, node.router)
+
+    async def log_transfers() -> None:
+        await reconcile_transfer_log(node.store, node.directory)
+
+    reconcile = node.suspensions.reconcile_suspensions
+    await asyncio.gather(
+        run_periodically(reconcile, suspensions.RECONCILE_INTERVAL_SECONDS),
+        run_periodically(release_reservations, reservations.RELEASE_INTERVAL_SECONDS),
+        run_periodically(log_transfers, suspensions.RECONCILE_INTERVAL_SECONDS),
+        run_periodically(
+            node.withdrawals.reconcile_approvals, suspensions.RECONCILE_INTERVAL_SECONDS
+        ),
+        run_periodically(node.runner.delete_ended_jobs, runner.SWEEP_INTERVAL_SECONDS),
+        run_periodically(node.leases.delete_abandoned_leases, leases.SWEEP_INTERVAL_SECONDS),
+        *map(_run_purges, [node.store, *node.buyer_stores.values()]),
+    )
+
+
+async def _run_purges(store: Store) -> None:
+    async def purge_expired_documents() -> None:
+        # Only the last step of a buyer store's restore retains what was sold after the backup.
+        if await store.get_document(RESTORE_MARKER_KEY) is None:
+            await store.purge_expired(await store.read_purge_time())
+
+    await run_periodically(purge_expired_documents, _PURGE_INTERVAL_SECONDS)
