@@ -15,8 +15,9 @@ from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.ledger.recovery import archiver
 from lattice_exchange.ledger.recovery.history import find_archive_progress
 from lattice_exchange.ledger.recovery.identity import read_saved_identity, read_store_identity
+from lattice_exchange.objects import bucket
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.archive import bucket, writer
+from lattice_exchange.store.archive import writer
 from lattice_exchange.store.archive.locations import open_objects
 from lattice_exchange.store.archive.markers import NODES_ARCHIVE_KEY
 from lattice_exchange.store.archive.objects import DamagedArchiveError

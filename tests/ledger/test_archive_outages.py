@@ -211,7 +211,7 @@ async def test_full_disk_is_reported_with_its_path(store, tmp_path, monkeypatch)
         raise OSError(28, "No space left on device")
 
     (path := tmp_path / "archive" / "commits/000/000/000").mkdir(parents=True)
-    monkeypatch.setattr("lattice_exchange.store.archive.objects.sync_path", raise_full_disk)
+    monkeypatch.setattr("lattice_exchange.objects.directory.sync_path", raise_full_disk)
 
     with pytest.raises(OSError, match=str(path)):
         await write_backup(store, tmp_path / "archive")

@@ -1,9 +1,12 @@
 """Selection and settings of the store that an exchange node uses."""
 
+import asyncio
 from pathlib import Path
 
 import msgspec
 
+from lattice_exchange.objects.base import ObjectStore
+from lattice_exchange.objects.single import open_location
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
@@ -45,7 +48,7 @@ def _convert_tables(path: Path, tables: object) -> dict[str, StoreConfig]:
 
 
 def resolve_store_path(config_file: Path, config: StoreConfig) -> StoreConfig:
-    """Make a relative SQLite `path` relative to `config_file`."""
+    """Make the relative paths of a SQLite store relative to `config_file`."""
     if not isinstance(config, SqliteConfig):
         return config
     path = config_file.absolute().parent / config.path
@@ -56,7 +59,10 @@ def resolve_store_path(config_file: Path, config: StoreConfig) -> StoreConfig:
             f"path={config.path!r} in {config_file} means {path}, but the working directory has "
             f"{earlier_path}; give the absolute path of the store",
         )
-    return msgspec.structs.replace(config, path=str(path))
+    location = config.object_location
+    if location and "://" not in location:
+        location = str(config_file.absolute().parent / location)
+    return msgspec.structs.replace(config, path=str(path), object_location=location)
 
 
 async def open_store(config: StoreConfig) -> Store:
@@ -70,3 +76,12 @@ async def open_store(config: StoreConfig) -> Store:
     from lattice_exchange.store.mongodb_store.store import MongoStore
 
     return MongoStore(config) if config.primary_only else QuorumMongoStore(config)
+
+
+async def open_object_store(config: StoreConfig) -> ObjectStore:
+    """Open the objects of the market whose records are in the store of `config`."""
+    if config.object_location:
+        return await open_location(config.object_location)
+    if isinstance(config, SqliteConfig):
+        return await open_location(f"{await asyncio.to_thread(Path(config.path).resolve)}.objects")
+    raise LatticeError(ErrorCode.INVALID_REQUEST, "a replica set needs an object_location")

@@ -11,9 +11,15 @@ STORE_CONFIG_FORMAT_VERSION = 1
 class StoreSettings(
     msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="kind"
 ):
-    """The base of each engine's settings, whose `kind` selects the engine."""
+    """The base of each engine's settings, whose `kind` selects the engine.
+
+    Attributes:
+        object_location: `s3://BUCKET/PREFIX` for the market's objects, or with SQLite a directory.
+            By default they are beside the SQLite file, or on the replicas' object servers.
+    """
 
     format_version: int = STORE_CONFIG_FORMAT_VERSION
+    object_location: str = ""
 
     def __post_init__(self) -> None:
         require_format_version(

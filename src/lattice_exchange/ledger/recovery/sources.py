@@ -8,9 +8,9 @@ from lattice_exchange.ledger.recovery.history import (
     is_loaded_state_saved,
     read_saved_head,
 )
+from lattice_exchange.objects.names import compute_digest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive.markers import ArchiveMarker, build_marker_key
-from lattice_exchange.store.archive.objects import compute_digest
 from lattice_exchange.store.archive.snapshot import (
     SavedStores,
     Snapshot,
