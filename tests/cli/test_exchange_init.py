@@ -14,7 +14,7 @@ from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.exchange.parties.api_keys import hash_secret
-from lattice_exchange.exchange.signing.key_files import KeyFiles
+from lattice_exchange.exchange.signing.key_files import KeyFiles, load_storage_key
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.network.certificates import create_signing_request, get_expiry_time
 from lattice_exchange.protocol.signatures import read_key_file
@@ -73,7 +73,16 @@ def read_files(directory):
 
 @pytest.mark.parametrize("node_id", ["node-0", "node-1"])
 @pytest.mark.parametrize(
-    "pattern", ["**/*.*", "ca.key", "signing.key", "operator-api-key", "derivation.key", "*/ca.key"]
+    "pattern",
+    [
+        "**/*.*",
+        "ca.key",
+        "signing.key",
+        "operator-api-key",
+        "derivation.key",
+        "storage.key",
+        "*/ca.key",
+    ],
 )
 def test_absent_market_key_is_not_generated_again(initialize_node, tmp_path, node_id, pattern):
     for path in (tmp_path / "keys").glob(pattern):
@@ -239,6 +248,7 @@ def test_node_gets_the_current_roots_but_not_their_keys(initialize_node, tmp_pat
     }
     changed_names = {path.name for path, content in old_files.items() if files[path] != content}
     assert "signing.key" in changed_names
+    assert "storage.key" not in changed_names
     assert ("ca.pem" in changed_names) == (command == "replace-authority")
     assert ("derivation.key" in changed_names) == (command == "replace-root-key")
 
@@ -249,14 +259,16 @@ def test_node_that_has_the_root_keys_loses_them_and_keeps_the_public_key(initial
     config_file = node_keys.with_name("config.toml")
     for directory in (keys, node_keys):
         (directory / "derivation.key").unlink()
+        (directory / "storage.key").unlink()
         shutil.rmtree(directory / "seller-authority")
     for name in ("ca.key", "signing.key"):
         shutil.copy(keys / name, node_keys)
     fields = msgspec.toml.decode(config_file.read_bytes()) | {"ca_key_file": "keys/ca.key"}
-    del fields["root_public_key"], fields["derivation_key_file"]
+    del fields["root_public_key"], fields["derivation_key_file"], fields["storage_key_file"]
     config_file.write_bytes(msgspec.toml.encode(fields))
     old_config, root_key = load_config(config_file), read_key_file(keys / "signing.key")
     public_key = KeyFiles.locate_files(old_config).load_signer().public_key
+    storage_fingerprint = load_storage_key(old_config).fingerprint
 
     result = initialize_node("node-0", "--store", tmp_path / "store" / "client" / "store.toml")
 
@@ -266,6 +278,22 @@ def test_node_that_has_the_root_keys_loses_them_and_keeps_the_public_key(initial
     assert read_key_file(Path(config.derivation_key_file)).public_key() != root_key.public_key()
     assert Path(config.derivation_key_file).read_bytes() == (keys / "derivation.key").read_bytes()
     assert not (node_keys / "ca.key").exists()
+    assert load_storage_key(config).fingerprint == storage_fingerprint
+
+
+def test_derived_storage_key_survives_a_new_root_key(initialize_node, tmp_path):
+    """Up to release 0.5.0, a market had no storage key."""
+    config_file = tmp_path / "nodes" / "node-0" / "config.toml"
+    for directory in (tmp_path, config_file.parent):
+        (directory / "keys" / "storage.key").unlink()
+    old_config = msgspec.structs.replace(load_config(config_file), storage_key_file=None)
+    expected_fingerprint = load_storage_key(old_config).fingerprint
+
+    assert call_lattice("exchange", "replace-root-key", "--directory", tmp_path).returncode == 0
+    result = initialize_node("node-0", "--store", tmp_path / "store" / "client" / "store.toml")
+
+    assert result.returncode == 0
+    assert load_storage_key(load_config(config_file)).fingerprint == expected_fingerprint
 
 
 def test_derivation_key_that_is_the_root_key_is_replaced_once(initialize_node, tmp_path):

@@ -36,6 +36,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         signing_key_file: This node's own key. A rotation replaces the file.
         root_public_key: In hexadecimal, the key that has certified it. By default it is the root.
         derivation_key_file: The secret that all nodes share. By default `signing_key_file`.
+        storage_key_file: Wraps the keys of all objects, and never changes. By default the key is
+            derived from `derivation_key_file`.
         certificate_file: Presented on the API and gateway ports, and to other nodes.
         operator_key_hash: `api_keys.hash_secret` of the operator's API key.
         buyer_stores: Further stores by name, for the tasks and quotes of new buyers. They take most
@@ -75,6 +77,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     signing_key_file: str
     root_public_key: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     derivation_key_file: str | None = None
+    storage_key_file: str | None = None
     operator_key_hash: str
     store: StoreConfig
     buyer_stores: dict[Identifier, StoreConfig] = {}

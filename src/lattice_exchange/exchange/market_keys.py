@@ -9,7 +9,11 @@ from typing import Self
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lattice_exchange.exchange.parties.api_keys import generate_secret, hash_secret
-from lattice_exchange.exchange.signing.key_files import REPLACED_KEYS_NAME, KeyFiles
+from lattice_exchange.exchange.signing.key_files import (
+    REPLACED_KEYS_NAME,
+    KeyFiles,
+    derive_storage_key,
+)
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
@@ -23,10 +27,16 @@ from lattice_exchange.protocol.signatures import DocumentSigner, load_signer, wr
 
 ROOT_KEY_NAME = "signing.key"
 DERIVATION_KEY_NAME = "derivation.key"
+STORAGE_KEY_NAME = "storage.key"
 SELLER_AUTHORITY_NAME = "seller-authority"
 
 _MIN_OPERATOR_KEY_LENGTH = 32
-_COPIED_KEY_NAMES = ("ca.pem", DERIVATION_KEY_NAME, f"{SELLER_AUTHORITY_NAME}/ca.key")
+_COPIED_KEY_NAMES = (
+    "ca.pem",
+    DERIVATION_KEY_NAME,
+    STORAGE_KEY_NAME,
+    f"{SELLER_AUTHORITY_NAME}/ca.key",
+)
 
 
 @dataclass(frozen=True)
@@ -57,6 +67,9 @@ class MarketKeys:
             write_private_file(operator_key_file, generate_secret("lxk").encode())
         root_signer = load_signer(directory / ROOT_KEY_NAME)
         derivation_key_file = directory / DERIVATION_KEY_NAME
+        # Nodes without this file derive the same key, so it precedes any change of their secret.
+        if not (directory / STORAGE_KEY_NAME).exists():
+            write_key_file(directory / STORAGE_KEY_NAME, derive_storage_key(derivation_key_file))
         # Release 0.3.0 derived secrets from the root key, and release 0.4.0 kept that copy.
         if load_signer(derivation_key_file).public_key == root_signer.public_key:
             _prepend_text(directory / REPLACED_KEYS_NAME, _hash_file(derivation_key_file))

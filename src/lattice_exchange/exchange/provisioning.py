@@ -11,6 +11,7 @@ from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.market_keys import (
     DERIVATION_KEY_NAME,
     SELLER_AUTHORITY_NAME,
+    STORAGE_KEY_NAME,
     MarketKeys,
 )
 from lattice_exchange.exchange.parties.api_keys import hash_secret
@@ -119,6 +120,7 @@ def _issue_node_keys(keys: MarketKeys, key_directory: Path, node_id: str) -> dic
     return {
         "ca_key_file": copy_key_file(f"{SELLER_AUTHORITY_NAME}/ca.key"),
         "derivation_key_file": copy_key_file(DERIVATION_KEY_NAME),
+        "storage_key_file": copy_key_file(STORAGE_KEY_NAME),
         "signing_key_file": str(signing_key_file),
         "root_public_key": keys.root_signer.public_key.hex(),
     }

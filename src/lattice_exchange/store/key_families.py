@@ -41,6 +41,8 @@ _PREFIXES = {
         "directory/",
         "enrollment/",
         "evidence/",
+        "group-schedule/",
+        "group/",
         "issued/",
         "key-ring/",
         "market/",

@@ -1,5 +1,6 @@
 """The files that hold a node's keys and its copy of the key ring."""
 
+import hmac
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +22,7 @@ from lattice_exchange.protocol.signatures import (
     read_key_file,
     write_key_file,
 )
+from lattice_exchange.store.groups.encryption import StorageKey
 
 # One line for each replaced key: a root's public key, or the digest of another key's file.
 REPLACED_KEYS_NAME = "replaced-keys.txt"
@@ -114,3 +116,18 @@ def load_derivation_secret(config: ExchangeConfig) -> DerivationSecret:
     """Read the secret of the node that `config` describes."""
     key_file = Path(config.derivation_key_file or config.signing_key_file)
     return DerivationSecret(read_key_file(key_file).private_bytes_raw())
+
+
+def derive_storage_key(derivation_key_file: Path) -> Ed25519PrivateKey:
+    """Return the storage key of a market that has no file of it yet. All nodes derive the same."""
+    secret = read_key_file(derivation_key_file).private_bytes_raw()
+    return Ed25519PrivateKey.from_private_bytes(hmac.digest(secret, b"storage key", "sha256"))
+
+
+def load_storage_key(config: ExchangeConfig) -> StorageKey:
+    """Read the storage key of the node that `config` describes."""
+    if config.storage_key_file is None:
+        key = derive_storage_key(Path(config.derivation_key_file or config.signing_key_file))
+    else:
+        key = read_key_file(Path(config.storage_key_file))
+    return StorageKey(key.private_bytes_raw())

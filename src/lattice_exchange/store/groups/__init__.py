@@ -1,0 +1,1 @@
+"""Groups: encrypted objects that share one key, and their records in the store."""
