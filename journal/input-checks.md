@@ -36,6 +36,15 @@ standard deviations of slack removed those. Discrete features got [their own tes
 
 Only a new task is checked. A stored one is prepared again for audits and deliveries, and must not start to fail.
 
+## Placeholder rows
+
+An extraction that ended early left 30% of a validation set all zero, and the baseline was 24.9 instead of 35.6. Dropping such rows silently would score another
+table than the buyer's, so they are refused, in both tables of a task and in a reference set.
+
+A test for zeros alone would miss -1, the embedding of a blank image, and zeros that went through a scaler. A limit on any row's count would refuse an
+oversampled class and discrete features. So a repeated row is compared with the eighth most frequent of its class, and any candidate must differ in
+eight features from 98% of the other rows. Placeholders that differ by rounding noise are not found here; in a validation set they still give `repeated_rows`.
+
 ## Columns
 
 Refusing every column that looks numeric would refuse ordinary files with a cost or a size in millimeters. The

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from lattice_exchange.exchange.tasks.row_overlap import require_distinct_rows
+from lattice_exchange.exchange.market.placeholder_rows import HashedRows
+from lattice_exchange.exchange.tasks import row_overlap
 from lattice_exchange.protocol.errors import LatticeError
 
 HONEST_SAMPLERS = {
@@ -21,6 +22,10 @@ HONEST_SAMPLERS = {
     "constant": lambda rng, n: np.ones((n, 4)),
 }
 ROWS = np.random.default_rng(0).normal(size=(3_500, 64)).astype(np.float32)
+
+
+def require_distinct_rows(train, validation):
+    return row_overlap.require_distinct_rows(*map(HashedRows.from_features, (train, validation)))
 
 
 @pytest.mark.parametrize("train_count", [50, 1_000, 2_500])

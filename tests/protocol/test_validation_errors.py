@@ -27,7 +27,7 @@ def test_message_names_the_parameter_and_the_limit(fields, expected_text):
 
 
 def test_dataset_beyond_a_limit_is_refused_before_it_is_sent():
-    with pytest.raises(LatticeError, match="225,000, above the limit of 200,000"):
-        encode_dataset(np.zeros((225_000, 1)), np.zeros(225_000))
+    with pytest.raises(LatticeError, match="825,000, above the limit of 800,000"):
+        encode_dataset(np.zeros((825_000, 1)), np.zeros(825_000))
     with pytest.raises(LatticeError, match=r"groups\[1\] must have at most 200 characters"):
         encode_dataset(np.zeros((2, 1)), [0, 1], ["a", "b" * 230])

@@ -99,6 +99,31 @@ def test_bad_dataset_is_refused_by_the_sdk_and_by_the_exchange(
     assert all(expected_text in message for message in messages), messages
 
 
+@pytest.mark.parametrize("parameter", ["train", "validation"])
+def test_rows_of_zeros_are_refused(client, rows, assert_refused, parameter):
+    features, labels = rows
+    sources = {"train": (features[::2], labels[::2]), "validation": (features[1::2], labels[1::2])}
+    sources[parameter] = replace_value(sources[parameter][0], slice(30), 0), sources[parameter][1]
+
+    message = assert_refused("invalid_request", client.create_task, **sources)
+
+    assert f"30 of the {len(sources[parameter][1])} {parameter} rows have one value" in message
+
+
+@pytest.mark.parametrize(
+    ("shape", "expected_text"),
+    [((240_001, 1), "limit of 240,000"), ((33_000, 8_192), "limit of 1,073,741,824")],
+)
+def test_large_validation_set_is_refused_before_any_upload(
+    client, rows, monkeypatch, shape, expected_text
+):
+    monkeypatch.setattr(client, "_transport", None)
+    validation = np.broadcast_to(np.float16(0), shape), np.zeros(shape[0], int)
+
+    with pytest.raises(LatticeError, match=f"validation.*{expected_text}"):
+        client.create_task(train=rows, validation=validation)
+
+
 def test_unknown_seller(client, task, assert_refused):
     message = assert_refused("unknown_seller", client.request_quote, task, ["s0000", "s9999"])
     assert "s9999" in message

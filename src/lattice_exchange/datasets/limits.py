@@ -1,5 +1,6 @@
 """Limits on input tables. Each is checked before the memory that it bounds is allocated."""
 
+from lattice_exchange.protocol.api import MAX_VALIDATION_BYTES, MAX_VALIDATION_ROW_COUNT
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # Characters in a label, group, patient or site value.
@@ -22,6 +23,12 @@ def require_at_most(name: str, value: int, maximum: int) -> None:
         raise LatticeError(
             ErrorCode.LIMIT_EXCEEDED, f"{name} is {value:,}, above the limit of {maximum:,}"
         )
+
+
+def require_validation_size(row_count: int, width: int) -> None:
+    """Refuse a validation set above the limits. The SDK does so before it uploads anything."""
+    require_at_most("the row count", row_count, MAX_VALIDATION_ROW_COUNT)
+    require_at_most("the byte count as float32", 4 * row_count * width, MAX_VALIDATION_BYTES)
 
 
 def require_plausible_compression(decoded_bytes: int, file_bytes: int) -> None:

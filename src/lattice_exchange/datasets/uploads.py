@@ -23,7 +23,7 @@ from lattice_exchange.datasets.feature_order import (
     find_name_pattern,
 )
 from lattice_exchange.datasets.labels import normalize_label
-from lattice_exchange.datasets.limits import require_at_most
+from lattice_exchange.datasets.limits import require_at_most, require_validation_size
 from lattice_exchange.datasets.name_lists import encode_name_list, has_integer_names
 from lattice_exchange.datasets.reader import has_separate_labels, read_table, stream_table
 from lattice_exchange.datasets.score_order import list_index_columns, normalize_ids
@@ -93,6 +93,8 @@ def read_task_datasets(
             groups += new_groups
             text_bytes = len("".join(new_labels + new_groups).encode(errors="replace"))
             value_count += block.features.size + text_bytes // 4
+            if name == "validation":
+                require_validation_size(len(labels), block.features.shape[1])
             require_at_most("the row count", len(labels), MAX_ROW_COUNT)
             require_at_most("the task's feature value count so far", value_count, max_value_count)
             if block.encoder_hashes and (encoder_file := get_cached_schema().encoder_file):

@@ -55,7 +55,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
         request_timeout_seconds: Deadline of a synchronous quote or ranking.
         max_connection_count: Open API connections, above which idle ones are closed.
-        max_upload_bytes: Limits one request's body, and a validation set's features as float32.
+        max_upload_bytes: Limits one request's body.
         max_task_bytes: Limits the features of a task as float32, and its files in the console.
         task_lifetime_seconds: Time from the creation of a task to its expiry, unless it is sold.
         unsold_quote_retention_seconds: Time from the expiry of an unsold quote to its purge.

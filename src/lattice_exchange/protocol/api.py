@@ -23,14 +23,14 @@ QUEUE_DELAY_HEADER = "Lattice-Queue-Seconds"
 TASK_NODE_HEADER = "Lattice-Task-Node"
 # A random value for each attempt. An error repeats it, which a proxy's own response does not.
 ATTEMPT_HEADER = "Lattice-Attempt-Id"
-MAX_ROW_COUNT = 200_000
+MAX_ROW_COUNT, MAX_VALIDATION_ROW_COUNT = 800_000, 240_000
 MAX_INPUT_WIDTH = 8_192
 MAX_CLASS_COUNT = 512
 UPLOAD_CHUNK_BYTES = 2**21
 MIN_UPLOAD_BYTES_PER_SECOND = 32_768
 MAX_SCHEMA_FILE_BYTES = 2**30
-# Both datasets of a task, as float32.
-MAX_TASK_BYTES = 2**31
+# Both datasets of a task, and its validation set, as float32.
+MAX_TASK_BYTES, MAX_VALIDATION_BYTES = 2**32, 2**30
 MAX_PAGE_SIZE = 1_000
 MAX_AMOUNT_CENTS = 10**13
 # The key of a party's admission, or the operator's key in the nodes' configuration.

@@ -284,7 +284,7 @@ def test_bad_quote_request_gets_a_stable_code(api, task, changes, expected_code)
         (api_routes.CREATE_QUOTE, b" " * (2**20 + 1), (413, "body_too_large")),
         (api_routes.CREATE_PAYMENT, b'{"quote": {"a":' + b"[" * 10**5, (400, "invalid_request")),
         (api_routes.CREATE_TASK, b"\0" * (MAX_UPLOAD_BYTES + 1), (413, "body_too_large")),
-        (api_routes.CREATE_TASK, {"train": {"labels": [""] * 200_001}}, (400, "limit_exceeded")),
+        (api_routes.CREATE_TASK, {"train": {"labels": [""] * 800_001}}, (400, "limit_exceeded")),
         (api_routes.CREATE_TASK, {"model": {"hidden_units": 10**6}}, (400, "invalid_request")),
     ],
     ids=["empty", "not-utf8", "large-json", "nested", "large-upload", "row-count", "model"],

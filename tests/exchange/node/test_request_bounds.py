@@ -135,7 +135,7 @@ def build_wide_file():
 @pytest.mark.parametrize(
     ("build_file", "expected_text"),
     [
-        (build_long_file, "above the limit of 200,000"),
+        (build_long_file, "above the limit of 800,000"),
         (build_wide_file, "feature value count"),
         (build_file_of_long_labels, "feature value count"),
     ],

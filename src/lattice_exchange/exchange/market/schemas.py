@@ -11,6 +11,7 @@ from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.schema import Schema, SchemaFile, build_schema
 from lattice_exchange.exchange.market import schema_files
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
+from lattice_exchange.exchange.market.placeholder_rows import HashedRows, require_no_placeholders
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Dataset, SchemaFileInfo, SchemaInfo
 from lattice_exchange.protocol.api_operator import SchemaRequest
@@ -182,6 +183,7 @@ def fit_schema(request: SchemaRequest) -> Schema:
     """Validate the reference set and fit the public transform on it. Runs in a worker."""
     reference = request.reference
     features, labels = decode_dataset(reference, "reference", reference.width, request.class_names)
+    require_no_placeholders("reference", HashedRows.from_features(features), labels)
     return build_schema(
         features,
         np.array(request.class_names)[labels],

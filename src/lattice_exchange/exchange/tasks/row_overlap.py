@@ -7,12 +7,12 @@ See journal/input-checks.md for the choice of the two tests.
 import math
 
 import numpy as np
-import xxhash
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 from scipy.special import bdtrc
 
+from lattice_exchange.exchange.market.placeholder_rows import HashedRows
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -35,17 +35,11 @@ _MIN_COMBINATION_SHARE = 0.25
 _BLOCK_VALUE_COUNT = 2**16
 
 
-def require_distinct_rows(train: FloatArray, validation: FloatArray) -> None:
-    """Raise `invalid_request` if `validation` repeats more rows of `train` than chance explains."""
-    train_count = len(train)
-    hashes = [
-        xxhash.xxh3_64_intdigest(np.ascontiguousarray(row).data)
-        for rows in (train, validation)
-        for row in rows
-    ]
-    _, first_indices, exact_ids = np.unique(
-        np.array(hashes, np.uint64), return_index=True, return_inverse=True
-    )
+def require_distinct_rows(train_rows: HashedRows, validation_rows: HashedRows) -> None:
+    """Raise `invalid_request` if more validation rows repeat training rows than chance explains."""
+    train, validation = train_rows.features, validation_rows.features
+    train_count, hashes = len(train), np.append(train_rows.hashes, validation_rows.hashes)
+    _, first_indices, exact_ids = np.unique(hashes, return_index=True, return_inverse=True)
     # The order of the hashes is random, and independent of the split.
     sample = np.stack(
         [

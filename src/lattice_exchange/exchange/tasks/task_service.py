@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.datasets.feature_order import validate_name_pattern
 from lattice_exchange.datasets.label_groups import resolve_label_groups
-from lattice_exchange.datasets.limits import require_at_most
+from lattice_exchange.datasets.limits import require_at_most, require_validation_size
 from lattice_exchange.exchange.background import start_subtask
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
@@ -57,7 +57,7 @@ from lattice_exchange.protocol.api_quotes import (
     TaskRequest,
     TaskSpelling,
 )
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors, suppress_error
 from lattice_exchange.store.base import MarketClock
 
 _MAX_CACHED_BYTES = 4 * 2**30
@@ -356,13 +356,14 @@ class TaskService:
         return cached
 
     def _check_feature_bytes(self, request: TaskRequest) -> None:
-        validation_bytes = 4 * request.validation.count_values()
-        task_bytes = 4 * request.train.count_values() + validation_bytes
-        for name, byte_count, max_bytes in (
-            ("validation", validation_bytes, self._config.max_upload_bytes),
-            ("train and validation", task_bytes, self._config.max_task_bytes),
-        ):
-            require_at_most(f"the byte count of {name} as float32", byte_count, max_bytes)
+        train, validation = request.train, request.validation
+        with prefix_errors("validation"):
+            require_validation_size(len(validation.labels), validation.width)
+        require_at_most(
+            "the byte count of train and validation as float32",
+            4 * (train.count_values() + validation.count_values()),
+            self._config.max_task_bytes,
+        )
 
     def _check_validation_size(self, row_count: int) -> None:
         """Refuse a set so small that its gain would reveal a model's individual predictions."""

@@ -9,6 +9,7 @@ import numpy as np
 from lattice_exchange.datasets.label_groups import resolve_label_groups
 from lattice_exchange.datasets.labels import format_label, normalize_label
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
+from lattice_exchange.exchange.market.placeholder_rows import HashedRows, require_no_placeholders
 from lattice_exchange.exchange.tasks.current_scores import decode_current_scores
 from lattice_exchange.exchange.tasks.row_overlap import require_distinct_rows
 from lattice_exchange.protocol.api import Dataset
@@ -99,7 +100,12 @@ def validate_new_task(data: TaskData, model: ModelSpec, schema_class_count: int)
         groups = data.class_groups
         class_count = schema_class_count if groups is None else int(groups.max()) + 1
         _validate_boosting_size(data, model.boosting, class_count)
-    require_distinct_rows(data.train_features, data.validation_features)
+    train, validation = map(
+        HashedRows.from_features, (data.train_features, data.validation_features)
+    )
+    require_no_placeholders("train", train, data.train_labels)
+    require_no_placeholders("validation", validation, data.validation_labels)
+    require_distinct_rows(train, validation)
 
 
 def _validate_boosting_size(data: TaskData, boosting: BoostingSpec, class_count: int) -> None:
