@@ -1,6 +1,6 @@
 """Prepares the tasks of a market directory in one process, and prints a JSON line for each.
 
-It is a script that uses only names that release 0.5.0 has too, so any release's interpreter runs it.
+It uses only names that release 0.5.0 has too, so that release's interpreter also runs it.
 """
 
 import argparse

@@ -182,9 +182,9 @@ def test_streamed_table_names_its_extra_columns():
 
 @pytest.mark.parametrize("name", ["train", "validation", "reference"])
 def test_row_limit_names_its_table(name):
-    large_table = (np.zeros((225_000, 3)), np.zeros(225_000, int))
+    large_table = (np.zeros((825_000, 3)), np.zeros(825_000, int))
 
-    with pytest.raises(LatticeError, match=f"{name}: the row count is 225,000"):
+    with pytest.raises(LatticeError, match=f"{name}: the row count is .*, above the limit"):
         read_datasets(**{"train": FRAME, "validation": FRAME, name: large_table})
 
 

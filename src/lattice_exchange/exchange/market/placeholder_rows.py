@@ -30,7 +30,7 @@ class HashedRows(NamedTuple):
     @classmethod
     def from_features(cls, features: FloatArray) -> Self:
         """Hash the rows of `features`."""
-        digests = map(xxhash.xxh3_64_intdigest, np.ascontiguousarray(features))  # type: ignore[arg-type]
+        digests = map(xxhash.xxh3_64_intdigest, np.ascontiguousarray(features))
         return cls(features, np.fromiter(digests, np.uint64, len(features)).view(np.int64))
 
 
