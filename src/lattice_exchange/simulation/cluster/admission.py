@@ -7,7 +7,6 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.client import OperatorClient
-from lattice_exchange.datasets.labels import infer_class_names
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.protocol.api_operator import Quota, SellerStatus, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError, prefix_errors
@@ -20,6 +19,7 @@ from lattice_exchange.simulation.cluster.options import (
     ClusterOptions,
 )
 from lattice_exchange.simulation.cluster.state import ClusterState
+from lattice_exchange.simulation.market_classes import list_market_classes
 from lattice_exchange.simulation.market_directory import MarketDirectory
 
 ADMISSION_THREAD_COUNT = 8
@@ -39,10 +39,9 @@ def admit_parties(
         return operator.admit_party(seller_id, "seller", keep_seller_key=True).api_key
 
     if not (state.buyer_api_keys or state.seller_api_keys):
-        # A market directory's reference set lists its classes, even one called "unknown".
         with prefix_errors("reference"):
             reference = read_table(market.reference_path)
-        operator.publish_schema(reference, class_names=infer_class_names(reference.labels))
+        operator.publish_schema(reference, class_names=list_market_classes(market, reference))
         quota = Quota(options.tasks_per_day, free_deliveries_per_day=LOCAL_FREE_DELIVERIES_PER_DAY)
         operator.update_settings(SettingsUpdate(default_quota=quota))
     admitted_ids = {party.party_id for party in operator.list_parties()}
