@@ -27,7 +27,7 @@ from playwright.sync_api import Page
 
 from benchmarks.interfaces.browser import launch_browser, open_console
 from benchmarks.interfaces.features import BUYER_ID, click_button, run_buyer_command, submit_task
-from benchmarks.load.market import WideFamily
+from benchmarks.load.markets.wide import WideFamily
 from benchmarks.load.resources import measure_resources
 from benchmarks.load.workload import read_rows
 from lattice_exchange import Client, ModelSpec

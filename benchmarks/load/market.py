@@ -6,45 +6,16 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.load.markets.wide import WideFamily
 from benchmarks.load.workload import KEPT_ROW_SHARE
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.simulation.families import DEFAULT_FAMILY, FAMILIES
-from lattice_exchange.simulation.families.base import FeatureSampler, draw_normal
+from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 
 _WIDE_FAMILY = "wide_dermatology"
-_NUISANCE_WIDTH = 192
 _WIDE_TRAINING_ROW_COUNTS = (2_000, 20_000)
 _DEFAULT_MAX_ROW_COUNTS = {64: 2_000_000, 768: 500_000}
 # The workloads upload tens of MB a second, which would delay payments in the store.
 UPLOAD_BUDGET_SETTINGS = {"store_upload_bytes_per_second": 2 * 2**20}
-
-
-class WideFamily:
-    """The default family and class-independent factors, seen through `width` random ReLU units.
-
-    As in a real embedding, the spectrum decays slowly, and a projection loses part of the signal.
-    """
-
-    def __init__(self, random: np.random.Generator, width: int = 768) -> None:
-        self._source = FAMILIES[DEFAULT_FAMILY](random)
-        self.width, self.class_prior = width, self._source.class_prior
-        self._signal_weights = draw_normal(random, self._source.width, self.width, scale=0.125)
-        spectrum = np.arange(1, _NUISANCE_WIDTH + 1, dtype=np.float32)[:, None] ** -0.5
-        self._nuisance_weights = draw_normal(random, _NUISANCE_WIDTH, self.width) * (
-            spectrum / np.linalg.norm(spectrum)
-        )
-
-    def create_sampler(self, random: np.random.Generator, shift_scale: float) -> FeatureSampler:
-        """Draw one site of the default family."""
-        sample_signal = self._source.create_sampler(random, shift_scale)
-
-        def sample_features(labels: IntArray, random: np.random.Generator) -> FloatArray:
-            features = sample_signal(labels, random) @ self._signal_weights
-            features += draw_normal(random, len(labels), _NUISANCE_WIDTH) @ self._nuisance_weights
-            return features.clip(min=-1)
-
-        return sample_features
 
 
 def set_wide_sizes(spec: MarketSpec) -> MarketSpec:

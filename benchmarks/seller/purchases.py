@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.load.market import WideFamily
+from benchmarks.load.markets.wide import WideFamily
 from lattice_exchange import ModelSpec
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
