@@ -169,7 +169,7 @@ def write_market(
     seller_indices: Iterable[int] | None = None,
     buyer_indices: Iterable[int] | None = None,
 ) -> MarketDirectory:
-    """Write the reference set and the given parties, by default all, with a thread for each core."""
+    """Write the reference set and the given parties, by default all, on all cores."""
     directory, spec = MarketDirectory(Path(output_directory)), market.spec
     directory.require_no_market()
     seller_indices = range(spec.seller_count) if seller_indices is None else seller_indices
