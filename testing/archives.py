@@ -7,8 +7,8 @@ from contextlib import closing, contextmanager
 
 from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
 from lattice_exchange.ledger.recovery import archiver
-from lattice_exchange.ledger.recovery.restore import restore_stores
-from lattice_exchange.ledger.verification import verify_saved_stores, verify_store
+from lattice_exchange.ledger.recovery.restore import restore_store
+from lattice_exchange.ledger.verification import verify_saved_store, verify_store
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.archive.locations import open_objects
 from lattice_exchange.store.archive.snapshot import read_snapshot
@@ -24,21 +24,20 @@ def open_backup(location, until=None):
     return read_snapshot(open_objects(location), until)
 
 
-async def write_backup(store, location, buyer_stores=None):
+async def write_backup(store, location):
     """Bring the archive at `location` up to date, and return its verification report."""
-    stores = {"": store, **(buyer_stores or {})}
-    snapshot = await archiver.write_backup(stores, open_objects(location))
-    return await asyncio.to_thread(verify_saved_stores, snapshot)
+    snapshot = await archiver.write_backup(store, open_objects(location))
+    return await asyncio.to_thread(verify_saved_store, snapshot)
 
 
-async def restore_backup(store, location, buyer_stores=None):
-    return await restore_stores({"": store, **(buyer_stores or {})}, open_backup(location))
+async def restore_backup(store, location):
+    return await restore_store(store, open_backup(location))
 
 
 async def describe_broken_references(store):
     with closing(ReferenceChecker()) as checker:
         await verify_store(store, observe_document=checker.add_document)
-        return list(checker.iterate_problems()) or await checker.describe_damaged_blobs({"": store})
+        return list(checker.iterate_problems()) or await checker.describe_damaged_blobs(store)
 
 
 @contextmanager

@@ -24,7 +24,6 @@ MAX_WORKER_COUNT_FOR_ONE_REPLICA_SET = 2
 CLUSTER_PATHS = (
     "client/test_slow_links.py",
     "exchange/market/",
-    "exchange/node/test_buyer_stores.py",
     "exchange/node/test_market_snapshots.py",
     "exchange/node/test_tasks.py",
     "faults/",

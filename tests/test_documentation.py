@@ -68,4 +68,4 @@ def test_steps_after_a_theft_cover_every_store():
     page = REPOSITORY_DIRECTORY / "docs/operating/keys.md"
     steps = page.read_text().partition("## After the theft of a node")[2]
 
-    assert all(text in steps for text in ("`store/`", "each buyer store", "the archiver"))
+    assert all(text in steps for text in ("`store/`", "the archiver"))

@@ -26,7 +26,7 @@ from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import PaymentLine, derive_payment_id
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.base import Document, compute_checksum
 from lattice_exchange.store.blobs import put_blob
 
@@ -78,14 +78,14 @@ def preload_store(config, entry_count: int, task_bytes: float) -> None:
 
 async def _admit_parties(config) -> dict[str, bytes]:
     await prepare_market(config)
-    async with open_stores({"": config}) as stores:
-        directory = Directory(stores[""], operator_key_hash="")
+    async with connect_store(config) as store:
+        directory = Directory(store, operator_key_hash="")
         for index in range(BUYER_COUNT):
             await directory.admit_party(AdmissionRequest(f"b{index}", "buyer"))
-            await Ledger(stores[""]).record_deposit(
+            await Ledger(store).record_deposit(
                 f"buyer:b{index}", 10**12, idempotency_key=f"start-{index}"
             )
-        return {item.key: item.value async for item in stores[""].iterate_documents("ledger/")}
+        return {item.key: item.value async for item in store.iterate_documents("ledger/")}
 
 
 def _apply_payments(hot_rows: _HotRows, first_index: int) -> dict[str, bytes]:
@@ -117,16 +117,16 @@ def _write_rows(config, rows: dict[str, bytes]) -> None:
             key: Document(key, value, "", None, compute_checksum(key, value))
             for key, value in sorted(rows.items())
         }
-        async with open_stores({"": config}) as stores:
-            await stores[""].import_documents(documents)
+        async with connect_store(config) as store:
+            await store.import_documents(documents)
 
     asyncio.run(import_documents())
 
 
 def _upload_tasks(config, task_count: int) -> None:
     async def put_blobs() -> None:
-        async with open_stores({"": config}) as stores:
+        async with connect_store(config) as store:
             for index in range(task_count):
-                await put_blob(stores[""], f"task/b0/{index}", os.urandom(TASK_BYTES))
+                await put_blob(store, f"task/b0/{index}", os.urandom(TASK_BYTES))
 
     asyncio.run(put_blobs())

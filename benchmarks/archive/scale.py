@@ -22,7 +22,7 @@ from benchmarks.archive.preload import LINE_COUNT, TASK_BYTES, build_sold_docume
 from benchmarks.ledger.workload import PaymentClient
 from lattice_exchange.ledger.recovery.history import find_archive_progress
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.base import Put, Store
 from lattice_exchange.store.blobs import put_blob
 from lattice_exchange.store.config import load_store_config
@@ -118,14 +118,14 @@ async def measure_lag(store: Store, arguments: list[object], duration_seconds: f
 async def measure_under_load(phase: str, config_file: Path, options: argparse.Namespace) -> dict:
     archive, figures = options.directory / "archive", {}
     update = ["archive", "--config", config_file, "--output", archive]
-    async with open_stores({"": _load_config(config_file)}) as stores:
-        async with run_load(stores[""], options.rate, figures):
+    async with connect_store(_load_config(config_file)) as store:
+        async with run_load(store, options.rate, figures):
             if phase == "backup":
                 figures["first"] = await measure_command(*update, "--once")
                 figures["first_megabytes"] = _measure_megabytes(archive)
                 await asyncio.sleep(TASK_INTERVAL_SECONDS)
             elif phase == "follow":
-                figures |= await measure_lag(stores[""], update, options.follow_seconds)
+                figures |= await measure_lag(store, update, options.follow_seconds)
             else:
                 figures |= await measure_command("verify", "--config", config_file)
         figures["next_update"] = await measure_command(*update, "--once")

@@ -106,24 +106,14 @@ def test_keys_of_another_market_are_refused(initialize_node, tmp_path):
     assert "differs from" in result.stderr
 
 
-def test_added_node_gets_the_buyer_stores_and_market_settings(initialize_node, tmp_path):
+def test_added_node_gets_the_market_settings(initialize_node, tmp_path):
     first_file, added_file = (tmp_path / f"nodes/node-{index}/config.toml" for index in (0, 1))
-    tables = f"[market]\nhold_seconds=5.0\n[buyer_stores.east]\nkind='sqlite'\npath='{tmp_path}/e'"
+    tables = "[market]\nhold_seconds=5.0"
     first_file.write_text(f"{first_file.read_text()}\n{tables}")
 
     initialize_node("node-1", "--store", tmp_path / "store" / "client" / "store.toml")
 
-    assert load_config(added_file).buyer_stores == load_config(first_file).buyer_stores
     assert load_config(added_file).market.hold_seconds == 5
-
-
-def test_added_node_opens_the_same_file_for_a_relative_buyer_store(initialize_node, tmp_path):
-    first_file, added_file = (tmp_path / f"nodes/node-{index}/config.toml" for index in (0, 1))
-    first_file.write_text(f"{first_file.read_text()}\n[buyer_stores.east]\nkind='sqlite'\npath='e'")
-
-    initialize_node("node-1", "--store", tmp_path / "store" / "client" / "store.toml")
-
-    assert load_config(added_file).buyer_stores["east"].path == str(first_file.with_name("e"))
 
 
 @pytest.mark.usefixtures("initialize_node")
@@ -143,7 +133,7 @@ def test_replica_renewal_keeps_the_stores_settings_and_needs_its_authority(tmp_p
 
 
 @pytest.mark.usefixtures("initialize_node")
-def test_node_watches_the_expiry_of_a_buyer_stores_certificate(tmp_path):
+def test_node_watches_the_expiry_of_the_stores_certificate(tmp_path):
     store = load_store_config(tmp_path / "store" / "client" / "store.toml")
     authority = MarketKeys.load_or_create(tmp_path / "keys").authority
     request = create_signing_request(tmp_path / "key.pem")
@@ -154,9 +144,7 @@ def test_node_watches_the_expiry_of_a_buyer_stores_certificate(tmp_path):
     config = load_config(tmp_path / "nodes" / "node-0" / "config.toml")
     metrics = NodeMetrics()
 
-    NodeRegistry(
-        replace(config, buyer_stores={"east": store}), None, None, metrics, time.time, None, None
-    )
+    NodeRegistry(replace(config, store=store), None, None, metrics, time.time, None, None)
 
     expiry_time = metrics.registry.get_sample_value("lattice_certificate_expiry_timestamp_seconds")
     assert expiry_time == get_expiry_time(certificate_file)

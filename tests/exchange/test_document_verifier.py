@@ -13,7 +13,7 @@ from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation, KeyRing
 from lattice_exchange.protocol.signatures import hash_payload
-from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.config import SqliteConfig
 
 
@@ -75,11 +75,9 @@ def test_import_accepts_a_receipt_that_only_the_saved_ring_lists(tmp_path):
     saved_ring = KeyRing({}, {key_id: sign_document(KeyRevocation(key_id))}, saved_list)
 
     async def load_verifier():
-        async with open_stores(
-            {"": SqliteConfig(str(tmp_path / "store"))}, may_create=True
-        ) as stores:
-            await RingStore(stores[""], files.root_public_key).put_accepted_documents(stored_list)
-            return await DocumentVerifier.load_keys(stores[""], files, saved_ring)
+        async with connect_store(SqliteConfig(str(tmp_path / "store")), may_create=True) as store:
+            await RingStore(store, files.root_public_key).put_accepted_documents(stored_list)
+            return await DocumentVerifier.load_keys(store, files, saved_ring)
 
     verifier = asyncio.run(load_verifier())
 

@@ -6,7 +6,7 @@ from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation, KeyRing
 from lattice_exchange.protocol.signatures import hash_payload, verify_document
-from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.config import SqliteConfig
 from tests.exchange.test_document_verifier import provision_key, sign_receipt
 
@@ -20,9 +20,9 @@ def test_sold_document_verifies_without_a_key_ring_after_a_root_replacement(tmp_
     accepted = AcceptedDocuments([key_id], hash_payload(Receipt, signed.payload))
 
     async def read_document():
-        configs = {"": SqliteConfig(str(tmp_path / "store.db"))}
-        async with open_stores(configs, may_create=True) as stores:
-            signer = NodeSigner(stores[""], provision_key(tmp_path)[1])
+        config = SqliteConfig(str(tmp_path / "store.db"))
+        async with connect_store(config, may_create=True) as store:
+            signer = NodeSigner(store, provision_key(tmp_path)[1])
             await signer.extend_ring(KeyRing({}, {key_id: revocation}))
             await signer.ring_store.put_accepted_documents(root_signer.sign_document(accepted))
             return (await signer.renew_signatures([signed], Receipt))[0]

@@ -53,7 +53,6 @@ async def open_registry(tmp_path):
         api_url="",
         gateway_url="",
         store=SqliteConfig(str(tmp_path / "store.db")),
-        buyer_stores={},
     )
     workers = SimpleNamespace(worker_count=1, count_queued_jobs=lambda: 0)
     store = await open_store(config.store)

@@ -100,7 +100,7 @@ class FixturePaths:
 
     def iterate_backup_documents(self, prefix: str = ""):
         saved = BackupFile(self.backup) if self.backup.is_file() else open_backup(self.backup)
-        return saved.iterate_documents("", prefix)
+        return saved.iterate_documents(prefix)
 
     def connect_to_replicas(self) -> MongoClient:
         """Return a client with the certificate of the exchange node."""

@@ -7,7 +7,7 @@ import pytest
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.migrations.store import credit
-from lattice_exchange.migrations.store.runner import migrate_stores
+from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.cli import run_lattice
 from testing.stores import anyio_backend
@@ -64,8 +64,8 @@ async def test_migration_resumes_after_a_crash_at_each_write(paths, expectations
         write_count += 1
         programs.clear()
         with pytest.raises(RuntimeError, match="injected crash"):
-            await migrate_stores(store)
-    await migrate_stores(store)
+            await migrate_store(store)
+    await migrate_store(store)
 
     assert write_count >= 3
     await assert_payments_are_credit(store, expectations)

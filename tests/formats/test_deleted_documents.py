@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.exchange.tasks.task_store import TaskStore, build_request_key
+from lattice_exchange.exchange.tasks.task_store import build_request_key
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.store.base import DamagedStoreError, Put
@@ -61,25 +61,13 @@ async def test_each_deleted_permanent_document_is_found(store):
 
 
 @pytest.mark.anyio
-async def test_sold_task_without_a_chunk_is_found_and_can_be_stored_again(store):
-    async def get_store(_):
-        return store
-
+async def test_sold_task_without_a_chunk_is_found(store):
     task = next(x for x in await store.scan_documents("task/") if x.expires_at is None).decode(Task)
-    copies = await store.scan_documents(f"blob/task/{task.buyer_id}/{task.task_id}/")
-    await store.write_documents(deletes=[x.key for x in copies])  # Any of them would repair it.
     old_keys = {x.key for x in await store.scan_documents("blob-chunk/")}
     await put_blob(store, build_request_key(task), bytes(CHUNK_BYTES + 1))
     (chunk_key,) = {x.key for x in await store.scan_documents("blob-chunk/")} - old_keys
     await store.delete_document(chunk_key)
     assert [chunk_key in item for item in await describe_broken_references(store)] == [True]
-    tasks, task_count = TaskStore(get_store, 0), len(await store.scan_documents("task/"))
-
-    await tasks.repair_incomplete_tasks(task.buyer_id)
-
-    assert await tasks.find_task(task.buyer_id, task.task_id) is None
-    assert len(await store.scan_documents("task/")) == task_count - 1
-    assert await describe_broken_references(store) == []
 
 
 @pytest.mark.anyio

@@ -22,11 +22,11 @@ from lattice_exchange.client import (
 )
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.ledger.recovery.restore_marker import RECENT_RECOVERY_KEY, RECOVERY_ID_KEY
+from lattice_exchange.ledger.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.migrations.seller import conversion, format_1_documents
 from lattice_exchange.migrations.seller.directory import migrate_data_directory
-from lattice_exchange.migrations.store.runner import migrate_stores
+from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.formats import decode_record
@@ -57,6 +57,8 @@ REMOVED_FIELDS = {
 }
 # A job that ends its workers is no longer retried, and a hold has the market's time.
 REMOVED_FIELDS |= {"crash_count", "clock_lag_seconds"}
+# They identified buyer stores.
+REMOVED_FIELDS |= {"record.store_name", "market_id"}
 
 
 def omit_removed_fields(stored, prefix=""):
@@ -81,7 +83,7 @@ def read_sqlite_store(paths, *, is_migrated=True):
     async def read_store():
         store = await SqliteStore.open(paths.sqlite_store)
         if is_migrated:
-            await migrate_stores(store)
+            await migrate_store(store)
         stored = {document.key: document async for document in store.iterate_documents("")}
         blob_keys = [key for key in stored if key.startswith("blob/")]
         contents = {key: await get_blob(store, key.removeprefix("blob/")) for key in blob_keys}
@@ -121,7 +123,7 @@ def test_backup_verifies_and_holds_the_same_records(paths, expectations):
         # From release 0.5.0, the restore that wrote this store adds its ID and the loaded state's.
         (state_key,) = [key for key in stored_values if key.startswith("archive/state-")]
         del stored_values[RECOVERY_ID_KEY], stored_values[state_key]
-        stored_values.pop(RECENT_RECOVERY_KEY, None)
+        stored_values.pop("archiver/recent-recovery", None)
     assert saved_values == stored_values
 
 

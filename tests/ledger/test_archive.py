@@ -1,4 +1,4 @@
-"""An archive follows the stores of both engines, and notices when either side loses history."""
+"""An archive follows the store of both engines, and notices when either side loses history."""
 
 import asyncio
 import itertools
@@ -13,12 +13,12 @@ import pytest
 
 from lattice_exchange.ledger.recovery import archiver, loading
 from lattice_exchange.ledger.recovery.history import compare_with_archive, find_archive_progress
-from lattice_exchange.ledger.recovery.restore import complete_store, restore_stores
+from lattice_exchange.ledger.recovery.restore import complete_store, restore_store
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.ledger.verification import verify_saved_stores, verify_store
+from lattice_exchange.ledger.verification import verify_saved_store, verify_store
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store import sqlite_changes
-from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.archive import capture, runs, writer
 from lattice_exchange.store.archive.commits import (
     CommitConflictError,
@@ -109,14 +109,14 @@ async def run_command(*arguments):
 
 
 @asynccontextmanager
-async def follow_stores(stores, objects, configured_location=None):
+async def follow_store(store, objects, configured_location=None):
     """Run an archiver, and yield a function that waits until it has a journal entry."""
-    follower = await archiver.Archiver.open(stores, objects)
-    task = asyncio.create_task(follower.follow_stores(configured_location))
+    follower = await archiver.Archiver.open(store, objects)
+    task = asyncio.create_task(follower.follow_store(configured_location))
 
     async def wait_for_entry(sequence):
         while not task.done():
-            progress = await find_archive_progress(stores[""])
+            progress = await find_archive_progress(store)
             if progress is not None and progress.journal_sequence >= sequence:
                 return
             await asyncio.sleep(0.02)
@@ -139,18 +139,16 @@ async def test_every_commit_under_load_is_a_consistent_ledger(ledger, store, tmp
             if index >= 3:  # The earlier payments overlap the first scan.
                 await wait_for_entry(payment.hold_sequence)
 
-    async with follow_stores(
-        {"": store}, objects := open_objects(tmp_path / "a")
-    ) as wait_for_entry:
+    async with follow_store(store, objects := open_objects(tmp_path / "a")) as wait_for_entry:
         _, live_report = await asyncio.gather(make_payments(), verify_store(store))
         await wait_for_entry((await ledger.get_head()).journal_sequence)
 
     snapshot = open_backup(objects.location)
     numbers = range(1, snapshot.commit.number + 1)
-    reports = [verify_saved_stores(load_snapshot(objects, number)) for number in numbers]
+    reports = [verify_saved_store(load_snapshot(objects, number)) for number in numbers]
     assert [report.problems for report in [live_report, *reports] if report.problems] == []
     assert len({report.entry_count for report in reports}) >= 4
-    assert select_data(snapshot.iterate_documents("")) == await read_data(store)
+    assert select_data(snapshot.iterate_documents()) == await read_data(store)
 
 
 @pytest.mark.usefixtures("small_limits")
@@ -178,14 +176,14 @@ async def test_archive_equals_the_store_after_crashes_and_a_trimmed_log(
         ]
         await store.write_documents(puts, keys[1::2])
         with suppress(OSError):
-            snapshot = await archiver.write_backup({"": store}, objects)
+            snapshot = await archiver.write_backup(store, objects)
             expected_states[snapshot.archived_at] = await read_data(store)
     await store.close()
 
     assert 10 < len(expected_states) < 40
-    assert len(snapshot.commit.stores[""].runs) < 10
+    assert len(snapshot.store_commit.runs) < 10
     for until, expected_documents in expected_states.items():
-        documents = open_backup(objects.location, until).iterate_documents("")
+        documents = open_backup(objects.location, until).iterate_documents()
         assert select_data(documents) == expected_documents
 
 
@@ -218,9 +216,9 @@ async def test_copies_continue_through_timeouts(ledger, store, spare_store, tmp_
     def lose_every_other_reply(target, name):
         call, is_lost = getattr(target, name), itertools.cycle([False, True])
 
-        async def call_unreliably(argument):
-            result = await call(argument)
-            if next(is_lost) and list(argument) != ["ledger/head"]:
+        async def call_unreliably(argument, *others):
+            result = await call(argument, *others)
+            if next(is_lost) and list(argument or ()) != ["ledger/head"]:
                 raise StoreError(ErrorCode.OUTCOME_UNKNOWN, "injected")
             return result
 
@@ -279,8 +277,8 @@ async def test_commands_restore_the_end_or_an_earlier_time(store, location, tmp_
 
 async def test_only_one_of_two_archivers_writes_each_commit(spare_store, location):
     await write_backup(spare_store, location)
-    stores, objects = {"": spare_store}, open_objects(location)
-    first, second = [await archiver.Archiver.open(stores, objects) for _ in range(2)]
+    store, objects = spare_store, open_objects(location)
+    first, second = [await archiver.Archiver.open(store, objects) for _ in range(2)]
     await record_deposits(spare_store, "first")
     expected_digest = (await first.update_archive()).digest
 
@@ -317,14 +315,14 @@ async def test_stale_store_is_detected_and_completed(
     await record_deposits(spare_store, *["second"] * is_journal_behind)
     await write_backup(spare_store, path)
 
-    assert "the store is behind" in (await compare_with_archive({"": store}, str(path)))[0]
+    assert "the store is behind" in (await compare_with_archive(store, str(path)))[0]
     with pytest.raises(LatticeError, match="the store is behind"):
         await write_backup(store, path)
-    assert await complete_store(store, open_backup(path), "")
+    assert await complete_store(store, open_backup(path))
 
     assert await read_data(store) == await read_data(spare_store)
     await record_deposits(store, "third")
-    assert not await complete_store(store, open_backup(path), "")
+    assert not await complete_store(store, open_backup(path))
     assert await write_backup(store, path) == await verify_store(store)
 
 
@@ -337,7 +335,7 @@ async def test_diverged_store_and_its_archive_both_stay_unchanged(store, spare_s
     await record_deposits(store, "other", "later")
     snapshot, expected_documents = open_backup(path), await read_data(store)
 
-    for call in (write_backup(store, path), complete_store(store, snapshot, "")):
+    for call in (write_backup(store, path), complete_store(store, snapshot)):
         with pytest.raises(LatticeError, match="has diverged from"):
             await call
 
@@ -345,21 +343,6 @@ async def test_diverged_store_and_its_archive_both_stay_unchanged(store, spare_s
         snapshot.digest,
         expected_documents,
     )
-
-
-@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
-async def test_emptied_buyer_store_keeps_its_copy_and_stops_no_other(store, spare_store, tmp_path):
-    await spare_store.put_document("task/b/t", b"rows")
-    await write_backup(store, path := tmp_path / "archive", {"east": spare_store})
-    await record_deposits(store, "later")
-    empty_store = await SqliteStore.open(tmp_path / "empty")
-
-    with pytest.raises(LatticeError, match=r"buyer_stores\.east is behind"):
-        await write_backup(store, path, {"east": empty_store})
-    await empty_store.close()
-
-    assert verify_saved_stores(snapshot := open_backup(path)).entry_count == 1
-    assert select_data(snapshot.iterate_documents("east")) == await read_data(spare_store)
 
 
 @pytest.mark.parametrize("damage", ["deletion", "truncation", "substitution"])
@@ -383,11 +366,11 @@ async def test_gap_is_refused_and_the_state_before_it_restores(spare_store, tmp_
     with pytest.raises(DamagedArchiveError):
         open_backup(path)
     stale_store = await SqliteStore.open(tmp_path / "stale")
-    await restore_stores({"": stale_store}, open_backup(path, until))
+    await restore_store(stale_store, open_backup(path, until))
     with pytest.raises(DamagedArchiveError, match="may be behind it"):
         await write_backup(stale_store, path)
     await stale_store.close()
-    assert verify_saved_stores(open_backup(path, until)).entry_count == 1
+    assert verify_saved_store(open_backup(path, until)).entry_count == 1
 
 
 @pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
@@ -397,8 +380,8 @@ async def test_lost_blob_is_reported_and_prevents_no_restore(store, spare_store,
     await write_backup(store, path := tmp_path / "archive")
     max(path.glob("objects/*/*"), key=os.path.getsize).unlink()
 
-    problems = verify_saved_stores(open_backup(path)).problems
-    await restore_stores({"": spare_store}, open_backup(path))
+    problems = verify_saved_store(open_backup(path)).problems
+    await restore_store(spare_store, open_backup(path))
 
     assert problems == ["the store has blob/task, which does not match its checksum"]
     assert await read_data(spare_store) == (await read_data(store))[1:]
@@ -412,7 +395,7 @@ async def test_archiver_stops_when_its_archive_or_its_store_is_replaced(spare_st
         await record_deposits(spare_store, message)
         sequence = (await Ledger(spare_store).get_head()).journal_sequence
         objects = open_objects(tmp_path / name)
-        async with follow_stores({"": spare_store}, objects, objects.location) as wait_for_entry:
+        async with follow_store(spare_store, objects, objects.location) as wait_for_entry:
             await wait_for_entry(sequence)
             remove_files()
             with pytest.raises(LatticeError, match=message):
@@ -420,8 +403,8 @@ async def test_archiver_stops_when_its_archive_or_its_store_is_replaced(spare_st
 
 
 async def test_idle_archiver_notices_another_writer_and_lowers_no_marker(spare_store, tmp_path):
-    async with follow_stores(
-        {"": spare_store}, open_objects(path := tmp_path / "archive")
+    async with follow_store(
+        spare_store, open_objects(path := tmp_path / "archive")
     ) as wait_for_entry:
         await wait_for_entry(0)
         with suppress(CommitConflictError):
@@ -430,7 +413,7 @@ async def test_idle_archiver_notices_another_writer_and_lowers_no_marker(spare_s
         with pytest.raises(CommitConflictError):
             await wait_for_entry(1)
 
-    assert await compare_with_archive({"": spare_store}, str(path)) == []
+    assert await compare_with_archive(spare_store, str(path)) == []
 
 
 @pytest.mark.parametrize("store_config", ["mongodb"], indirect=True)
@@ -456,8 +439,8 @@ async def test_backup_has_a_quote_that_is_only_in_the_spools(
         await node_store.close()
     await asyncio.to_thread(replica_set.wait_until_healthy)
     with replica_set.hide_readiness() if is_earlier_release else nullcontext():
-        async with open_stores({"": config}) as stores:
-            await write_backup(stores[""], tmp_path / "backup")
+        async with connect_store(config) as store:
+            await write_backup(store, tmp_path / "backup")
 
     await restore_backup(spare_store, tmp_path / "backup")
 

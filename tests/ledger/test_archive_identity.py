@@ -1,6 +1,5 @@
-"""An archiver copies only the archived stores, and confirms writes only on the nodes' archive."""
+"""An archiver copies only the archived store, and confirms writes only on the nodes' archive."""
 
-import asyncio
 import math
 import shutil
 from contextlib import suppress
@@ -21,45 +20,38 @@ from lattice_exchange.store.archive import writer
 from lattice_exchange.store.archive.locations import open_objects
 from lattice_exchange.store.archive.markers import NODES_ARCHIVE_KEY
 from lattice_exchange.store.archive.objects import DamagedArchiveError
-from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, restore_backup, write_backup
 from tests.ledger import test_service
-from tests.ledger.test_archive import follow_stores, record_deposits
+from tests.ledger.test_archive import follow_store, record_deposits
 
 pytestmark = [pytest.mark.anyio, pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)]
 spare_store = test_service.spare_store
 
 
 async def run_one_heartbeat(store, path, configured_location=None):
-    follower = await archiver.Archiver.open({"": store}, open_objects(path))
+    follower = await archiver.Archiver.open(store, open_objects(path))
     follower._writer.merge_runs = Mock(side_effect=InterruptedError)
     with suppress(InterruptedError):
-        await follower.follow_stores(configured_location)
+        await follower.follow_store(configured_location)
 
 
-async def test_stores_and_their_copies_record_their_market_and_name(store, spare_store, tmp_path):
+async def test_store_and_its_copy_record_their_market(store, tmp_path):
     await record_deposits(store, "first")
-    await write_backup(store, path := tmp_path / "archive", {"east": spare_store})
+    await write_backup(store, path := tmp_path / "archive")
 
-    for name, item in [("", store), ("east", spare_store)]:
-        identity = await read_store_identity(item)
-        assert identity == read_saved_identity(open_backup(path), name)
-        assert (identity.market_id is not None, identity.names) == (True, {name})
+    identity = await read_store_identity(store)
+
+    assert identity == read_saved_identity(open_backup(path))
+    assert identity.market_id is not None
 
 
 async def test_accepted_loss_does_not_archive_another_store(store, spare_store, tmp_path):
-    east, west = [await SqliteStore.open(tmp_path / name) for name in ("east", "west")]
     await record_deposits(store, "first")
     await record_deposits(spare_store, "other")
-    await write_backup(store, path := tmp_path / "archive", {"east": east, "west": west})
+    await write_backup(store, path := tmp_path / "archive")
 
-    for stores, cause in [
-        ({"": spare_store, "east": east, "west": west}, "belongs to another market"),
-        ({"": store, "east": west, "west": east}, "was archived as buyer_stores.west"),
-    ]:
-        with pytest.raises(LatticeError, match=cause):
-            await archiver.write_backup(stores, open_objects(path), accepts_data_loss=True)
-    await asyncio.gather(east.close(), west.close())
+    with pytest.raises(LatticeError, match="of another market"):
+        await archiver.write_backup(spare_store, open_objects(path), accepts_data_loss=True)
 
 
 @pytest.mark.parametrize("origin", ["current", "release_0_4_0", "restored"])
@@ -85,7 +77,7 @@ async def test_absent_archive_of_the_nodes_is_not_started_again(
             await call(store, path)
     assert path.exists() == has_other_archive
 
-    await archiver.write_backup({"": store}, open_objects(path), accepts_data_loss=True)
+    await archiver.write_backup(store, open_objects(path), accepts_data_loss=True)
     await run_one_heartbeat(store, path)
 
 
@@ -105,7 +97,7 @@ async def test_commit_into_an_emptied_location_confirms_nothing(
     monkeypatch.setattr(writer, "_MAX_TAIL_COMMIT_COUNT", tail_commit_count)
     monkeypatch.setattr(archiver, "_HEARTBEAT_INTERVAL_SECONDS", 3600.0)
     await record_deposits(store, "first")
-    async with follow_stores({"": store}, open_objects(path := tmp_path / "a")) as wait_for_entry:
+    async with follow_store(store, open_objects(path := tmp_path / "a")) as wait_for_entry:
         await wait_for_entry(1)
         path.rename(tmp_path / "unmounted")
         await record_deposits(store, "second")
@@ -120,7 +112,7 @@ async def test_commit_into_an_emptied_location_confirms_nothing(
 @pytest.mark.parametrize("is_configured", [False, True], ids=["store_file", "other_node_file"])
 async def test_second_copy_confirms_nothing(store, tmp_path, is_configured):
     (link := tmp_path / "link").symlink_to(path := tmp_path / "archive")
-    monitor = ArchiveMonitor(store, [], math.inf, CollectorRegistry(), str(link))
+    monitor = ArchiveMonitor(store, math.inf, CollectorRegistry(), str(link))
     await monitor.follow_progress()
     await record_deposits(store, "first")
 

@@ -4,7 +4,7 @@ import asyncio
 import sqlite3
 from contextlib import closing
 from datetime import UTC, datetime
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from typer.testing import CliRunner
@@ -12,56 +12,35 @@ from typer.testing import CliRunner
 from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.ledger.recovery import archiver, daemon
 from lattice_exchange.ledger.recovery.history import compare_with_archive, find_archive_progress
-from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.archive.commits import build_commit_name
 from lattice_exchange.store.archive.writer import ArchiveWriter
 from testing.archives import open_backup, write_backup
-from tests.ledger import test_service
 from tests.ledger.test_archive import record_deposits, select_data, write_config
 
 pytestmark = [pytest.mark.anyio, pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)]
-spare_store = test_service.spare_store
 
 
 async def invoke_command(*arguments):
     return await asyncio.to_thread(CliRunner().invoke, ledger_cli.app, list(map(str, arguments)))
 
 
-@pytest.mark.parametrize(
-    ("name", "file_name", "pattern"),
-    [("", "store", "*"), ("", "store", "ledger/*"), ("east", "spare", "*")],
-)
-async def test_store_that_is_emptied_row_by_row_is_not_followed(
-    store, spare_store, tmp_path, name, file_name, pattern
-):
+@pytest.mark.parametrize("pattern", ["*", "ledger/*"])
+async def test_store_that_is_emptied_row_by_row_is_not_followed(store, tmp_path, pattern):
     await record_deposits(store, "first")
-    await spare_store.put_document("task/b/t", b"rows")
-    await write_backup(store, path := tmp_path / "archive", {"east": spare_store})
-    expected_documents = select_data(open_backup(path).iterate_documents(name))
-    with closing(sqlite3.connect(tmp_path / f"{file_name}.sqlite3")) as connection, connection:
+    await store.put_document("task/b/t", b"rows")
+    await write_backup(store, path := tmp_path / "archive")
+    expected_documents = select_data(open_backup(path).iterate_documents())
+    with closing(sqlite3.connect(tmp_path / "store.sqlite3")) as connection, connection:
         connection.execute("DELETE FROM documents WHERE key GLOB ?", [pattern])
 
     with pytest.raises(LatticeError, match="is behind the archive"):
-        await write_backup(store, path, {"east": spare_store})
+        await write_backup(store, path)
 
-    stores = {"": store, "east": spare_store}
-    assert select_data(open_backup(path).iterate_documents(name)) == expected_documents
-    assert len(await compare_with_archive(stores, str(path))) == 1
-    await archiver.write_backup(stores, open_backup(path).objects, accepts_data_loss=True)
-    assert await compare_with_archive(stores, str(path)) == []
-
-
-async def test_incomplete_restore_of_a_buyer_store_is_not_archived(store, spare_store, tmp_path):
-    await spare_store.put_document("task/b/t", b"rows")
-    await write_backup(store, path := tmp_path / "archive", {"east": spare_store})
-    await spare_store.put_document(RESTORE_MARKER_KEY, b"")
-    await spare_store.delete_document("task/b/t")
-
-    with pytest.raises(LatticeError, match="incomplete restore"):
-        await write_backup(store, path, {"east": spare_store})
-
-    assert [x.key for x in select_data(open_backup(path).iterate_documents("east"))] == ["task/b/t"]
+    assert select_data(open_backup(path).iterate_documents()) == expected_documents
+    assert len(await compare_with_archive(store, str(path))) == 1
+    await archiver.write_backup(store, open_backup(path).objects, accepts_data_loss=True)
+    assert await compare_with_archive(store, str(path)) == []
 
 
 async def test_lost_last_commits_are_reported_until_they_are_replaced(store, tmp_path):
@@ -71,11 +50,11 @@ async def test_lost_last_commits_are_reported_until_they_are_replaced(store, tmp
     for number in (3, 4):
         (path / build_commit_name(number)).unlink()
 
-    problems = await compare_with_archive({"": store}, str(path))
+    problems = await compare_with_archive(store, str(path))
 
     assert problems == [f"the archive {path} has lost its last commits, from 3 on"]
     assert (await write_backup(store, path)).entry_count == 2
-    assert await compare_with_archive({"": store}, str(path)) == []
+    assert await compare_with_archive(store, str(path)) == []
 
 
 async def test_archiver_replaces_a_lost_object(store, tmp_path):
@@ -95,7 +74,7 @@ async def test_backup_is_not_restored_while_the_archive_is_unmounted(store, tmp_
     assert (await invoke_command(*arguments, "--ignore-archive")).exit_code == 0
 
 
-@pytest.mark.parametrize("step", ["migrate_stores", "import_writes", "verify_saved_market"])
+@pytest.mark.parametrize("step", ["migrate_store", "import_writes", "verify_saved_market"])
 async def test_restore_resumes_after_its_load(store, tmp_path, monkeypatch, step):
     await write_backup(store, path := tmp_path / "archive")
     until = datetime.fromtimestamp(open_backup(path).archived_at + 1e-5, UTC).isoformat()
@@ -121,6 +100,6 @@ async def test_only_the_configured_archive_confirms_payments(store, tmp_path, mo
     monkeypatch.setattr(ArchiveWriter, "merge_runs", Mock(side_effect=RuntimeError("injected")))
 
     with pytest.raises(RuntimeError, match="injected"):
-        await asyncio.to_thread(daemon.run_archiver, config_file, str(tmp_path / name))
+        await asyncio.to_thread(daemon.run_archiver, config_file, str(tmp_path / name), AsyncMock())
 
     assert (await find_archive_progress(store) is not None) == (name == "archive")

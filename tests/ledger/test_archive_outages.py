@@ -1,19 +1,18 @@
-"""A failed, moved or replaced store, and another writer, keep no other store from the archive."""
+"""The archiver and a restore outlast timeouts, a moved store and another writer."""
 
 import asyncio
 import itertools
 import math
 from contextlib import asynccontextmanager, suppress
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from prometheus_client import CollectorRegistry
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
-from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.confirmations import Confirmations
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
-from lattice_exchange.ledger.recovery import archiver, daemon, store_calls
+from lattice_exchange.ledger.recovery import archiver, daemon
 from lattice_exchange.ledger.recovery.restore_marker import require_finished_restore
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -26,8 +25,7 @@ from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, restore_backup, write_backup
 from testing.waiting import await_with_timeout
 from tests.ledger import test_service
-from tests.ledger.test_archive import follow_stores, read_data, record_deposits, write_config
-from tests.ledger.test_archive_losses import invoke_command
+from tests.ledger.test_archive import follow_store, read_data, record_deposits, write_config
 
 pytestmark = [pytest.mark.anyio, pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)]
 ledger, spare_store = test_service.ledger, test_service.spare_store
@@ -36,14 +34,13 @@ ledger, spare_store = test_service.ledger, test_service.spare_store
 @pytest.fixture(autouse=True)
 def short_intervals(monkeypatch):
     monkeypatch.setattr(archiver, "_HEARTBEAT_INTERVAL_SECONDS", 0.05)
-    monkeypatch.setattr(store_calls, "_TIMEOUT_SECONDS", 0.2)
     monkeypatch.setattr(daemon, "_RETRY_DELAY_SECONDS", 0.05)
     monkeypatch.setattr(daemon, "_CONFIG_POLL_SECONDS", 0.05)
 
 
 @asynccontextmanager
 async def run_daemon(config_file, path):
-    task = asyncio.create_task(daemon.follow_configured_stores(config_file, str(path)))
+    task = asyncio.create_task(daemon.follow_configured_store(config_file, str(path), AsyncMock()))
     try:
         yield
     finally:
@@ -51,12 +48,10 @@ async def run_daemon(config_file, path):
         await asyncio.gather(task, return_exceptions=True)
 
 
-async def wait_for_entry(store, sequence, store_name):
-    """Return whether the archive then also has that entry for the buyer store `east`."""
-    monitor = ArchiveMonitor(store, ["east"], math.inf, CollectorRegistry())
+async def wait_for_entry(store, sequence):
+    monitor = ArchiveMonitor(store, math.inf, CollectorRegistry())
     try:
-        await await_with_timeout(monitor.wait_for_entry(sequence, store_name))
-        return monitor.has_entry(sequence, "east")
+        await await_with_timeout(monitor.wait_for_entry(sequence))
     finally:
         await monitor.close()
 
@@ -65,127 +60,19 @@ async def raise_timeout(*_):
     raise StoreError(ErrorCode.UNAVAILABLE, "injected")
 
 
-@pytest.mark.parametrize("method_name", ["read_changes", "write_documents"])
-async def test_silent_buyer_store_delays_only_its_own_buyers(
-    store, spare_store, tmp_path, monkeypatch, method_name
-):
-    call, is_blocked, is_back = getattr(spare_store, method_name), asyncio.Event(), asyncio.Event()
-
-    async def call_after_outage(*arguments, **options):
-        is_blocked.set()
-        await is_back.wait()
-        return await call(*arguments, **options)
-
-    await record_deposits(store, "first")
-    async with follow_stores(
-        {"": store, "east": spare_store}, open_objects(path := tmp_path / "a")
-    ):
-        await wait_for_entry(store, 1, "east")
-        monkeypatch.setattr(spare_store, method_name, call_after_outage)
-        await await_with_timeout(is_blocked.wait())
-        await record_deposits(store, "second")
-
-        assert not await wait_for_entry(store, 2, "")
-        assert archiver.read_saved_head(open_backup(path)).journal_sequence == 2
-
-        is_back.set()
-        await spare_store.put_document("task/b/t", b"rows")
-        await record_deposits(store, "third")
-        await wait_for_entry(store, 3, "east")
-        assert find_saved_document(open_backup(path), "east", "task/b/t")
-
-
-async def test_backup_saves_the_ledger_beside_a_dead_buyer_store(
-    store, spare_store, tmp_path, monkeypatch
-):
-    await record_deposits(store, "first")
-    monkeypatch.setattr(spare_store, "flush_insertions", raise_timeout)
-
-    with pytest.raises(LatticeError, match=r"buyer_stores\.east"):
-        await write_backup(store, path := tmp_path / "archive", {"east": spare_store})
-
-    assert archiver.read_saved_head(open_backup(path)).journal_sequence == 1
-
-
-async def test_archiver_survives_a_conflict_of_a_slow_marker_write(
-    store, spare_store, tmp_path, monkeypatch
-):
-    """The write to `east` loses to another archiver's, and ends during a read of `west`."""
-    west = await SqliteStore.open(tmp_path / "west.sqlite3")
-    write_documents, read_changes = spare_store.write_documents, west.read_changes
-    is_writing, is_reading, is_rewriting = asyncio.Event(), asyncio.Event(), asyncio.Event()
-
-    async def conflict_once(*arguments, **options):
-        if is_writing.is_set():
-            is_rewriting.set()
-            return await write_documents(*arguments, **options)
-        is_writing.set()
-        await is_reading.wait()
-        return None
-
-    async def read_after_write(position):
-        if is_writing.is_set():
-            is_reading.set()
-        return await read_changes(position)
-
-    await record_deposits(store, "first")
-    stores, objects = {"": store, "east": spare_store, "west": west}, open_objects(tmp_path / "a")
-    await archiver.write_backup(stores, objects)
-    monkeypatch.setattr(spare_store, "write_documents", conflict_once)
-    monkeypatch.setattr(west, "read_changes", read_after_write)
-    # Without a commit, the earlier read of `east` stays among the captures.
-    monkeypatch.setattr(archiver.Archiver, "_commit_captures", lambda _: None)
-    follower = await archiver.Archiver.open(stores, objects)
-    tasks = [asyncio.create_task(x) for x in (follower.follow_stores(), is_rewriting.wait())]
-    try:
-        done, _ = await await_with_timeout(asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))
-
-        assert [task.result() for task in done] == [True]
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-        await west.close()
-
-
 async def test_archiver_follows_its_configuration_to_a_new_store(store, spare_store, tmp_path):
     await record_deposits(store, "first")
     _, config_file = write_config(tmp_path, "store", archive="archive")
     async with run_daemon(config_file, path := tmp_path / "archive"):
-        await wait_for_entry(store, 1, "")
+        await wait_for_entry(store, 1)
         await write_backup(store, path)
         write_config(tmp_path, "spare", archive="archive")[1].replace(config_file)
         await restore_backup(spare_store, path)
         await record_deposits(spare_store, "second")
 
-        await wait_for_entry(spare_store, 2, "")
+        await wait_for_entry(spare_store, 2)
 
     assert archiver.read_saved_head(open_backup(path)).journal_sequence == 2
-
-
-async def test_archiver_opens_a_failed_buyer_store_again(store, tmp_path, monkeypatch):
-    """The first client never recovers, like that of a replica set whose disks were replaced."""
-    await record_deposits(store, "first")
-    buyer_stores = {"east": {"kind": "sqlite", "path": "east.sqlite3"}}
-    _, config_file = write_config(tmp_path, "store", archive="archive", buyer_stores=buyer_stores)
-    clients, read_changes = [], SqliteStore.read_changes
-
-    async def read_unless_first_client(client, position):
-        if "east" in str(client._path):
-            clients.append(client)
-            if client is clients[0]:
-                await raise_timeout()
-        return await read_changes(client, position)
-
-    monkeypatch.setattr(SqliteStore, "read_changes", read_unless_first_client)
-    east = await SqliteStore.open(tmp_path / "other.sqlite3")
-    await east.close()
-    monkeypatch.setattr("lattice_exchange.store.retries._MAX_ATTEMPT_COUNT", 1)
-    async with run_daemon(config_file, tmp_path / "archive"):
-        assert not await wait_for_entry(store, 1, "")
-        (tmp_path / "other.sqlite3").rename(tmp_path / "east.sqlite3")
-
-        assert await wait_for_entry(store, 1, "east")
 
 
 async def test_backup_succeeds_if_a_running_archiver_wins_every_commit(
@@ -196,14 +83,14 @@ async def test_backup_succeeds_if_a_running_archiver_wins_every_commit(
         raise CommitConflictError("archive")
 
     await record_deposits(store, "first")
-    async with follow_stores({"": store}, open_objects(path := tmp_path / "a")) as wait_for_first:
+    async with follow_store(store, open_objects(path := tmp_path / "a")) as wait_for_first:
         await wait_for_first(1)
         monkeypatch.setattr(archiver.Archiver, "update_archive", lose_commit)
         await store.put_document("task/b/t", b"rows")
 
-        snapshot = await archiver.write_backup({"": store}, open_objects(path))
+        snapshot = await archiver.write_backup(store, open_objects(path))
 
-    assert find_saved_document(snapshot, "", "task/b/t")
+    assert find_saved_document(snapshot, "task/b/t")
 
 
 async def test_full_disk_is_reported_with_its_path(store, tmp_path, monkeypatch):
@@ -218,11 +105,10 @@ async def test_full_disk_is_reported_with_its_path(store, tmp_path, monkeypatch)
 
 
 async def test_provenance_waits_for_the_release_and_not_for_later_entries(ledger, store, tmp_path):
-    monitor = ArchiveMonitor(store, [], 0.01, CollectorRegistry())
+    monitor = ArchiveMonitor(store, 0.01, CollectorRegistry())
     confirmations = Confirmations(
         store=store,
         archive=monitor,
-        directory=Directory(store, ""),
         receipt_copies=Mock(directory=tmp_path),
         derivation_secret=DerivationSecret(b"secret"),
         root_public_key=bytes(32),
@@ -230,7 +116,7 @@ async def test_provenance_waits_for_the_release_and_not_for_later_entries(ledger
 
     async def publish_progress():
         sequence = (await ledger.get_head()).journal_sequence
-        progress = ArchiveProgress("archive", "", [""], sequence, store.read_time())
+        progress = ArchiveProgress("archive", sequence, store.read_time())
         await store.put_object(PROGRESS_KEY, progress)
         await monitor.refresh_progress()
 
@@ -319,13 +205,3 @@ async def test_delayed_write_of_the_head_undoes_no_later_entry(
 
     report = await verify_store(spare_store)
     assert (report.entry_count, list(report.problems)) == (2, [])
-
-
-async def test_backup_saves_the_ledger_beside_an_absent_buyer_store(store, tmp_path):
-    await record_deposits(store, "first")
-    buyer_stores = {"east": {"kind": "sqlite", "path": "east.sqlite3"}}
-    config = write_config(tmp_path, "store", archive="archive", buyer_stores=buyer_stores)
-
-    assert "buyer_stores.east" in str((await invoke_command("backup", *config)).exception)
-
-    assert archiver.read_saved_head(open_backup(tmp_path / "archive")).journal_sequence == 1

@@ -16,7 +16,7 @@ from lattice_exchange.store.archive.objects import DamagedArchiveError
 from testing.archives import open_backup, restore_backup, write_backup
 from testing.waiting import wait_until
 from tests.ledger import test_archive
-from tests.ledger.test_archive import follow_stores, read_data, record_deposits, select_data
+from tests.ledger.test_archive import follow_store, read_data, record_deposits, select_data
 
 pytestmark = pytest.mark.anyio
 use_sqlite = pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
@@ -32,7 +32,7 @@ async def create_archive(store, path):
 
 def find_archived_data(path):
     with suppress(DamagedArchiveError):
-        return select_data(open_backup(path).iterate_documents(""))
+        return select_data(open_backup(path).iterate_documents())
 
 
 @use_sqlite
@@ -66,7 +66,7 @@ async def test_running_archiver_repairs_its_archive(
     def is_repaired():
         return find_archived_data(path) == expected_documents
 
-    async with follow_stores({"": store}, open_objects(path)) as wait_for_entry:
+    async with follow_store(store, open_objects(path)) as wait_for_entry:
         await wait_for_entry(2)
         file.write_bytes(b"damaged")
         await asyncio.to_thread(wait_until, is_repaired, "the archive is repaired")
@@ -85,7 +85,7 @@ async def test_archiver_logs_damage_that_it_finds_before_its_scrub(store, tmp_pa
     await record_deposits(store, "third")
 
     with capture_logs() as entries:
-        async with follow_stores({"": store}, open_objects(path)) as wait_for_entry:
+        async with follow_store(store, open_objects(path)) as wait_for_entry:
             await wait_for_entry(3)
 
     assert [entry["event"] for entry in entries].count("archive_damaged") == 1
@@ -142,8 +142,8 @@ async def test_archiver_continues_after_a_damaged_recent_commit(
     if number == 4 and not is_deleted:  # The store has no marker of a backup's last commit.
         with pytest.raises(DamagedArchiveError, match="--accept-data-loss"):
             await write_backup(store, path)
-        await archiver.write_backup({"": store}, open_objects(path), accepts_data_loss=True)
-    async with follow_stores({"": store}, open_objects(path)) as wait_for_entry:
+        await archiver.write_backup(store, open_objects(path), accepts_data_loss=True)
+    async with follow_store(store, open_objects(path)) as wait_for_entry:
         await wait_for_entry(4)
 
     assert find_archived_data(path) == await read_data(store)
@@ -155,7 +155,7 @@ async def test_nothing_is_confirmed_on_a_damaged_archive(store, tmp_path, monkey
     monkeypatch.setattr(archiver, "scrub_snapshot", lambda snapshot: iter(()))  # Between passes.
     files = await create_archive(store, path := tmp_path / "archive")
 
-    async with follow_stores({"": store}, open_objects(path)) as wait_for_entry:
+    async with follow_store(store, open_objects(path)) as wait_for_entry:
         await wait_for_entry(2)
         files[0].unlink()
         await record_deposits(store, "third")

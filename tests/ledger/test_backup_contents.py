@@ -7,11 +7,8 @@ import msgspec
 import pytest
 
 from lattice_exchange.exchange.parties.api_keys import hash_secret
-from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.journal_replay import verify_documents
-from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import PaymentLine
 from lattice_exchange.ledger.verification import verify_store
@@ -19,7 +16,7 @@ from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.sqlite import SqliteStore
-from testing.archives import open_backup, restore_backup, write_backup
+from testing.archives import restore_backup, write_backup
 
 pytestmark = pytest.mark.anyio
 
@@ -28,7 +25,7 @@ DEPOSIT_CENTS, PRICE_CENTS, REFUND_CENTS = 5_000_000, 3_000_000, 1_000_000
 
 @pytest.fixture
 async def stores(tmp_path):
-    opened_stores = [await SqliteStore.open(tmp_path / f"{index}.sqlite3") for index in range(3)]
+    opened_stores = [await SqliteStore.open(tmp_path / f"{index}.sqlite3") for index in range(2)]
     yield opened_stores
     await asyncio.gather(*(store.close() for store in opened_stores))
 
@@ -83,20 +80,6 @@ async def test_verification_finds_a_changed_or_deleted_row(stores, prefix, value
     assert verify_documents(iterate_damaged_documents(await stores[0].scan_documents(""))).problems
 
 
-@pytest.mark.parametrize("buyer_store_index", [1, 2])
-async def test_backup_restores_if_a_buyer_store_is_the_ledgers(stores, tmp_path, buyer_store_index):
-    path, buyer_stores = tmp_path / "backup", {"east": stores[buyer_store_index]}
-    await record_purchase(stores[0])
-    await stores[0].put_document("task/b/t", b"rows")
-    report = await write_backup(stores[0], path, {"east": stores[0]})
-
-    await restore_backup(stores[1], path, buyer_stores)
-
-    assert await write_backup(stores[1], path, buyer_stores) == report
-    assert (await buyer_stores["east"].get_document("task/b/t")).value == b"rows"
-    assert await stores[2].get_document(keys.HEAD_KEY) is None
-
-
 async def test_partly_restored_store_authenticates_and_admits_nobody(stores, tmp_path, monkeypatch):
     admission = await Directory(stores[0], "").admit_party(AdmissionRequest("b", "buyer"))
     await write_backup(stores[0], tmp_path / "backup")
@@ -110,33 +93,6 @@ async def test_partly_restored_store_authenticates_and_admits_nobody(stores, tmp
     for api_key in (admission.api_key, "operator-key"):
         with pytest.raises(LatticeError, match="incomplete restore"):
             await directory.authenticate_key(api_key)
-
-
-async def test_partly_restored_buyer_store_serves_nothing(stores, tmp_path, monkeypatch):
-    (store, lost_store, new_store), path = stores, tmp_path / "backup"
-    directory = Directory(store, "", {"east": lost_store})
-    await directory.admit_party(AdmissionRequest("b", "buyer"))
-    await lost_store.put_document("task/b/t", b"rows")
-    await write_backup(store, path, {"east": lost_store})
-    get_store = BuyerStores(store, {"east": new_store}, directory).get_store
-    with monkeypatch.context() as patch:
-        patch.setattr(new_store, "import_documents", fail_write)
-        with pytest.raises(StoreError):
-            await restore_buyer_store(store, open_backup(path), "east", new_store)
-
-    with pytest.raises(LatticeError, match="incomplete restore"):
-        await get_store("b")
-    await restore_buyer_store(store, open_backup(path), "east", new_store)
-
-    assert (await (await get_store("b")).get_document("task/b/t")).value == b"rows"
-
-
-async def test_buyer_store_is_not_restored_from_another_markets_backup(stores, tmp_path):
-    await record_purchase(stores[0])
-    await write_backup(stores[0], tmp_path / "backup")
-
-    with pytest.raises(LatticeError, match="of another ledger"):
-        await restore_buyer_store(stores[1], open_backup(tmp_path / "backup"), "east", stores[2])
 
 
 async def test_backup_writes_through_a_symbolic_link(stores, tmp_path):

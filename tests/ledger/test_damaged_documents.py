@@ -4,7 +4,6 @@ import asyncio
 import json
 import sqlite3
 from contextlib import closing, suppress
-from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -14,8 +13,6 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAudi
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
-from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.api_quotes import ModelSpec, Task
@@ -77,7 +74,6 @@ def write_node_config(directory):
     directory.mkdir()
     (path := directory / "node.toml").write_text(
         f'store = {{kind = "sqlite", path = "{directory}/main.sqlite3"}}\n'
-        f'buyer_stores.east = {{kind = "sqlite", path = "{directory}/east.sqlite3"}}\n'
     )
     return path
 
@@ -105,40 +101,33 @@ async def test_verification_finds_a_changed_byte_in_each_row(ledger, store, stor
     ]
 
 
-@pytest.mark.parametrize("store_name", ["main", "east"])
-async def test_damaged_document_replaces_no_backup_and_prevents_no_restore(tmp_path, store_name):
+async def test_damaged_document_replaces_no_backup_and_prevents_no_restore(tmp_path):
     config = ("--config", write_node_config(tmp_path / "market"))
-    for name in ("main", "east"):
-        store = await SqliteStore.open(tmp_path / f"market/{name}.sqlite3")
-        await store.put_document(f"quote/{name}", b"intact")
-        await store.close()
+    store = await SqliteStore.open(tmp_path / "market/main.sqlite3")
+    await store.put_document("quote/main", b"intact")
+    await store.close()
     intact_path, damaged_path = tmp_path / "intact.backup", tmp_path / "damaged.backup"
     assert await run_ledger_command("backup", "--output", intact_path, *config) == (0, [])
 
-    flip_stored_bit(tmp_path / f"market/{store_name}.sqlite3", f"quote/{store_name}")
+    flip_stored_bit(tmp_path / "market/main.sqlite3", "quote/main")
 
     exit_code, problems = await run_ledger_command("verify", *config)
-    assert (exit_code, [f"quote/{store_name}" in item for item in problems]) == (1, [True])
+    assert (exit_code, ["quote/main" in item for item in problems]) == (1, [True])
     # Without its position in the change log, the backup reads every document again.
-    execute_sql(tmp_path / f"market/{store_name}.sqlite3", "UPDATE changes SET nonce = 0")
+    execute_sql(tmp_path / "market/main.sqlite3", "UPDATE changes SET nonce = 0")
     assert await run_ledger_command("backup", "--output", intact_path, *config) == (0, [])
     assert await run_ledger_command("backup", "--output", damaged_path, *config) == (1, problems)
     assert await run_ledger_command("verify-backup", damaged_path) == (1, problems)
     restore = ("restore", damaged_path, "--config", write_node_config(tmp_path / "restored"))
     assert await run_ledger_command(*restore) == (1, problems)
-    (tmp_path / "restored/east.sqlite3").unlink()
-    expected_result = (1, problems) if store_name == "east" else (0, [])
-    assert await run_ledger_command(*restore, "--buyer-store", "east") == expected_result
 
 
-@pytest.mark.parametrize("store_name", ["main", "east"])
-async def test_index_that_hides_a_row_fails_verification_and_backup(tmp_path, store_name):
+async def test_index_that_hides_a_row_fails_verification_and_backup(tmp_path):
     config = ("--config", write_node_config(tmp_path / "market"))
-    for name in ("main", "east"):
-        store = await SqliteStore.open(tmp_path / f"market/{name}.sqlite3")
-        await store.put_many([Put(f"quote/{index}", b"intact") for index in range(3)])
-        await store.close()
-    path, backup_path = tmp_path / f"market/{store_name}.sqlite3", tmp_path / "market.backup"
+    store = await SqliteStore.open(tmp_path / "market/main.sqlite3")
+    await store.put_many([Put(f"quote/{index}", b"intact") for index in range(3)])
+    await store.close()
+    path, backup_path = tmp_path / "market/main.sqlite3", tmp_path / "market.backup"
     with closing(sqlite3.connect(path)) as connection:
         page_offset = connection.execute(
             "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size "
@@ -151,13 +140,12 @@ async def test_index_that_hides_a_row_fails_verification_and_backup(tmp_path, st
     for arguments in (["verify"], ["backup", "--output", backup_path]):
         process = await asyncio.to_thread(call_lattice, "ledger", *arguments, *config)
         assert process.returncode == 1
-        assert f"{store_name}.sqlite3 fails SQLite's integrity check" in process.stderr
+        assert "main.sqlite3 fails SQLite's integrity check" in process.stderr
 
     execute_sql(path, "REINDEX")
     assert await run_ledger_command("backup", "--output", backup_path, *config) == (0, [])
-    for name in ("", "east"):
-        documents = open_backup(backup_path).iterate_documents(name, "quote/")
-        assert [document.value for document in documents] == [b"intact"] * 3
+    documents = open_backup(backup_path).iterate_documents("quote/")
+    assert [document.value for document in documents] == [b"intact"] * 3
 
 
 def flip_stored_bit(path, key, index=-1):
@@ -372,30 +360,8 @@ async def test_upgrade_omits_no_sold_quote_and_no_task(tmp_path, prefix, expires
     assert path.read_bytes() == expected_content
 
 
-async def test_restore_of_a_buyer_store_treats_damaged_documents_as_lost(tmp_path):
-    store, east = [await SqliteStore.open(tmp_path / name) for name in ("main", "east")]
-    await east.put_document("quote/saved", b"intact")
-    await write_backup(store, path := tmp_path / "market.backup", {"east": east})
-    await east.put_many([Put("quote/later", b"intact"), Put("quote/kept", b"intact")])
-    for key in ("quote/saved", "quote/later"):
-        flip_stored_bit(tmp_path / "east", key)
-
-    report = await restore_buyer_store(store, open_backup(path), "east", east)
-
-    documents = await east.scan_documents("quote/")
-    await asyncio.gather(store.close(), east.close())
-    assert {x.key: x.value for x in documents} == {
-        "quote/kept": b"intact",
-        "quote/saved": b"intact",
-    }
-    assert report.problems == [
-        "buyer_stores.east has quote/later, which does not match its checksum"
-    ]
-
-
 async def test_damaged_party_is_refused_and_prevents_no_backup(tmp_path):
     config = ("--config", write_node_config(tmp_path / "market"))
-    await (await SqliteStore.open(tmp_path / "market/east.sqlite3")).close()
     store = await SqliteStore.open(path := tmp_path / "market/main.sqlite3")
     admission = await Directory(store, "").admit_party(AdmissionRequest(party_id="b", role="buyer"))
     flip_stored_bit(path, key := "directory/log/000000000001")
@@ -445,74 +411,18 @@ async def test_damaged_feed_continues_above_its_readers_version(store, store_con
 
 
 @pytest.mark.parametrize("has_checksum", [True, False])
-@pytest.mark.parametrize("backup_time", ["upload", "sale", "damage"])
-async def test_restore_of_a_buyer_store_repairs_a_sold_tasks_request(
-    tmp_path, backup_time, has_checksum
-):
-    store, east = [await SqliteStore.open(tmp_path / name) for name in ("main", "east")]
-    tasks, request = TaskStore(AsyncMock(return_value=east), 0.0), b"request" * 20
-    await tasks.save_task(TASK, request)
-    await write_backup(store, tmp_path / "upload", {"east": east})
+async def test_verification_finds_a_damaged_request_of_a_sold_task(tmp_path, has_checksum):
+    tasks = TaskStore(store := await SqliteStore.open(tmp_path / "main"), 0.0)
+    await tasks.save_task(TASK, b"request" * 20)
     await tasks.retain_task("b", "t")
-    await write_backup(store, tmp_path / "sale", {"east": east})
-    flip_stored_bit(tmp_path / "east", "blob/task/b/t/retained", index=-30)
+    flip_stored_bit(tmp_path / "main", "blob/task/b/t/retained", index=-30)
     if not has_checksum:
-        execute_sql(tmp_path / "east", "UPDATE documents SET revision = ''")
-    await write_backup(store, tmp_path / "damage", {"east": east})
-    problems = await describe_broken_references(east)
+        execute_sql(tmp_path / "main", "UPDATE documents SET revision = ''")
 
-    await restore_buyer_store(
-        store,
-        open_backup(tmp_path / backup_time),
-        "east",
-        east,
-        lambda: tasks.repair_incomplete_tasks("b"),
-    )
+    problems = await describe_broken_references(store)
 
+    await store.close()
     assert ["blob/task/b/t/retained, which task/b/t needs" in item for item in problems] == [True]
-    task = await tasks.get_task("b", "t")
-    assert (task.expires_at, await tasks.get_request(task)) == (None, request)
-    assert await describe_broken_references(east) == []
-    await east.put_document(RESTORE_MARKER_KEY, b"")
-    assert "the end of its restore" in (await describe_broken_references(east))[0]
-    await asyncio.gather(store.close(), east.close())
-
-
-@pytest.mark.parametrize(
-    ("key", "old_bytes", "new_bytes"),
-    [
-        ("task/b/t", b"buyer_id", b"buyer_ie"),
-        ("blob/task/b/t/retained", b"format_version\x01", b"format_version\x03"),
-    ],
-)
-@pytest.mark.parametrize("backup_name", ["intact", "damaged"])
-async def test_restore_of_a_buyer_store_treats_an_undecodable_old_row_as_lost(
-    tmp_path, key, old_bytes, new_bytes, backup_name
-):
-    store, east = [await SqliteStore.open(tmp_path / name) for name in ("main", "east")]
-    tasks = TaskStore(AsyncMock(return_value=east), 0.0)
-    task = await tasks.save_task(msgspec.structs.replace(TASK, expires_at=None), b"request")
-    execute_sql(tmp_path / "east", "UPDATE documents SET revision = ''")
-    await write_backup(store, tmp_path / "intact", {"east": east})
-    value = (await east.get_document(key)).value.replace(old_bytes, new_bytes)
-    await overwrite_field(SqliteConfig(str(tmp_path / "east")), key, "value", value)
-    await write_backup(store, tmp_path / "damaged", {"east": east})
-
-    report = await restore_buyer_store(
-        store,
-        open_backup(tmp_path / backup_name),
-        "east",
-        east,
-        lambda: tasks.repair_incomplete_tasks("b"),
-    )
-
-    if backup_name == "intact":
-        assert (report.problems, await tasks.get_request(task)) == ([], b"request")
-    else:
-        assert report.problems == [f"buyer_stores.east had {key}, which cannot be decoded"]
-    assert await tasks.find_task("b", "t") == (task if backup_name == "intact" else None)
-    assert await east.get_document(RESTORE_MARKER_KEY) is None
-    await asyncio.gather(store.close(), east.close())
 
 
 async def test_gap_in_the_evidence_log_fails_an_append_and_each_check_of_a_backup(tmp_path):

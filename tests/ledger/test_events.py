@@ -45,7 +45,7 @@ def tail_length(request):
 
 
 def create_feed(store):
-    return EventFeed(store, Ledger(store), ArchiveMonitor(store, [], 0.0, CollectorRegistry()))
+    return EventFeed(store, Ledger(store), ArchiveMonitor(store, 0.0, CollectorRegistry()))
 
 
 async def read_events(store, caller, cursor=None, limit=100):

@@ -24,7 +24,7 @@ from lattice_exchange.store.archive.commits import build_commit_name
 from lattice_exchange.store.archive.locations import open_objects
 from lattice_exchange.store.config import SqliteConfig
 from tests.ledger import test_restore_completeness
-from tests.ledger.test_archive import follow_stores
+from tests.ledger.test_archive import follow_store
 from tests.ledger.test_archive_losses import invoke_command
 from tests.ledger.test_recovery_sequences import ModelledMarket
 from tests.ledger.test_service import BUYER
@@ -44,53 +44,29 @@ class ModelledNodeMarket(ModelledMarket):
         self.replicas, self.is_moving = replicas, False
         self.keys = MarketKeys.load_or_create(self.directory / "keys")
         self.receipt_directory = self.directory / "node" / "data" / "receipts"
-        self.store_names, self.store_configs = {"b": "east"}, {}
+        self.store_config = None
         self.receipted_writes = set()
 
     def write_config(self):
-        buyer_stores = {name: config for name, config in self.store_configs.items() if name}
-        settings = {"archive": str(self.directory / "archive"), "buyer_stores": buyer_stores}
-        arguments = (ENDPOINT, self.keys, self.store_configs[""], msgspec.to_builtins(settings))
+        settings = {"archive": str(self.directory / "archive")}
+        arguments = (ENDPOINT, self.keys, self.store_config, settings)
         self.config = ("--config", provision_node(self.directory / "node", "node", *arguments))
 
-    async def open_empty_store(self, name):
-        file_name = f"g{self.generation_count}-{name}"
-        self.stores[name] = await self.open_store(file_name)
-        self.store_configs[name] = SqliteConfig(str(self.directory / f"{file_name}.sqlite3"))
-
-    async def replace_stores(self):
+    async def replace_store(self):
         self.generation_count += 1
-        for name in ("", *self.store_names.values()):
-            await self.open_empty_store(name)
+        self.store = await self.open_store(name := f"g{self.generation_count}")
+        self.store_config = SqliteConfig(str(self.directory / f"{name}.sqlite3"))
         if self.is_moving:
-            (self.stores[""], self.store_configs[""]), self.replicas = self.replicas, None
+            (self.store, self.store_config), self.replicas = self.replicas, None
         self.write_config()
-
-    async def read_writes(self):
-        found = set()
-        for name in self.all_writes:
-            store_name = self.store_names[name.split("/")[1]] if name.startswith("quote/") else ""
-            key = name if "/" in name else keys.build_transfer_outcome_key(BUYER, name)
-            found |= {name} if await self.stores[store_name].get_document(key) else set()
-        return found
 
     def record_write(self, name):
         self.all_writes.append(name)
         self.writes.add(name)
 
     async def admit_buyer(self, buyer_id):
-        buyer_stores = {name: store for name, store in self.stores.items() if name}
-        directory = Directory(self.stores[""], "", buyer_stores)
+        directory = Directory(self.store, "")
         await directory.admit_party(AdmissionRequest(buyer_id, "buyer"))
-
-    async def add_buyer_store(self):
-        buyer_id = f"b{len(self.store_names)}"
-        self.store_names[buyer_id] = name = f"store-{buyer_id}"
-        await self.open_empty_store(name)
-        self.write_config()
-        await self.admit_buyer(buyer_id)
-        await self.stores[name].put_document(key := f"quote/{buyer_id}/first", b"")
-        self.record_write(key)
 
     async def write_payment(self):
         """Leave what a node with a stalled archiver leaves: a payment, and its receipt's copy."""
@@ -125,7 +101,7 @@ class ModelledNodeMarket(ModelledMarket):
         is_other_machine = self.generator.random() < 0.3 and self.receipt_directory.exists()
         if is_other_machine:
             self.receipt_directory.rename(self.directory / "other-machine")
-        await self.replace_stores()
+        await self.replace_store()
         if self.generator.random() < 0.2:
             await self.interrupt_restore(locations)
         result = await invoke_command("restore", *locations, *self.config)
@@ -165,7 +141,7 @@ class ModelledNodeMarket(ModelledMarket):
         path = self.directory / "archive"
         with self.monkeypatch.context() as patch:  # No thread may write after the cancellation.
             patch.setattr(asyncio, "to_thread", AsyncMock(side_effect=operator.call))
-            async with follow_stores(self.stores, open_objects(path)) as wait_for_entry:
+            async with follow_store(self.store, open_objects(path)) as wait_for_entry:
                 await wait_for_entry(1)  # Its progress makes this archive the nodes'.
         mounted = path.rename(self.directory / "unmounted")
         result = await invoke_command("archive", "--once", *self.config)
@@ -192,10 +168,10 @@ async def test_recovery_has_every_copied_or_receipted_write(
     market = ModelledNodeMarket(
         tmp_path, open_store, monkeypatch, seed, replicas=(store, store_config)
     )
-    await market.replace_stores()
-    await runner.migrate_stores(market.stores[""])
+    await market.replace_store()
+    await runner.migrate_store(market.store)
     await market.admit_buyer("b")
-    await Ledger(market.stores[""]).record_deposit(BUYER, 1_000, idempotency_key="initial")
+    await Ledger(market.store).record_deposit(BUYER, 1_000, idempotency_key="initial")
     for name in ("archive", "nightly"):
         await market.update_copy(name)
     step_weights = {
@@ -205,10 +181,8 @@ async def test_recovery_has_every_copied_or_receipted_write(
         market.restore_latest: 5,
         market.restore_earlier_state: 1,
         market.force_recovery: 1,
-        market.add_buyer_store: 1,
         market.replace_root_key: 1,
         market.move_to_replicas: 1,
-        market.archive_without_buyer_store: 1,
         market.unmount_archive: 1,
         market.damage_earlier_commit: 1,
     }

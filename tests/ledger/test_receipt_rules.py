@@ -205,6 +205,6 @@ async def test_receipts_of_release_0_3_0_add_up_and_cover_a_repurchase(ledger, s
         for quote_id in ("first", "second")
     ]
 
-    await ReceiptImporter({"": store}).import_receipts(receipts)
+    await ReceiptImporter(store).import_receipts(receipts)
 
     await assert_total_paid(ledger, store, 200)

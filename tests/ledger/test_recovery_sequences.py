@@ -1,7 +1,6 @@
 """Seeded sequences of writes, copies and recoveries: no command succeeds after dropping a write."""
 
 import random
-from contextlib import suppress
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -9,18 +8,14 @@ import pytest
 from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.recovery import archiver
 from lattice_exchange.migrations.store import runner
 from lattice_exchange.protocol.api_operator import AdmissionRequest
-from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.archive.locations import open_objects
 from tests.ledger import test_restore_completeness
-from tests.ledger.test_archive import record_deposits
+from tests.ledger.test_archive import record_deposits, write_config
 from tests.ledger.test_archive_losses import invoke_command
 from tests.ledger.test_restore_completeness import (
     complete_disk,
     format_commit_time,
-    write_market_config,
 )
 from tests.ledger.test_service import BUYER
 
@@ -31,40 +26,34 @@ STEP_COUNT = 30
 
 
 class ModelledMarket:
-    """Real stores, and the names of the writes that they and each copy must have."""
+    """A real store, and the names of the writes that it and each copy must have."""
 
     def __init__(self, directory, open_store, monkeypatch, seed):
         self.directory, self.open_store, self.monkeypatch = directory, open_store, monkeypatch
         self.generator = random.Random(seed)
         self.all_writes, self.writes, self.copies, self.earlier_states = [], set(), {}, []
-        self.stores, self.config, self.generation_count = {}, (), 0
+        self.store, self.config, self.generation_count = None, (), 0
         self.has_lost_writes = False
 
-    async def replace_stores(self):
+    async def replace_store(self):
         self.generation_count += 1
-        self.config = write_market_config(self.directory, name := f"g{self.generation_count}")
-        self.stores = {
-            "": await self.open_store(name),
-            "east": await self.open_store(f"{name}-east"),
-        }
+        name = f"g{self.generation_count}"
+        self.config = write_config(self.directory, name, archive="archive")
+        self.store = await self.open_store(name)
 
     async def read_writes(self):
         found = set()
         for name in self.all_writes:
-            if name.startswith("quote/"):
-                document = await self.stores["east"].get_document(name)
-            else:
-                key = keys.build_transfer_outcome_key(BUYER, name)
-                document = await self.stores[""].get_document(key)
-            found |= {name} if document else set()
+            key = name if "/" in name else keys.build_transfer_outcome_key(BUYER, name)
+            found |= {name} if await self.store.get_document(key) else set()
         return found
 
     async def write_row(self):
         name = self.generator.choice(["quote/b/", "deposit-"]) + str(len(self.all_writes))
         if name.startswith("quote/"):
-            await self.stores["east"].put_document(name, b"")
+            await self.store.put_document(name, b"")
         else:
-            await record_deposits(self.stores[""], name)
+            await record_deposits(self.store, name)
         self.all_writes.append(name)
         self.writes.add(name)
 
@@ -81,18 +70,9 @@ class ModelledMarket:
         if name == "archive":
             self.earlier_states.append((format_commit_time(self.directory / name), {*self.writes}))
 
-    async def archive_without_buyer_store(self):
-        await self.update_copy("archive")
-        await self.write_row()
-        await self.update_copy("nightly")
-        stores = self.stores | {"east": await self.open_store("empty")}
-        with suppress(LatticeError):
-            await archiver.write_backup(stores, open_objects(self.directory / "archive"))
-        self.copies["archive"] |= {name for name in self.writes if not name.startswith("quote/b/")}
-
     async def restore_latest(self):
         locations = self.generator.choice([[], [self.directory / "nightly"]])
-        await self.replace_stores()
+        await self.replace_store()
         if self.generator.random() < 0.3:
             await self.interrupt_restore(locations)
         result = await invoke_command("restore", *locations, *self.config)
@@ -113,12 +93,12 @@ class ModelledMarket:
             if "injected" in str(result.exception):
                 patch.setattr(runner, "asyncio", Mock(sleep=AsyncMock(side_effect=TimeoutError)))
                 with pytest.raises(TimeoutError):
-                    await runner.wait_until_migrated(self.stores[""], [])
+                    await runner.wait_until_migrated(self.store, None)
 
     async def restore_earlier_state(self):
         until, self.writes = self.generator.choice(self.earlier_states)
         self.writes = set(self.writes)
-        await self.replace_stores()
+        await self.replace_store()
         assert (await invoke_command("restore", "--until", until, *self.config)).exit_code == 0
         assert await self.read_writes() == self.writes
         self.has_lost_writes = True
@@ -127,24 +107,22 @@ class ModelledMarket:
     async def force_recovery(self):
         await self.update_copy(name := self.generator.choice(["archive", "nightly"]))
         await self.write_row()
-        disk = self.stores[self.generator.choice(["", "east"])]
-        await complete_disk(self.monkeypatch, disk, self.directory / name)
+        await complete_disk(self.monkeypatch, self.store, self.directory / name)
         assert await self.read_writes() == self.writes
 
 
 @pytest.mark.parametrize("seed", range(6))
 async def test_recovery_has_every_write_of_its_sources(open_store, tmp_path, monkeypatch, seed):
-    await (market := ModelledMarket(tmp_path, open_store, monkeypatch, seed)).replace_stores()
-    await runner.migrate_stores(market.stores[""])
-    directory = Directory(market.stores[""], "", {"east": market.stores["east"]})
+    await (market := ModelledMarket(tmp_path, open_store, monkeypatch, seed)).replace_store()
+    await runner.migrate_store(market.store)
+    directory = Directory(market.store, "")
     await directory.admit_party(AdmissionRequest("b", "buyer"))
-    await record_deposits(market.stores[""], "initial")
+    await record_deposits(market.store, "initial")
     for name in ("archive", "nightly"):
         await market.update_copy(name)
     step_weights = {
         market.write_row: 5,
         market.update_copy: 3,
-        market.archive_without_buyer_store: 1,
         market.restore_latest: 3,
         market.restore_earlier_state: 1,
         market.force_recovery: 1,

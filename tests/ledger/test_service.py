@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.recovery.restore import restore_stores
+from lattice_exchange.ledger.recovery.restore import restore_store
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import (
     Account,
@@ -364,7 +364,7 @@ async def test_backup_keeps_its_last_consistent_state(ledger, store, spare_store
     assert (await write_backup(store, path)).problems
     with pytest.raises(LatticeError, match="inconsistent"):
         await restore_backup(spare_store, path)
-    await restore_stores({"": spare_store}, open_backup(path, until))
+    await restore_store(spare_store, open_backup(path, until))
 
     assert (expected_report.payment_count, expected_report.problems) == (1, [])
     assert await verify_store(spare_store) == expected_report

@@ -121,7 +121,7 @@ async def test_imported_receipt_counts_against_its_keys_in_its_own_month(
     restored = Market(restored_store)
     restored.now = import_time
 
-    await ReceiptImporter({"": restored_store}).import_receipts([receipt])
+    await ReceiptImporter(restored_store).import_receipts([receipt])
 
     payment, activity = (
         await restored.ledger.get_payment(payment_id),

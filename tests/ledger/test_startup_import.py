@@ -40,16 +40,15 @@ async def test_copy_is_imported_after_a_forced_recovery_once_it_has_its_funds(
     read_writes = Mock(side_effect=lambda _: ConfirmedWrites(transfers=[withdrawal]))
     monkeypatch.setattr(startup_import, "read_node_writes", read_writes)
     earlier_node, node, later_node = (
-        startup_import.StartupImport(Mock(data_directory=str(tmp_path)), {"": store})
-        for _ in range(3)
+        startup_import.StartupImport(Mock(data_directory=str(tmp_path))) for _ in range(3)
     )
 
-    await earlier_node.import_copies()
+    await earlier_node.import_copies(store)
     await complete_disk(monkeypatch, store, path)
-    await node.import_copies()
+    await node.import_copies(store)
     await record_transfer(store, Ledger.record_deposit, 100)  # Another node imports it.
     for process in (node, node, later_node):
-        await process.import_copies()
+        await process.import_copies(store)
 
     assert (await Ledger(store).get_account(BUYER)).available_cents == 71
     assert read_writes.call_count == 1

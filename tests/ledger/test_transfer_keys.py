@@ -8,7 +8,7 @@ from lattice_exchange.ledger.account_rules import TransferFunds
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.migrations.store import transfer_spellings
-from lattice_exchange.migrations.store.runner import migrate_stores
+from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.config import SqliteConfig
 
@@ -85,7 +85,7 @@ async def test_key_that_an_earlier_release_repeated_verifies_and_stays_used(stor
         transfers = [await record_deposit(*request) for request in requests]
     monkeypatch.setattr(transfer_spellings, "_BATCH_KEY_COUNT", 3)
 
-    await migrate_stores(store)
+    await migrate_store(store)
 
     assert [await record_deposit(*request) for request in requests] == transfers
     for request in [("buyer:c", "wire/1"), ("buyer:a", " WIRE/1"), ("buyer:b", "wire/2")]:

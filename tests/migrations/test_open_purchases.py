@@ -8,7 +8,7 @@ from lattice_exchange.exchange.settlement.purchases import Purchase
 from lattice_exchange.ledger import keys, payment_rules
 from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.verification import verify_store
-from lattice_exchange.migrations.store.runner import migrate_stores
+from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.seller_messages import PossessionChallenge
@@ -57,7 +57,7 @@ async def downgrade_and_migrate_ledger(market):
         deletes=[keys.CREDIT_PREFIX + BUYER_ID, keys.ACTIVITY_PREFIX + BUYER_ID],
     )
     await store.run_transaction(RawChanges(changes))
-    await migrate_stores(store)
+    await migrate_store(store)
     assert (await verify_store(store)).problems == []
 
 

@@ -46,7 +46,7 @@ async def test_concurrent_starts_apply_each_migration_once_and_all_wait_for_the_
     migrations = [build_migration(name, calls) for name in "abc"]
 
     async def start_node(migration_count):
-        await runner.migrate_stores(store, (), migrations[:migration_count])
+        await runner.migrate_store(store, None, migrations[:migration_count])
         return "".join(calls)
 
     assert await asyncio.gather(*(start_node(2) for _ in range(5))) == ["ab"] * 5
@@ -59,26 +59,12 @@ async def test_start_after_a_crash_repeats_only_the_interrupted_migration(store)
     calls = []
     migrations = [build_migration("a", calls), build_migration("b", calls, failure_count=1)]
     with pytest.raises(RuntimeError, match="injected crash"):
-        await runner.migrate_stores(store, (), migrations)
+        await runner.migrate_store(store, None, migrations)
     assert await LeaseManager(store, "crashed node").try_acquire("migration", 0.2)
 
-    await runner.migrate_stores(store, (), migrations)
+    await runner.migrate_store(store, None, migrations)
 
     assert calls == ["a", "b", "b"]
-
-
-async def test_buyer_conversion_runs_on_every_store_and_again_after_a_restore(store):
-    converted_stores, buyer_store = [], object()
-
-    async def convert_store(target):
-        converted_stores.append(target)
-
-    migrations = [Migration("a", convert_buyer_store=convert_store)]
-    for _ in range(2):
-        await runner.migrate_stores(store, [buyer_store], migrations)
-    await runner.migrate_restored_buyer_store(store, buyer_store, migrations)
-
-    assert converted_stores == [store, buyer_store, buyer_store]
 
 
 async def test_migration_waits_until_the_earlier_release_has_stopped(store):
@@ -87,7 +73,7 @@ async def test_migration_waits_until_the_earlier_release_has_stopped(store):
     async def migrate_after_heartbeat(age_seconds):
         status = NodeStatus("old-node", "", "", 1, 0, store.read_time() - age_seconds)
         await store.put_object("node/old-node", status)
-        await runner.migrate_stores(store, (), [build_migration("a", calls)])
+        await runner.migrate_store(store, None, [build_migration("a", calls)])
 
     with pytest.raises(LatticeError, match="still runs on old-node"):
         await migrate_after_heartbeat(-3600)
@@ -108,7 +94,7 @@ async def test_incomplete_restore_is_not_migrated(store):
     calls = []
 
     with pytest.raises(LatticeError, match="incomplete restore"):
-        await runner.migrate_stores(store, (), [build_migration("a", calls)])
+        await runner.migrate_store(store, None, [build_migration("a", calls)])
 
     assert (calls, await store.get_document(runner.PROGRESS_KEY)) == ([], None)
 
@@ -119,11 +105,11 @@ def test_latest_cluster_version_counts_the_migrations():
 
 @pytest.mark.parametrize("migration_count", [3, 4])
 async def test_first_start_excludes_the_earlier_releases(store, migration_count):
-    await runner.migrate_stores(store, (), runner.MIGRATIONS[:migration_count])
+    await runner.migrate_store(store, None, runner.MIGRATIONS[:migration_count])
 
-    assert (await runner.migrate_stores(store)).cluster_version == LATEST_CLUSTER_VERSION
+    assert (await runner.migrate_store(store)).cluster_version == LATEST_CLUSTER_VERSION
     with pytest.raises(LatticeError, match="unsupported_version"):
-        await runner.migrate_stores(store, (), runner.MIGRATIONS[:migration_count])
+        await runner.migrate_store(store, None, runner.MIGRATIONS[:migration_count])
 
 
 def describe_node(node_id, cluster_version, latest_version):
@@ -145,12 +131,12 @@ async def test_online_migration_runs_once_when_every_node_writes_its_format(stor
         await asyncio.gather(*(version.refresh_progress() for version in (old_version, *versions)))
         leases = LeaseManager(store, "node")
         await asyncio.gather(
-            *(runner.complete_upgrade(store, (), leases, x, registry) for x in versions)
+            *(runner.complete_upgrade(store, None, leases, x, registry) for x in versions)
         )
         return "".join(calls)
 
     for migration_count in (1, 2, 1):  # The previous release can start again.
-        await runner.migrate_stores(store, (), migrations[:migration_count])
+        await runner.migrate_store(store, None, migrations[:migration_count])
     with pytest.raises(LatticeError, match="old last ran another release"):
         await versions[0].finalize_upgrade([describe_node("old", 1, 1)], [])
     assert await complete_upgrade(describe_node("new", 1, 2)) == "a"
@@ -161,7 +147,7 @@ async def test_online_migration_runs_once_when_every_node_writes_its_format(stor
     assert await complete_upgrade(describe_node("new", 2, 2), describe_node("late", 1, 2)) == "a"
     assert old_version.is_unsupported.is_set()
     with pytest.raises(LatticeError, match="unsupported_version"):
-        await runner.migrate_stores(store, (), migrations[:1])
+        await runner.migrate_store(store, None, migrations[:1])
     for _ in range(2):
         assert await complete_upgrade(describe_node("new", 2, 2)) == "ab"
 
@@ -169,4 +155,4 @@ async def test_online_migration_runs_once_when_every_node_writes_its_format(stor
 async def test_new_store_starts_at_the_latest_version(store):
     migrations = [replace(build_migration(name, []), is_online=name == "b") for name in "ab"]
 
-    assert (await runner.migrate_stores(store, (), migrations)).completed_count == 2
+    assert (await runner.migrate_store(store, None, migrations)).completed_count == 2

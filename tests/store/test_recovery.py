@@ -9,7 +9,7 @@ from pymongo.errors import AutoReconnect
 
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import open_store
 from lattice_exchange.store.replication.config import load_replica_config
@@ -200,10 +200,10 @@ def test_stale_survivor_is_completed_from_the_archive(replica_set, tmp_path):
 
     async def record_deposit(idempotency_key):
         config = msgspec.structs.replace(replica_set.store_config, timeout_seconds=120.0)
-        async with open_stores({"": config}) as stores:
-            ledger = Ledger(stores[""])
+        async with connect_store(config) as store:
+            ledger = Ledger(store)
             transfer = await ledger.record_deposit("buyer:b", 1, idempotency_key=idempotency_key)
-            await write_backup(stores[""], tmp_path / "archive")
+            await write_backup(store, tmp_path / "archive")
         return transfer.account.available_cents
 
     asyncio.run(record_deposit("on three disks"))

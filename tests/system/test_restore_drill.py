@@ -113,8 +113,7 @@ def write_backup_under_load(cluster, backup_file, task):
         backup.result()
 
 
-def replace_stores(cluster, buyer_store_directory):
-    shutil.rmtree(buyer_store_directory)
+def replace_store(cluster):
     if not (replicas := cluster.state.list_processes("replica")):
         shutil.rmtree(cluster.state_directory / "store")
         return
@@ -129,13 +128,12 @@ def replace_stores(cluster, buyer_store_directory):
 @pytest.fixture(scope="module", params=[1, 3], ids=["sqlite", "mongodb"])
 def drill(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("drill")
-    backup_file, buyer_store_file = directory / "market.backup", directory / "east/store.sqlite3"
+    backup_file = directory / "market.backup"
     cluster = create_test_cluster(
         directory,
         seller_count=7,
         replica_count=request.param,
         exchange_settings={
-            "buyer_stores": {"east": {"kind": "sqlite", "path": str(buyer_store_file)}},
             "archive": str(directory / "archive"),
             # No receipt overtakes the archive, however slow the machine is.
             "archive_wait_seconds": 300.0,
@@ -183,7 +181,7 @@ def drill(request, tmp_path_factory):
         data_directory = Path(cluster.state.get_process(PROOFLESS).data_directory)
         next(data_directory.rglob("update-1.bin")).unlink()  # As release 0.2.0 did.
         cluster.kill_process("archiver-0")
-        replace_stores(cluster, buyer_store_file.parent)
+        replace_store(cluster)
         for arguments in [
             ("restore", backup_file, "--ignore-archive"),
             ("archive", "--once", "--accept-data-loss"),
@@ -194,7 +192,6 @@ def drill(request, tmp_path_factory):
             cluster=cluster,
             task=task,
             archive_directory=directory / "archive",
-            buyer_store_directory=buyer_store_file.parent,
             old_quotes=old_quotes,
             revoked_api_key=revoked_api_key,
             expected_states=expected_states,
@@ -345,7 +342,7 @@ def test_archive_has_every_confirmed_write_after_all_disks_are_destroyed_under_l
     expected_states = {key: read_node_state(cluster, key) for key in SELLER_IDS}
     shutil.rmtree(cluster.state.get_process("exchange-0").data_directory)
 
-    replace_stores(cluster, drill.buyer_store_directory)
+    replace_store(cluster)
     run_lattice("ledger", "restore", *get_config_option(cluster))
     cluster.start()
 
@@ -366,14 +363,10 @@ def test_archive_has_every_confirmed_write_after_all_disks_are_destroyed_under_l
     run_lattice("ledger", "verify", *get_config_option(cluster))
 
 
-def test_every_archived_key_is_declared_for_its_store(drill):
+def test_every_archived_key_is_declared(drill):
     snapshot = open_backup(drill.archive_directory)
 
-    families = {
-        name: {x.key: find_key_family(x.key) for x in snapshot.iterate_rows(name)}
-        for name in ("", "east")
-    }
+    families = {row.key: find_key_family(row.key) for row in snapshot.iterate_rows()}
 
-    assert [key for key, family in families[""].items() if family is None] == []
-    assert [key for key, x in families["east"].items() if x in (None, KeyFamily.MARKET)] == []
-    assert KeyFamily.SOLD in families["east"].values()
+    assert [key for key, family in families.items() if family is None] == []
+    assert KeyFamily.SOLD in families.values()

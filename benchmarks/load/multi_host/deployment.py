@@ -9,10 +9,8 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
 
-import msgspec
-
 from benchmarks.load.market import UPLOAD_BUDGET_SETTINGS, build_market_spec
-from benchmarks.load.multi_host.layout import PORT_STRIDE, Host
+from benchmarks.load.multi_host.layout import Host
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
@@ -53,14 +51,11 @@ def deploy_host(host: Host, key_directory: Path) -> None:
         operator_api_key=keys.operator_api_key,
         replica_count=len(layout.replica_hosts),
     )
-    replica_sets = [layout.replica_hosts, *layout.buyer_store_hosts]
-    stores = [_configure_replica_set(host, state, *item) for item in enumerate(replica_sets)]
-    _configure_nodes(host, state, keys, stores)
+    _configure_nodes(host, state, keys, _configure_replica_set(host, state))
     write_state(host.directory, state)
     state = set_node_count(host, len(layout.node_hosts))
-    for index, replica_hosts in enumerate(replica_sets):
-        if host.name == replica_hosts[0]:
-            asyncio.run(initialize_replica_set(host.directory / f"store-{index}"))
+    if host.name == layout.replica_hosts[0]:
+        asyncio.run(initialize_replica_set(host.directory / "store-0"))
     if (
         host.name in (*layout.seller_hosts, *layout.driver_hosts)
         and not layout.scripted_seller_count
@@ -122,12 +117,10 @@ async def open_main_store(host: Host) -> AsyncIterator[Store]:
         await store.close()
 
 
-def _configure_replica_set(
-    host: Host, state: ClusterState, set_index: int, replica_hosts: list[str]
-) -> MongoConfig:
-    directory, offset = host.directory / f"store-{set_index}", PORT_STRIDE * set_index
+def _configure_replica_set(host: Host, state: ClusterState) -> MongoConfig:
+    directory, replica_hosts = host.directory / "store-0", host.layout.replica_hosts
     shutil.copytree(host.directory / REPLICA_DIRECTORY_NAME, directory)
-    ports = DATABASE_PORT + offset, SUPERVISOR_PORT + offset
+    ports = DATABASE_PORT, SUPERVISOR_PORT
     endpoints = [ReplicaEndpoint(name, *ports) for name in replica_hosts]
     files = provision_replica_set(directory, endpoints, cache_gigabytes=_REPLICA_CACHE_GIGABYTES)
     if host.name in replica_hosts:
@@ -137,15 +130,10 @@ def _configure_replica_set(
     return files.store_config
 
 
-def _configure_nodes(
-    host: Host, state: ClusterState, keys: MarketKeys, stores: list[MongoConfig]
-) -> None:
+def _configure_nodes(host: Host, state: ClusterState, keys: MarketKeys, store: MongoConfig) -> None:
     layout = host.layout
     settings = {
         "worker_count": layout.worker_count or compute_total_worker_count(layout.seller_count),
-        "buyer_stores": {
-            f"buyers-{index}": msgspec.to_builtins(x) for index, x in enumerate(stores[1:])
-        },
         **layout.node_settings,
     }
     for node in layout.list_nodes():
@@ -158,7 +146,7 @@ def _configure_nodes(
                 node.node_id,
                 endpoint,
                 keys,
-                stores[0],
+                store,
                 node_settings,
             )
             add_process(state, "exchange", node.node_id, config_file, config_file.with_name("data"))

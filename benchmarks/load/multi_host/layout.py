@@ -27,7 +27,6 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     Attributes:
         node_hosts: One name for each exchange node. A repeated name runs several.
-        buyer_store_hosts: The three hosts of each replica set for tasks and quotes.
         feature_count: 768 for the wide workload, or 64 for the narrow one.
         max_seller_row_count: If it is set, sizes have a heavy tail above `seller_row_count`.
         site_hosts: Those whose nodes and replicas the event `lose-site` pauses.
@@ -41,7 +40,6 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     node_hosts: list[str]
     seller_hosts: list[str] = []
     driver_hosts: list[str] = []
-    buyer_store_hosts: list[list[str]] = []
     site_hosts: list[str] = []
     feature_count: Literal[64, 768] = 768
     seller_count: int = 4_000

@@ -93,7 +93,7 @@ def _get_role(host: Host) -> str:
         "seller": layout.seller_hosts,
         "driver": layout.driver_hosts,
     }
-    return next((role for role, hosts in roles.items() if host.name in hosts), "buyer_store")
+    return next((role for role, hosts in roles.items() if host.name in hosts), "other")
 
 
 def _read_counters(host: Host, state: ClusterState) -> Counter[str]:

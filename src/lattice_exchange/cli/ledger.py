@@ -1,11 +1,10 @@
-"""`lattice ledger`: verify, archive, back up and restore the stores."""
+"""`lattice ledger`: verify, archive, back up and restore the store."""
 
 import asyncio
 import sys
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import datetime
-from functools import partial
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -13,10 +12,9 @@ import typer
 
 from lattice_exchange.cli.file_options import KeyRingOption
 from lattice_exchange.cli.output import JsonOption, print_result
-from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.config import find_node_config, load_config
 from lattice_exchange.exchange.parties.revocation_copy import restore_revocations
 from lattice_exchange.exchange.recovery.market_verification import (
-    read_store_assignments,
     verify_market,
     verify_saved_market,
 )
@@ -30,42 +28,39 @@ from lattice_exchange.exchange.recovery.node_import import (
 )
 from lattice_exchange.exchange.recovery.receipt_import import ImportResult
 from lattice_exchange.exchange.settlement.archive_end import describe_lost_archive_end
-from lattice_exchange.exchange.settlement.sold_documents import (
-    describe_missing_documents,
-    repair_buyer_store,
-)
 from lattice_exchange.exchange.settlement.transfer_copies import count_lost_transfers
 from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.journal_replay import VerificationReport
 from lattice_exchange.ledger.recovery.archiver import write_backup
-from lattice_exchange.ledger.recovery.buyer_store import restore_buyer_store
-from lattice_exchange.ledger.recovery.daemon import open_ledger_store, run_archiver
+from lattice_exchange.ledger.recovery.daemon import run_archiver
 from lattice_exchange.ledger.recovery.history import (
     compare_with_archive,
     read_saved_head,
 )
-from lattice_exchange.ledger.recovery.restore import restore_stores
+from lattice_exchange.ledger.recovery.restore import restore_store
 from lattice_exchange.ledger.recovery.restore_marker import (
     UNFINISHED_RESTORE_KEY,
     request_node_imports,
 )
 from lattice_exchange.ledger.recovery.retention import postpone_purges
-from lattice_exchange.ledger.recovery.sources import select_newest_copies, sort_copies
+from lattice_exchange.ledger.recovery.sources import select_newest_copy
 from lattice_exchange.ledger.verification import (
     add_problems,
-    verify_saved_stores,
+    verify_saved_store,
 )
 from lattice_exchange.migrations.backup_file import BackupFile
-from lattice_exchange.migrations.store.runner import migrate_restored_buyer_store, migrate_stores
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.migrations.saved_buyer_stores import add_buyer_stores, describe_missing_stores
+from lattice_exchange.migrations.store.buyer_stores import require_merged_stores
+from lattice_exchange.migrations.store.runner import migrate_store
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.text.formatting import format_time
-from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.archive.locations import load_archive_location, open_objects
 from lattice_exchange.store.archive.scrub import Damage, scrub_snapshot
 from lattice_exchange.store.archive.snapshot import (
-    SavedStores,
+    SavedStore,
     Snapshot,
     read_snapshot,
 )
@@ -74,10 +69,9 @@ from lattice_exchange.store.archive.verification import (
     describe_skipped_commit,
 )
 from lattice_exchange.store.base import DamagedStoreError, Store
-from lattice_exchange.store.config import load_store_configs
+from lattice_exchange.store.config import load_store_config
 
 T = TypeVar("T")
-Stores = dict[str, Store]
 
 app = typer.Typer()
 
@@ -104,22 +98,23 @@ def verify_ledger(
 ) -> None:
     """Check each row against its checksum, the journal and the archive. Exits with 1 on a fault."""
 
-    async def verify_stores(stores: Stores) -> VerificationReport:
+    async def verify_store(store: Store) -> VerificationReport:
+        await require_merged_stores(store)
         losses = []
         with suppress(DamagedStoreError):  # The report names the damaged row.
-            if await stores[""].get_document(UNFINISHED_RESTORE_KEY):
+            if await store.get_document(UNFINISHED_RESTORE_KEY):
                 losses.append("the restore has not ended; run the same command again")
             if not ignores_archive:
                 archive_location = location or load_archive_location(config_file)
-                losses += await compare_with_archive(stores, archive_location)
-            losses += await describe_lost_writes(stores[""], read_own_writes(config_file))
-        return add_problems(await verify_market(stores), losses)
+                losses += await compare_with_archive(store, archive_location)
+            losses += await describe_lost_writes(store, read_own_writes(config_file))
+        return add_problems(await verify_market(store), losses)
 
-    _print_report(_run_on_stores(config_file, verify_stores), as_json)
+    _print_report(_run_on_store(config_file, verify_store), as_json)
 
 
 @app.command("archive")
-def archive_stores(
+def archive_store(
     config_file: ConfigOption,
     location: OutputOption = None,
     is_single_update: Annotated[
@@ -131,7 +126,7 @@ def archive_stores(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Copy each change of the stores into an archive, until SIGTERM or SIGINT."""
+    """Copy each change of the store into an archive, until SIGTERM or SIGINT."""
     location = _require_location(location, config_file)
     if is_single_update:
         update = _update_archive(config_file, location, accepts_data_loss, scrubs_archive=False)
@@ -142,14 +137,14 @@ def archive_stores(
     elif accepts_data_loss:
         raise typer.BadParameter("--accept-data-loss needs --once")
     else:
-        run_archiver(config_file, location)
+        run_archiver(config_file, location, require_merged_stores)
 
 
 @app.command("backup")
-def back_up_stores(
+def back_up_store(
     config_file: ConfigOption, location: OutputOption = None, as_json: JsonOption = False
 ) -> None:
-    """Bring an archive up to date once while the stores are in use, and verify it."""
+    """Bring an archive up to date once while the store is in use, and verify it."""
     update = _update_archive(config_file, _require_location(location, config_file), False)
     _print_report(verify_saved_market(asyncio.run(update)), as_json)
 
@@ -157,7 +152,8 @@ def back_up_stores(
 @app.command("verify-backup")
 def verify_backup(location: str, until: UntilOption = None, as_json: JsonOption = False) -> None:
     """Check the checksums, the ledger and the references of a backup or an archive."""
-    report = verify_saved_market(saved := _open_saved_stores(location, until))
+    merged = add_buyer_stores(saved := _open_saved_store(location, until))
+    report = add_problems(verify_saved_market(merged), describe_missing_stores(merged))
     if isinstance(saved, Snapshot):
         report = add_problems(report, describe_archive_damage(saved.objects))
     _print_report(report, as_json)
@@ -175,53 +171,38 @@ def restore_backup(
             help="Add nothing from `archive`, nor from receipts if it is intact.",
         ),
     ] = False,
-    buyer_store_name: Annotated[
-        str | None,
-        typer.Option("--buyer-store", help="Only add what this store lacks, and keep the ledger."),
-    ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Load a backup or an archive into empty stores of either engine."""
-    saved = _open_saved_stores(_require_location(location, config_file), until)
+    """Load a backup or an archive into an empty store of either engine."""
+    saved = _open_saved_store(_require_location(location, config_file), until)
     archive_location = load_archive_location(config_file)
     restores_latest = until is None and not ignores_archive
     # Nodes keep copies while the archive fails, so its loss is no choice of an earlier state.
     imports_copies, unarchived_writes = restores_latest, ConfirmedWrites()
-    if ignores_archive and until is None and buyer_store_name is None:
+    if ignores_archive and until is None:
         if not archive_location:
             unarchived_writes = read_own_writes(config_file)
         elif (ignored := _read_intact_archive(config_file, archive_location)) is None:
             imports_copies = True
         else:  # The operator abandons what the archive has, but may not know of later writes.
             unarchived_writes = select_unarchived_writes(ignored, read_own_writes(config_file))
-    sources = [saved]
+    other_sources = []
     if location and archive_location and restores_latest:
         with _suggest_ignoring_archive(saved):
-            sources.append(archive := read_snapshot(open_objects(archive_location)))
-            if buyer_store_name is None:
-                saved = select_newest_copies(saved, archive)
-    if buyer_store_name is not None:  # This restore only adds rows, so it uses every source.
-        saved, *sources = sort_copies(sources, buyer_store_name) or [saved]
+            archive = read_snapshot(open_objects(archive_location))
+            backup, saved = saved, select_newest_copy(saved, archive)
+            other_sources = [backup if saved is archive else archive]
 
-    async def load_stores(stores: Stores) -> VerificationReport:
-        if (name := buyer_store_name) is None:
-            writes = read_own_writes(config_file) if imports_copies else None
-            report = await _restore_market(config_file, stores, saved, writes)
-            losses = await describe_lost_writes(stores[""], unarchived_writes)
-            remedy = "no archive has it, so run import-receipts, or delete receipts/"
-            return add_problems(report, [f"{loss}; {remedy}" for loss in losses])
-        if not name or name not in stores:
-            raise _build_missing_store_error(config_file, name)
-        repair_store = partial(_migrate_and_repair_store, stores[""], name, stores[name])
-        report = await restore_buyer_store(
-            stores[""], saved, name, stores[name], repair_store, sources
-        )
-        return add_problems(
-            report, await describe_missing_documents(stores[""], name, stores[name])
-        )
+    async def load_store(store: Store) -> VerificationReport:
+        writes = read_own_writes(config_file) if imports_copies else None
+        merged = await asyncio.to_thread(add_buyer_stores, saved, other_sources)
+        report = await _restore_market(config_file, store, merged, writes)
+        losses = await describe_lost_writes(store, unarchived_writes)
+        remedy = "no archive has it, so run import-receipts, or delete receipts/"
+        return add_problems(report, [f"{loss}; {remedy}" for loss in losses])
 
-    report = _run_on_stores(config_file, load_stores, may_create=True)
-    if archive_location and imports_copies and buyer_store_name is None:
+    report = _run_on_store(config_file, load_store, may_create=True)
+    if archive_location and imports_copies:
         report = add_problems(report, describe_lost_archive_end(config_file, saved))
     if until is not None and isinstance(saved, Snapshot):
         report = add_problems(report, describe_skipped_commit(saved, _parse_time(until)))
@@ -244,11 +225,11 @@ def import_receipts(
     files = KeyFiles.locate_files(config := load_config(config_file))
     saved_ring = read_key_ring(key_ring_file) if key_ring_file else None
 
-    async def import_files(stores: Stores) -> tuple[list[ImportResult], list[str], int]:
-        verifier = await DocumentVerifier.load_keys(stores[""], files, saved_ring)
-        return await _import_and_count_transfers(stores, read_given_writes(paths, config, verifier))
+    async def import_files(store: Store) -> tuple[list[ImportResult], list[str], int]:
+        verifier = await DocumentVerifier.load_keys(store, files, saved_ring)
+        return await _import_and_count_transfers(store, read_given_writes(paths, config, verifier))
 
-    results, problems, transfer_count = _run_on_stores(config_file, import_files)
+    results, problems, transfer_count = _run_on_store(config_file, import_files)
     if results or as_json or not transfer_count:
         print_result(results, as_json=as_json)
     for problem in problems:
@@ -260,52 +241,49 @@ def import_receipts(
 async def _update_archive(
     config_file: Path, location: str, accepts_data_loss: bool, *, scrubs_archive: bool = True
 ) -> Snapshot:
-    async with open_ledger_store(configs := load_store_configs(config_file)) as (store, openers):
-        if names := set((await read_store_assignments(store)).values()) - configs.keys():
-            raise _build_missing_store_error(config_file, min(names))
+    async with connect_store(load_store_config(config_file)) as store:
+        await require_merged_stores(store)
         return await write_backup(
-            {"": store},
+            store,
             open_objects(location),
             accepts_data_loss=accepts_data_loss,
             scrubs_archive=scrubs_archive,
-            buyer_store_openers=openers,
         )
 
 
 async def _restore_market(
-    config_file: Path, stores: Stores, saved: SavedStores, writes: ConfirmedWrites | None
+    config_file: Path, store: Store, saved: SavedStore, writes: ConfirmedWrites | None
 ) -> VerificationReport:
     """Without `writes`, the operator has chosen an earlier state, so no node adds to it."""
 
     async def finish_restore(report: VerificationReport) -> VerificationReport:
-        await migrate_stores(stores[""], [stores[key] for key in stores if key])
-        await restore_revocations(stores[""], config_file)
+        await migrate_store(store, find_node_config(config_file))
+        await restore_revocations(store, config_file)
         refusals = []
         if writes is not None:
-            refusals = await _import_lost_writes(stores, writes)
-            await request_node_imports(stores[""])
-        for store in stores.values():
-            await postpone_purges(store)
+            refusals = await _import_lost_writes(store, writes)
+            await request_node_imports(store)
+        await postpone_purges(store)
         report = await asyncio.to_thread(verify_saved_market, saved, ledger_report=report)
         return add_problems(report, refusals)
 
-    return await restore_stores(stores, saved, finish_restore)
+    return await restore_store(store, saved, finish_restore)
 
 
 async def _import_and_count_transfers(
-    stores: Stores, writes: ConfirmedWrites
+    store: Store, writes: ConfirmedWrites
 ) -> tuple[list[ImportResult], list[str], int]:
     """Like `import_writes`, but also print and return the number of imported transfers."""
-    lost_count = await count_lost_transfers(stores[""], writes.transfers)
-    results, problems = await import_writes(stores, writes)
-    if transfer_count := lost_count - await count_lost_transfers(stores[""], writes.transfers):
+    lost_count = await count_lost_transfers(store, writes.transfers)
+    results, problems = await import_writes(store, writes)
+    if transfer_count := lost_count - await count_lost_transfers(store, writes.transfers):
         print(f"imported {transfer_count} deposits and withdrawals", file=sys.stderr)
     return results, problems, transfer_count
 
 
-async def _import_lost_writes(stores: Stores, writes: ConfirmedWrites) -> list[str]:
+async def _import_lost_writes(store: Store, writes: ConfirmedWrites) -> list[str]:
     """Return a problem for each refusal and each unreadable file."""
-    results, problems, _ = await _import_and_count_transfers(stores, writes)
+    results, problems, _ = await _import_and_count_transfers(store, writes)
     if imported_count := sum(result.outcome == "imported" for result in results):
         print(f"imported {imported_count} later payments from their receipts", file=sys.stderr)
     for result in results:
@@ -316,7 +294,7 @@ async def _import_lost_writes(stores: Stores, writes: ConfirmedWrites) -> list[s
     return problems + [template.format(x.payment_id, x.message) for x in results if x.message]
 
 
-def _open_saved_stores(location: str, until: str | None) -> SavedStores:
+def _open_saved_store(location: str, until: str | None) -> SavedStore:
     if until is None and Path(location).is_file():
         return BackupFile(Path(location))
     return read_snapshot(open_objects(location), None if until is None else _parse_time(until))
@@ -326,7 +304,7 @@ def _read_intact_archive(config_file: Path, location: str) -> Snapshot | None:
     """Return None if the archive is absent, damaged or inconsistent, or lacks its last commits."""
     try:
         archive = read_snapshot(open_objects(location))
-        if verify_saved_stores(archive).problems:
+        if verify_saved_store(archive).problems:
             return None
         is_damaged = any(isinstance(result, Damage) for result in scrub_snapshot(archive))
         return None if is_damaged or describe_lost_archive_end(config_file, archive) else archive
@@ -335,22 +313,12 @@ def _read_intact_archive(config_file: Path, location: str) -> Snapshot | None:
 
 
 @contextmanager
-def _suggest_ignoring_archive(saved: SavedStores) -> Iterator[None]:
+def _suggest_ignoring_archive(saved: SavedStore) -> Iterator[None]:
     try:
         yield
     except LatticeError as error:
         message = f"{error.message}. To restore {saved.location} without it, add --ignore-archive"
         raise LatticeError(error.code, message) from error
-
-
-async def _migrate_and_repair_store(store: Store, name: str, buyer_store: Store) -> None:
-    await migrate_restored_buyer_store(store, buyer_store)
-    await repair_buyer_store(store, name, buyer_store)
-
-
-def _build_missing_store_error(config_file: Path, name: str) -> LatticeError:
-    message = f"{config_file} lacks buyer_stores.{name}; pass a node's configuration"
-    return LatticeError(ErrorCode.INVALID_REQUEST, message)
 
 
 def _require_location(location: str | None, config_file: Path) -> str:
@@ -369,12 +337,12 @@ def _parse_time(text: str) -> float:
     )
 
 
-def _run_on_stores(
-    config_file: Path, operation: Callable[[Stores], Awaitable[T]], *, may_create: bool = False
+def _run_on_store(
+    config_file: Path, operation: Callable[[Store], Awaitable[T]], *, may_create: bool = False
 ) -> T:
     async def run_operation() -> T:
-        async with open_stores(load_store_configs(config_file), may_create=may_create) as stores:
-            return await operation(stores)
+        async with connect_store(load_store_config(config_file), may_create=may_create) as store:
+            return await operation(store)
 
     return asyncio.run(run_operation())
 

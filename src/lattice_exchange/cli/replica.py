@@ -14,9 +14,8 @@ from lattice_exchange.ledger.recovery.history import find_archive_progress
 from lattice_exchange.ledger.recovery.restore import complete_store
 from lattice_exchange.ledger.recovery.restore_marker import request_node_imports
 from lattice_exchange.ledger.recovery.retention import postpone_purges
-from lattice_exchange.ledger.recovery.store_names import identify_store
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.archive.locations import open_objects
 from lattice_exchange.store.archive.snapshot import Snapshot, read_snapshot
 from lattice_exchange.store.replication import provisioning
@@ -109,10 +108,6 @@ def force_recovery(
         str | None,
         typer.Option("--archive", help="Default: the archive that last followed this store."),
     ] = None,
-    buyer_store_name: Annotated[
-        str | None,
-        typer.Option("--buyer-store", help="This store's name, if no archive has recorded it."),
-    ] = None,
     timeout_seconds: TimeoutOption = 120.0,
     as_json: JsonOption = False,
 ) -> None:
@@ -125,29 +120,26 @@ def force_recovery(
     config = load_replica_config(config_file)
     snapshot = read_snapshot(open_objects(location)) if location else None
     asyncio.run(provisioning.force_recovery(config, timeout_seconds))
-    print(asyncio.run(_complete_from_archive(config, snapshot, buyer_store_name)), file=sys.stderr)
+    print(asyncio.run(_complete_from_archive(config, snapshot)), file=sys.stderr)
     print_status(config_file, as_json)
 
 
-async def _complete_from_archive(
-    config: ReplicaConfig, snapshot: Snapshot | None, buyer_store_name: str | None
-) -> str:
+async def _complete_from_archive(config: ReplicaConfig, snapshot: Snapshot | None) -> str:
     """Return a description of the outcome."""
     addresses = tuple(endpoint.database_address for endpoint in config.endpoints)
-    async with open_stores({"": MongoConfig(addresses, config.tls)}) as stores:
-        if (progress := await find_archive_progress(stores[""])) is not None:
+    async with connect_store(MongoConfig(addresses, config.tls)) as store:
+        if (progress := await find_archive_progress(store)) is not None:
             snapshot = snapshot or _read_recorded_archive(progress.location)
         outcome = "warning: no archive has followed this store, so it may lack confirmed payments"
         if snapshot is not None:
             outcome = f"the remaining disk has all that {snapshot.location} has"
-            for name in await identify_store(stores[""], snapshot, buyer_store_name):
-                if await complete_store(stores[""], snapshot, name):
-                    outcome = (
-                        f"the remaining disk was behind, and was completed from {snapshot.location}"
-                    )
-        await repair_task_history(stores[""])
-        await request_node_imports(stores[""])
-        await postpone_purges(stores[""])
+            if await complete_store(store, snapshot):
+                outcome = (
+                    f"the remaining disk was behind, and was completed from {snapshot.location}"
+                )
+        await repair_task_history(store)
+        await request_node_imports(store)
+        await postpone_purges(store)
         return outcome
 
 

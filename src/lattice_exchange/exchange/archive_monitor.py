@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 
 import structlog
 from prometheus_client import CollectorRegistry, Gauge
@@ -15,9 +15,7 @@ from lattice_exchange.store.archive.markers import (
     PROGRESS_KEY,
     ArchiveProgress,
     NodeLocation,
-    StoreProgress,
 )
-from lattice_exchange.store.archive.snapshot import describe_store
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
 
@@ -42,21 +40,19 @@ class ArchiveMonitor:
     def __init__(
         self,
         store: Store,
-        buyer_store_names: Collection[str],
         wait_seconds: float,
         registry: CollectorRegistry,
         location: str | None = None,
     ) -> None:
         self._store = store
-        self._store_names = frozenset(["", *buyer_store_names])
         self._wait_seconds = wait_seconds
         self._location = location
         self._is_location_published = False
         self._is_own_location: dict[str, bool] = {}
         # The location in the latest heartbeat, if that is of another archive.
         self._other_location: str | None = None
-        self._progress: dict[str, StoreProgress] = {}
-        self._stalled_names: set[str] = set()
+        self._progress: ArchiveProgress | None = None
+        self._is_stalled = False
         self._shared_refresh = CoalescedCall(self.refresh_progress)
         self._shared_confirmation = CoalescedCall(self._confirm_progress)
         Gauge(
@@ -84,23 +80,20 @@ class ArchiveMonitor:
         )
         if heartbeat is None or not await self._check_location(heartbeat):
             return
-        for name, progress in heartbeat.get_store_progress().items():
-            # A lagging replica can return an earlier heartbeat, and the clock can step back.
-            known = self._progress.get(name)
-            if (
-                known is None
-                or progress.journal_sequence > known.journal_sequence
-                or not progress.complete_at <= known.complete_at <= self._store.read_time()
-            ) and progress != known:
-                self._progress[name] = progress
-                self._stalled_names.discard(name)
+        # A lagging replica can return an earlier heartbeat, and the clock can step back.
+        known = self._progress
+        if (
+            known is None
+            or heartbeat.journal_sequence > known.journal_sequence
+            or not heartbeat.complete_at <= known.complete_at <= self._store.read_time()
+        ) and heartbeat != known:
+            self._progress, self._is_stalled = heartbeat, False
 
     def measure_lag(self) -> float | None:
         """Return the seconds since the archive was last complete, or None if it never was."""
-        if not self._store_names <= self._progress.keys():
+        if self._progress is None:
             return None
-        complete_at = min(self._progress[name].complete_at for name in self._store_names)
-        return max(0.0, self._store.read_time() - complete_at)
+        return max(0.0, self._store.read_time() - self._progress.complete_at)
 
     def find_warning(self) -> str | None:
         """Return a sentence for the operator if the archive is absent or lags."""
@@ -113,47 +106,38 @@ class ArchiveMonitor:
                 f"but this node's `archive` is {self._location}"
             )
         if lag_seconds is None:
-            return "no archiver has copied all stores; run `lattice ledger archive`"
-        name = min(sorted(self._store_names), key=lambda x: self._progress[x].complete_at)
-        subject = f"the archive of {describe_store(name)}" if name else "the archive"
-        return f"{subject} is {lag_seconds:.0f} s behind; see the archiver's log"
+            return "no archiver has copied the store; run `lattice ledger archive`"
+        return f"the archive is {lag_seconds:.0f} s behind; see the archiver's log"
 
     def get_archived_sequence(self) -> int | None:
         """Return the last journal entry of the archive at `location`, if both are known."""
-        progress = self._progress.get("")
-        return progress.journal_sequence if progress and self._location else None
+        return self._progress.journal_sequence if self._progress and self._location else None
 
     def is_stalled(self) -> bool:
-        """Return whether a wait for the ledger's store has timed out since its last progress."""
-        return "" in self._stalled_names
+        """Return whether a wait has timed out since the archive's last progress."""
+        return self._is_stalled
 
-    def has_entry(self, sequence: int, store_name: str | None = None) -> bool:
+    def has_entry(self, sequence: int) -> bool:
         """Like `wait_for_entry`, but without waiting."""
-        return not self._list_lagging_names(sequence, store_name)
+        return self._progress is not None and self._progress.journal_sequence >= sequence
 
-    async def wait_for_entry(self, sequence: int, store_name: str | None = None) -> bool:
+    async def wait_for_entry(self, sequence: int) -> bool:
         """Return True once the archive has journal entry `sequence`, or False if it has stalled.
 
-        A store has stalled after `wait_seconds`, and until its next progress. Time without a
-        primary does not count, because a running archiver cannot proceed then either.
-
-        Args:
-            store_name: The store whose earlier writes the archive must have too. Default: all.
+        It has stalled after `wait_seconds`, and until its next progress. Time without a primary
+        does not count, because a running archiver cannot proceed then either.
 
         Raises:
             StoreError: The store does not answer either, so it may have lost the entry.
         """
-        return await self._wait_for_stores(lambda: self._list_lagging_names(sequence, store_name))
+        return await self._wait_until(lambda: self.has_entry(sequence))
 
     async def wait_for_writes(self) -> bool:
-        """Like `wait_for_entry`, but for all that the ledger's store has acknowledged until now."""
+        """Like `wait_for_entry`, but for all that the store has acknowledged until now."""
         now = self._store.read_time()
-
-        def list_lagging_names() -> set[str]:
-            progress = self._progress.get("")
-            return set() if progress and progress.complete_at >= now else {""}
-
-        return await self._wait_for_stores(list_lagging_names)
+        return await self._wait_until(
+            lambda: self._progress is not None and self._progress.complete_at >= now
+        )
 
     async def wait_for_capacity(self) -> None:
         """Delay a large write while the archiver has a backlog, because payments wait behind it.
@@ -177,10 +161,9 @@ class ArchiveMonitor:
         await self._shared_refresh.close()
         await self._shared_confirmation.close()
 
-    async def _wait_for_stores(self, list_lagging_names: Callable[[], set[str]]) -> bool:
+    async def _wait_until(self, is_archived: Callable[[], bool]) -> bool:
         def is_pending() -> bool:
-            names = list_lagging_names()
-            return self.is_required and bool(names) and names.isdisjoint(self._stalled_names)
+            return self.is_required and not self._is_stalled and not is_archived()
 
         waited_seconds = 0.0
         poll_seconds = deque([0.0] * _SLOW_POLL_COUNT, _SLOW_POLL_COUNT)
@@ -192,13 +175,13 @@ class ArchiveMonitor:
                 break
             if is_overdue:
                 _logger.error("archive_stalled", lag_seconds=self.measure_lag())
-                self._stalled_names |= list_lagging_names()
+                self._is_stalled = True
             else:
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
                 poll_seconds.append(time.monotonic() - start_time)
                 max_seconds = max(_MAX_COUNTED_POLL_SECONDS, min(poll_seconds))
                 waited_seconds += min(poll_seconds[-1], max_seconds)
-        return not list_lagging_names()
+        return is_archived()
 
     async def _confirm_progress(self) -> None:
         # Unlike the read of one key, a scan needs the primary.
@@ -214,10 +197,3 @@ class ArchiveMonitor:
             self._is_own_location[location] = is_own
         self._other_location = None if self._is_own_location[location] else location
         return self._other_location is None
-
-    def _list_lagging_names(self, sequence: int, store_name: str | None) -> set[str]:
-        return {
-            name
-            for name in (self._store_names if store_name is None else ("", store_name))
-            if name not in self._progress or self._progress[name].journal_sequence < sequence
-        }

@@ -40,9 +40,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
             derived from `derivation_key_file`.
         certificate_file: Presented on the API and gateway ports, and to other nodes.
         operator_key_hash: `api_keys.hash_secret` of the operator's API key.
-        buyer_stores: Further stores by name, for the tasks and quotes of new buyers. They take most
-            writes off `store`. There are none by default, because each needs three more replicas;
-            add them beyond about 8 nodes (journal/quote-traffic.md).
+        buyer_stores: Obsolete. Only the migration that empties them into `store` reads them.
         archive: The directory or `s3://BUCKET/PREFIX` that `lattice ledger archive` writes.
         archive_wait_seconds: With `archive`, how long a receipt or transfer waits until the archive
             has it. 0 never waits, and `inf` stops payments while no archiver runs
@@ -122,3 +120,9 @@ def load_config(config_file: Path) -> ExchangeConfig:
     return msgspec.structs.replace(
         config, **paths, store=store, buyer_stores=buyer_stores, archive=archive or None
     )
+
+
+def find_node_config(config_file: Path) -> ExchangeConfig | None:
+    """Like `load_config`, but return None for a file that only has the store's settings."""
+    is_node = "data_directory" in read_config_file(config_file, dict[str, object])
+    return load_config(config_file) if is_node else None

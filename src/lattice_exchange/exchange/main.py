@@ -5,7 +5,7 @@ import gc
 import logging
 import resource
 import signal
-from collections.abc import Collection
+from functools import partial
 from pathlib import Path
 
 import structlog
@@ -50,16 +50,14 @@ def run_node(config: ExchangeConfig) -> None:
 
 
 async def _serve_node(config: ExchangeConfig) -> None:
-    stores: dict[str, Store] = {}
-    startup_import = StartupImport(config, stores)
+    startup_import = StartupImport(config)
 
-    async def prepare_stores(store: Store, buyer_stores: Collection[Store]) -> MigrationProgress:
-        progress = await wait_until_migrated(store, buyer_stores)
-        stores.update(zip(("", *config.buyer_stores), (store, *buyer_stores), strict=True))
-        await wait_for_store(startup_import.import_copies)
+    async def prepare_store(store: Store) -> MigrationProgress:
+        progress = await wait_until_migrated(store, config)
+        await wait_for_store(partial(startup_import.import_copies, store))
         return progress
 
-    async with open_node(config, prepare_stores) as node, run_market_services(node):
+    async with open_node(config, prepare_store) as node, run_market_services(node):
         server = ApiServer(
             create_app(
                 node.build_api_services(),
@@ -79,13 +77,13 @@ async def _serve_node(config: ExchangeConfig) -> None:
         version = node.cluster_version
 
         async def convert_earlier_records() -> None:
-            await complete_upgrade(
-                node.store, node.buyer_stores.values(), node.leases, version, node.nodes
-            )
+            await complete_upgrade(node.store, config, node.leases, version, node.nodes)
 
         async with run_in_background(
             run_periodically(convert_earlier_records, _UPGRADE_INTERVAL_SECONDS),
-            run_periodically(startup_import.import_copies, _IMPORT_INTERVAL_SECONDS),
+            run_periodically(
+                partial(startup_import.import_copies, node.store), _IMPORT_INTERVAL_SECONDS
+            ),
             _stop_server(server, node.signer.is_revoked),
             _stop_server(server, version.is_unsupported),
         ):

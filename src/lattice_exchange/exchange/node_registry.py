@@ -148,7 +148,6 @@ async def require_stopped_nodes(store: Store, cluster_version: int) -> None:
 def _list_certificate_files(config: ExchangeConfig) -> list[str]:
     """A store's client certificate is issued with the replicas' own, so it stands for them."""
     files = [config.ca_file, config.certificate_file]
-    for store in (config.store, *config.buyer_stores.values()):
-        if isinstance(store, MongoConfig):
-            files += [store.tls.ca_file, store.tls.certificate_file]
+    if isinstance(config.store, MongoConfig):
+        files += [config.store.tls.ca_file, config.store.tls.certificate_file]
     return files

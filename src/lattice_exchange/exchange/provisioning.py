@@ -20,14 +20,13 @@ from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.network.certificates import get_tls_files
 from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.store.archive.locations import load_archive_location
-from lattice_exchange.store.config import StoreConfig, load_buyer_store_configs
+from lattice_exchange.store.config import StoreConfig
 from lattice_exchange.store.settings import MongoConfig
 
 CONFIG_FILE_NAME = "config.toml"
 _SHARED_SETTING_NAMES = (
     "archive",
     "archive_wait_seconds",
-    "buyer_stores",
     "market",
     "max_task_bytes",
     "max_upload_bytes",
@@ -51,8 +50,6 @@ def read_shared_settings(node_config_files: Iterable[Path]) -> dict[str, object]
     if (config_file := min(node_config_files, default=None)) is None:
         return {}
     settings = read_config_file(config_file, dict[str, object])
-    if buyer_stores := load_buyer_store_configs(config_file):  # It resolves relative paths.
-        settings["buyer_stores"] = msgspec.to_builtins(buyer_stores)
     if location := load_archive_location(config_file):
         settings["archive"] = location
     return {name: settings[name] for name in _SHARED_SETTING_NAMES if name in settings}

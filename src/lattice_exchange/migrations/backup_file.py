@@ -28,7 +28,7 @@ _BUYER_STORE_PREFIX = "~buyer-store "
 
 
 class BackupFile:
-    """The `SavedStores` in the file at `path`. The constructor checks the file's hash."""
+    """The `SavedStore` in the file at `path`. The constructor checks the file's hash."""
 
     archived_at = 0.0
 
@@ -46,14 +46,12 @@ class BackupFile:
                 raise LatticeError(ErrorCode.INVALID_FILE, f"{path} does not match its checksum")
         self.digest = digest.hexdigest()
 
-    def list_store_names(self) -> list[str]:
-        """Return the names of the stores in order."""
-        return sorted(self._offsets)
+    def list_buyer_store_names(self) -> list[str]:
+        """Return the names of the buyer stores."""
+        return sorted(self._offsets.keys() - {""})
 
-    def iterate_documents(self, store_name: str, prefix: str = "") -> Iterator[Document]:
-        """Yield one store's documents under `prefix` in key order."""
-        if store_name not in self._offsets:
-            return
+    def iterate_documents(self, prefix: str = "", store_name: str = "") -> Iterator[Document]:
+        """Yield the documents under `prefix` of the market's store or a buyer store, by key."""
         with self._path.open("rb") as file:
             file.seek(self._offsets[store_name])
             for _, name, document in self._iterate_frames(file):

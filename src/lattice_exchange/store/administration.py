@@ -1,35 +1,28 @@
-"""Opens the stores for an operator's command."""
+"""Opens the store for an operator's command."""
 
+import asyncio
 import os
-from collections.abc import AsyncIterator, Mapping
-from contextlib import AsyncExitStack, asynccontextmanager
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
-from lattice_exchange.store.config import SqliteConfig, StoreConfig, open_store
+from lattice_exchange.store.config import StoreConfig, open_store
 from lattice_exchange.store.mongodb_store.store import MongoStore
 from lattice_exchange.store.settings import MongoConfig
 
 
 @asynccontextmanager
-async def open_stores(
-    configs: Mapping[str, StoreConfig], *, may_create: bool = False
-) -> AsyncIterator[dict[str, Store]]:
-    """Yield the stores by name. Unlike a node's clients, they do not vote on the primary."""
-    if not may_create:
-        _require_files(configs)
-    async with AsyncExitStack() as stack:
-        stores: dict[str, Store] = {}
-        for name, config in configs.items():
-            if isinstance(config, MongoConfig):
-                stores[name] = MongoStore(config, reports_health=False)
-            else:
-                stores[name] = await open_store(config)
-            stack.push_async_callback(stores[name].close)
-        yield stores
-
-
-def _require_files(configs: Mapping[str, StoreConfig]) -> None:
-    for config in configs.values():
-        if isinstance(config, SqliteConfig) and not os.path.exists(config.path):
-            raise LatticeError(ErrorCode.NOT_FOUND, f"the store {config.path} does not exist")
+async def connect_store(config: StoreConfig, *, may_create: bool = False) -> AsyncIterator[Store]:
+    """Yield a client of the store. Unlike a node's, it does not vote on the primary."""
+    store: Store
+    if isinstance(config, MongoConfig):
+        store = MongoStore(config, reports_health=False)
+    elif may_create or await asyncio.to_thread(os.path.exists, config.path):
+        store = await open_store(config)
+    else:
+        raise LatticeError(ErrorCode.NOT_FOUND, f"the store {config.path} does not exist")
+    try:
+        yield store
+    finally:
+        await store.close()

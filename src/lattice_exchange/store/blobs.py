@@ -87,14 +87,6 @@ async def find_intact_blob(store: Store, key: str) -> bytes | None:
         return None
 
 
-async def delete_damaged_blobs(store: Store, prefix: str) -> None:
-    """Delete each blob under `prefix` that cannot be read whole. No other client may write."""
-    async for manifest in store.iterate_documents(_build_manifest_key(prefix), page_size=16):
-        if await find_intact_blob(store, key := manifest.key.removeprefix(MANIFEST_PREFIX)) is None:
-            chunks = store.iterate_documents(_build_chunk_prefix(key), page_size=16)
-            await store.write_documents(deletes=[manifest.key, *[x.key async for x in chunks]])
-
-
 def list_chunk_keys(manifest_document: Document) -> list[str]:
     """Return the keys of the other documents of a blob."""
     key = manifest_document.key.removeprefix(MANIFEST_PREFIX)

@@ -26,25 +26,11 @@ StoreConfig = SqliteConfig | MongoConfig
 def load_store_config(path: Path) -> StoreConfig:
     """Read a TOML file of store settings, or the `store` table of an exchange node's file."""
     table = read_config_file(path, dict[str, object])
-    return _convert_tables(path, {"store": table.get("store", table)})["store"]
-
-
-def load_buyer_store_configs(path: Path) -> dict[str, StoreConfig]:
-    """Read the `buyer_stores` of an exchange node's file. A file of store settings has none."""
-    return _convert_tables(path, read_config_file(path, dict[str, object]).get("buyer_stores", {}))
-
-
-def load_store_configs(path: Path) -> dict[str, StoreConfig]:
-    """Read the buyer stores by name, and the ledger's store under an empty name."""
-    return {"": load_store_config(path), **load_buyer_store_configs(path)}
-
-
-def _convert_tables(path: Path, tables: object) -> dict[str, StoreConfig]:
     try:
-        configs = msgspec.convert(tables, dict[str, StoreConfig])
+        config = msgspec.convert(table.get("store", table), StoreConfig)
     except msgspec.ValidationError as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"cannot read {path}: {error}") from error
-    return {name: resolve_store_path(path, config) for name, config in configs.items()}
+    return resolve_store_path(path, config)
 
 
 def resolve_store_path(config_file: Path, config: StoreConfig) -> StoreConfig:

@@ -7,18 +7,16 @@ from lattice_exchange.store.leases import LEASE_PREFIXES
 
 
 class KeyFamily(enum.Enum):
-    """Which store has a key, and what a restore does with it."""
+    """What an archive and a restore do with a key."""
 
     RUNTIME = enum.auto()
-    """In any store. Running processes write it again, so no archive has it."""
+    """Running processes write it again, so no archive has it."""
     RECOVERY = enum.auto()
-    """In any store. An archiver or a restore records the store's history in it."""
+    """An archiver or a restore records the store's history in it."""
     MARKET = enum.auto()
-    """Only in the ledger's store."""
-    BUYER = enum.auto()
-    """In its buyer's store."""
+    """It is archived and restored."""
     SOLD = enum.auto()
-    """In its buyer's store. A sale makes it permanent, and a verification then requires it."""
+    """A sale makes it permanent, and a verification then requires it."""
 
 
 # The longest matching prefix applies.
@@ -32,11 +30,12 @@ _PREFIXES = {
         "node/",
         "presence/",
     ),
-    KeyFamily.RECOVERY: ("archive/", "restore/"),
+    KeyFamily.RECOVERY: ("archive/",),
     KeyFamily.MARKET: (
         TRANSACTION_PREFIX,
         "audit/",
         "blob/",
+        "blob-chunk/",
         "console-session/",
         "directory/",
         "enrollment/",
@@ -53,7 +52,11 @@ _PREFIXES = {
         "relay/",
         "schema/",
         "seller-checkpoint/",
+        "task-history/",
+        "task-quota/",
+        "task-storage/",
         "update-usage/",
+        "upload-budget",
         "valuation/",
         # Migrations delete these.
         "joined-lineages/",
@@ -61,16 +64,6 @@ _PREFIXES = {
         "purchased-model/",
         "task-lineage/",
         "training-sets/",
-    ),
-    KeyFamily.BUYER: (
-        # The key of a blob's chunk has a hash of the blob's key, so it can be a market's too.
-        "blob-chunk/",
-        "blob/prepared/",
-        "blob/task/",
-        "task-history/",
-        "task-quota/",
-        "task-storage/",
-        "upload-budget",
     ),
     KeyFamily.SOLD: ("blob-chunk/task/", "chunk-location/", "lost/", "quote/", "task/"),
 }

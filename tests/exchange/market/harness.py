@@ -137,7 +137,7 @@ class TestMarket:
         self._stacks.append(stack)
         store = await open_store(store_config)
         stack.push_async_callback(store.close)
-        node = ExchangeNode(load_config(config_file), store, {})
+        node = ExchangeNode(load_config(config_file), store)
         node.workers.run_job = node.workers.run_urgent = asyncio.to_thread
         node.workers.run_upload_job = lambda _buyer, *call, **_: asyncio.to_thread(*call)
         node.workers.run_for_buyer = lambda _buyer, _key, *call, **_: asyncio.to_thread(*call)

@@ -3,7 +3,7 @@
 import errno
 import os
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
@@ -149,10 +149,9 @@ async def test_unreadable_buyer_directory_is_degraded_and_hides_no_other(market,
 @run_with_market()
 async def test_full_budget_admits_one_background_write_beyond_its_share(market, monkeypatch):
     monkeypatch.setattr(store_budget, "BURST_SECONDS", 128.0)
-    get_store = AsyncMock(return_value=market.nodes[0].store)
-    budget = store_budget.StoreBudget(get_store, 2**15, lambda: 1_000.0)
+    budget = store_budget.StoreBudget(market.nodes[0].store, 2**15, lambda: 1_000.0)
 
-    assert [await budget.try_take_bytes(BUYER_ID, 2**21, 0.25) for _ in range(2)] == [True, False]
+    assert [await budget.try_take_bytes(2**21, 0.25) for _ in range(2)] == [True, False]
 
 
 @run_with_market()

@@ -171,11 +171,11 @@ async def test_upload_beyond_the_budget_reaches_the_store_once_it_has_refilled(
 @run_with_market()
 async def test_nodes_share_the_stores_budget(market, set_budget_bytes):
     set_budget_bytes(100 * 2**21)
-    get_store, clock = AsyncMock(return_value=market.nodes[0].store), Mock(return_value=1_000.0)
-    budgets = [store_budget.StoreBudget(get_store, 1.0, clock) for _ in range(3)]
+    store, clock = market.nodes[0].store, Mock(return_value=1_000.0)
+    budgets = [store_budget.StoreBudget(store, 1.0, clock) for _ in range(3)]
 
     async def count_grants(max_share=1.0):
-        calls = (budget.try_take_bytes(BUYER_ID, 10, max_share) for budget in budgets * 5)
+        calls = (budget.try_take_bytes(10, max_share) for budget in budgets * 5)
         return sum(await asyncio.gather(*calls))
 
     assert [await count_grants(0.25), await count_grants(), await count_grants()] == [2, 8, 0]
@@ -284,14 +284,14 @@ async def test_chunk_without_running_holders_is_unavailable_until_another_upload
 async def test_sold_chunk_is_copied_to_the_store(market, is_offline):
     holders, node = await start_holders(market, "east", "west"), market.nodes[0]
     await upload_chunk(node)
-    tasks = TaskStore(AsyncMock(return_value=node.store), 0.0)
+    tasks = TaskStore(node.store, 0.0)
     await tasks.save_task(build_task(100), b"request", [CHUNK.chunk_hash])
 
     await (tasks if is_offline else node.tasks._task_store).retain_task(BUYER_ID, "task")
 
     checker = ReferenceChecker()
     for document in await node.store.scan_documents(""):
-        checker.add_document("", document)
+        checker.add_document(document)
     assert list(checker.iterate_problems()) == []
     checker.close()
     if is_offline:
@@ -450,6 +450,7 @@ async def test_buyer_that_is_admitted_later_finds_store_space(market, monkeypatc
     monkeypatch.setattr(store_space, "_MAX_READING_AGE_SECONDS", 0.0)
     await market.start_node()
     node, disk_bytes, task_bytes, used_bytes = market.nodes[1], 2**31, 2**27, 0
+    await node.directory.refresh_state()
     monkeypatch.setattr(
         node.store, "read_spare_bytes", AsyncMock(side_effect=lambda: disk_bytes - used_bytes)
     )

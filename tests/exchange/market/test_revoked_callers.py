@@ -15,7 +15,6 @@ from lattice_exchange.exchange.http import (
     upgrade_routes,
 )
 from lattice_exchange.exchange.http.seller_routes import review_audit
-from lattice_exchange.exchange.parties import directory as directory_module
 from lattice_exchange.exchange.parties.directory import LOG_PREFIX
 from lattice_exchange.exchange.quotes.valuation_jobs import _JOB_PREFIX
 from lattice_exchange.ledger.types import build_buyer_account_id
@@ -40,9 +39,6 @@ from lattice_exchange.protocol.api_signing import KeyActivation, RootStatement
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation
 from lattice_exchange.protocol.signatures import decode_document
-from lattice_exchange.store.administration import open_stores
-from lattice_exchange.store.base import StoreError
-from lattice_exchange.store.config import SqliteConfig
 from tests.audit.harness import generate_records
 from tests.exchange.market.access_harness import (
     call_route,
@@ -310,87 +306,6 @@ async def test_write_that_reaches_the_store_after_the_revocation_leaves_nothing(
 
     assert is_refused == (revoked_name == "clerk")
     assert bool(await node.store.scan_documents(prefix)) != is_refused
-
-
-@pytest.mark.parametrize("revoked_name", ["clerk", "other"])
-@run_with_market(node_count=2)
-async def test_revocation_ends_a_paused_write_to_a_buyer_store(market, revoked_name):
-    config = SqliteConfig(str(market.directory / "east.db"))
-    async with open_stores({"east": config}, may_create=True) as stores:
-        store, directory = stores["east"], market.nodes[1].directory
-        for node in market.nodes:
-            node.buyer_stores.update(stores)
-        directory._buyer_stores, directory.get_store_name = stores, lambda _: "east"
-        hold, endpoint = hold_write(store, "task/"), buyer_routes.create_task
-
-        is_refused = await call_during_revocation(
-            market, hold, endpoint, build_task_request(), revoked_name
-        )
-
-        assert is_refused == (revoked_name == "clerk")
-        assert bool(await store.scan_documents("task/", limit=1)) != is_refused
-
-
-@pytest.mark.parametrize("is_silent", [False, True])
-@run_with_market()
-async def test_revocation_returns_while_the_buyer_store_is_down(market, monkeypatch, is_silent):
-    async def fail_write(*_):
-        if is_silent:
-            await asyncio.Event().wait()
-        raise StoreError(ErrorCode.OUTCOME_UNKNOWN, "down")
-
-    monkeypatch.setattr(directory_module, "_BUYER_WRITE_TIMEOUT_SECONDS", 0.01)
-    (node,), store = market.nodes, AsyncMock(put_document=AsyncMock(side_effect=fail_write))
-    node.directory._buyer_stores, node.directory.get_store_name = {"east": store}, lambda _: "east"
-    arguments = {"party_id": BUYER_ID, "data": PartyUpdate(status="revoked")}
-
-    party = await call_route(
-        node, market.keys.operator_api_key, operator_routes.update_party, **arguments
-    )
-
-    assert (party.status, store.put_document.called) == ("revoked", True)
-
-
-@pytest.mark.parametrize("answers_reads", [False, True])
-@run_with_market()
-async def test_revocation_awaits_a_blocked_write_if_the_buyer_store_answers_reads(
-    market, monkeypatch, answers_reads
-):
-    written_keys = []
-
-    async def read_document(_):
-        if not answers_reads:
-            await asyncio.Event().wait()
-
-    async def delay_write(key, _):
-        await asyncio.sleep(0.1)
-        written_keys.append(key)
-
-    monkeypatch.setattr(directory_module, "_BUYER_STORE_TIMEOUT_SECONDS", 0.01)
-    (node,), store = market.nodes, AsyncMock(get_document=read_document, put_document=delay_write)
-    node.directory._buyer_stores, node.directory.get_store_name = {"east": store}, lambda _: "east"
-    arguments = {"party_id": BUYER_ID, "data": PartyUpdate(status="revoked")}
-
-    party = await call_route(
-        node, market.keys.operator_api_key, operator_routes.update_party, **arguments
-    )
-
-    assert (party.status, bool(written_keys)) == ("revoked", answers_reads)
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the revoking node does not reach the buyer store"
-)
-@run_with_market(node_count=2)
-async def test_task_is_not_stored_in_a_buyer_store_after_the_revocation(market):
-    async with open_stores(
-        {"": SqliteConfig(str(market.directory / "east.db"))}, may_create=True
-    ) as stores:
-        store = stores[""]
-        market.nodes[0].tasks._task_store._get_store = AsyncMock(return_value=store)
-        hold, data = hold_write(store, "task/"), build_task_request()
-
-        assert await call_during_revocation(market, hold, buyer_routes.create_task, data)
 
 
 @run_with_market()

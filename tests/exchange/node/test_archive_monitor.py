@@ -30,19 +30,18 @@ async def store(tmp_path):
     await opened_store.close()
 
 
-async def publish_progress(store, sequence, store_names=("", "east"), age_seconds=0.0):
+async def publish_progress(store, sequence, age_seconds=0.0):
     complete_at = store.read_time() - age_seconds
-    progress = ArchiveProgress("archive", "", list(store_names), sequence, complete_at)
+    progress = ArchiveProgress("archive", sequence, complete_at)
     await store.put_object(PROGRESS_KEY, progress)
 
 
-async def test_wait_ends_once_an_archiver_of_all_stores_has_the_entry(store):
-    monitor = ArchiveMonitor(store, ["east"], math.inf, CollectorRegistry())
+async def test_wait_ends_once_the_archive_has_the_entry(store):
+    monitor = ArchiveMonitor(store, math.inf, CollectorRegistry())
     wait = asyncio.create_task(monitor.wait_for_entry(7))
 
-    for sequence, store_names in [(6, ["", "east"]), (7, [""])]:
-        await publish_progress(store, sequence, store_names)
-        assert not (await asyncio.wait([wait], timeout=0.2))[0]
+    await publish_progress(store, 6)
+    assert not (await asyncio.wait([wait], timeout=0.2))[0]
     await publish_progress(store, 7)
 
     assert await wait
@@ -53,7 +52,7 @@ async def test_large_write_waits_only_for_a_running_archiver_with_a_backlog(
     store, monkeypatch, later_time
 ):
     monkeypatch.setattr(store, "read_time", clock := Mock(return_value=100.0))
-    monitor = ArchiveMonitor(store, [], 5.0, CollectorRegistry())
+    monitor = ArchiveMonitor(store, 5.0, CollectorRegistry())
     await monitor.wait_for_capacity()
     await publish_progress(store, 6, age_seconds=2.0)
     await monitor.refresh_progress()
@@ -66,7 +65,7 @@ async def test_large_write_waits_only_for_a_running_archiver_with_a_backlog(
 
 
 async def test_stalled_archiver_is_reported_and_stops_no_payment(store):
-    monitor = ArchiveMonitor(store, [], 0.05, registry := CollectorRegistry())
+    monitor = ArchiveMonitor(store, 0.05, registry := CollectorRegistry())
     assert registry.get_sample_value("lattice_archive_lag_seconds") == math.inf
     await publish_progress(store, 6, age_seconds=3600)
 
@@ -106,7 +105,7 @@ async def test_outage_of_the_store_is_not_taken_for_a_stalled_archiver(
     monkeypatch.setattr(archive_monitor, "time", SimpleNamespace(monotonic=advance_clock))
     monkeypatch.setattr(store, blocked_method, read_after_outage)
 
-    assert await ArchiveMonitor(store, [], 5.0, CollectorRegistry()).wait_for_entry(7)
+    assert await ArchiveMonitor(store, 5.0, CollectorRegistry()).wait_for_entry(7)
 
 
 EXTRA_POLLS = pytest.mark.xfail(
@@ -125,7 +124,7 @@ async def test_slow_store_does_not_multiply_the_wait(store, monkeypatch, read_se
     monkeypatch.setattr(archive_monitor, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
     monkeypatch.setattr(store, "get_many", read_slowly)
 
-    assert not await ArchiveMonitor(store, [], 5.0, CollectorRegistry()).wait_for_entry(7)
+    assert not await ArchiveMonitor(store, 5.0, CollectorRegistry()).wait_for_entry(7)
 
     assert 5.0 <= clock.seconds <= 8.0
 
@@ -133,7 +132,7 @@ async def test_slow_store_does_not_multiply_the_wait(store, monkeypatch, read_se
 async def test_unarchived_entry_is_not_confirmed_while_the_store_is_silent():
     silent_store = AsyncMock()
     silent_store.get_object.side_effect = StoreError(ErrorCode.UNAVAILABLE, "injected")
-    monitor = ArchiveMonitor(silent_store, [], 0.05, CollectorRegistry())
+    monitor = ArchiveMonitor(silent_store, 0.05, CollectorRegistry())
 
     with pytest.raises(StoreError) as failure, report_unknown_outcome():
         await monitor.wait_for_entry(1)
@@ -144,7 +143,7 @@ async def test_unarchived_entry_is_not_confirmed_while_the_store_is_silent():
 async def test_large_write_proceeds_beside_a_constant_lag(store, monkeypatch):
     """A slow bucket has no backlog, but its archiver's heartbeat is always late."""
     monkeypatch.setattr(store, "read_time", Mock(return_value=100.0))
-    monitor = ArchiveMonitor(store, [], 5.0, CollectorRegistry())
+    monitor = ArchiveMonitor(store, 5.0, CollectorRegistry())
     await publish_progress(store, 6, age_seconds=1.5)
     await monitor.refresh_progress()
 

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -33,7 +33,7 @@ def run_with_store(directory, scenario):
     async def run_scenario():
         store = await open_store(SqliteConfig(str(directory / "store.db")))
         try:
-            await scenario(store, TaskStore(AsyncMock(return_value=store), PURGE_DELAY_SECONDS))
+            await scenario(store, TaskStore(store, PURGE_DELAY_SECONDS))
         finally:
             await store.close()
 
@@ -100,7 +100,7 @@ def test_concurrent_callers_share_one_stale_read_of_a_request(tmp_path):
 
 
 async def insert_chunks(store, names, expires_at):
-    chunks = ChunkStore(AsyncMock(return_value=store))
+    chunks = ChunkStore(store)
     for name in names:
         await chunks.write_content("buyer", name, name.encode(), expires_at)
     return chunks
@@ -131,7 +131,7 @@ def test_chunk_lasts_as_long_as_its_latest_task(tmp_path):
 
 
 @pytest.mark.parametrize("has_expiring_copy", [True, False])
-def test_sold_task_without_a_permanent_chunk_is_found_and_repaired(tmp_path, has_expiring_copy):
+def test_sold_task_without_a_permanent_chunk_is_found(tmp_path, has_expiring_copy):
     async def lose_chunk(store, tasks):
         await insert_chunks(store, ["rows"], time.time())
         await tasks.save_task(build_task(100), b"request", ["rows"])
@@ -142,20 +142,13 @@ def test_sold_task_without_a_permanent_chunk_is_found_and_repaired(tmp_path, has
         await insert_chunks(store, ["rows"] * has_expiring_copy, time.time())
         assert [key in problem for problem in await describe_broken_references(store)] == [True]
 
-        await tasks.repair_incomplete_tasks("buyer")
-
-        assert await describe_broken_references(store) == []
-        assert (await tasks.find_task("buyer", "task") is not None) == has_expiring_copy
-
     run_with_store(tmp_path, lose_chunk)
 
 
 def test_nodes_share_a_buyers_storage_quota_until_its_uploads_expire(tmp_path):
     async def exhaust_quota(store, _):
         directory, clock = Mock(get_quota=lambda _: Quota(tasks_per_day=6)), Mock(return_value=10.0)
-        first, second = (
-            StorageQuota(AsyncMock(return_value=store), directory, 300.0, clock) for _ in range(2)
-        )
+        first, second = (StorageQuota(store, directory, 300.0, clock) for _ in range(2))
         await first.charge_bytes("buyer", 5 * BYTES_PER_DAILY_TASK)
 
         clock.return_value = 309.0

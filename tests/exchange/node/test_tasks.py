@@ -13,7 +13,7 @@ from lattice_exchange.exchange.market.worker_state import load_task
 from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
 from lattice_exchange.exchange.wiring.lifecycle import open_node
-from lattice_exchange.migrations.store.runner import migrate_stores
+from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
 from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
@@ -38,7 +38,7 @@ async def open_node_with_buyer(directory, **settings):
         SqliteConfig(str(directory / "store.db")),
         {"worker_count": 1, **settings},
     )
-    async with open_node(load_config(config_file), migrate_stores) as node:
+    async with open_node(load_config(config_file), migrate_store) as node:
         await node.directory.admit_party(AdmissionRequest("buyer", "buyer"))
         await node.schemas.publish_schema(SchemaRequest(ROWS, ["0", "1"]))
         yield node

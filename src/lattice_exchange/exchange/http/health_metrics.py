@@ -14,6 +14,7 @@ from lattice_exchange.store.base import Store, StoreError
 
 # Well below the 10 s after which Prometheus abandons a scrape by default.
 _READ_TIMEOUT_SECONDS = 2.0
+_STORE_LABEL = "main"
 
 
 async def collect_health_metrics(services: ApiServices) -> CollectorRegistry:
@@ -21,11 +22,9 @@ async def collect_health_metrics(services: ApiServices) -> CollectorRegistry:
     registry = CollectorRegistry()
     workers = Gauge("lattice_workers", "Worker processes of this node.", registry=registry)
     workers.set(services.workers.worker_count)
-    stores = {"main": services.store}
-    stores |= {f"buyers/{name}": store for name, store in services.buyer_stores.items()}
     await asyncio.gather(
-        _add_store_gauges(registry, stores),
-        _add_space_gauge(registry, stores),
+        _add_store_gauges(registry, services.store),
+        _add_space_gauge(registry, services.store),
         _add_market_gauges(registry, services),
         _add_chunk_gauge(registry, services),
     )
@@ -40,7 +39,7 @@ async def _add_chunk_gauge(registry: CollectorRegistry, services: ApiServices) -
     ).set(await services.chunk_repairer.count_degraded_chunks())
 
 
-async def _add_store_gauges(registry: CollectorRegistry, stores: Mapping[str, Store]) -> None:
+async def _add_store_gauges(registry: CollectorRegistry, store: Store) -> None:
     has_majority, unreachable_count = (
         Gauge(f"lattice_store_{name}", description, ["store"], registry=registry)
         for name, description in [
@@ -48,23 +47,20 @@ async def _add_store_gauges(registry: CollectorRegistry, stores: Mapping[str, St
             ("unavailable_replicas", "Replicas that this node cannot use."),
         ]
     )
-    statuses = await asyncio.gather(*(store.get_status() for store in stores.values()))
-    for label, status in zip(stores, statuses, strict=True):
-        has_majority.labels(label).set(status.is_available)
-        unreachable_count.labels(label).set(sum(x.role == "unavailable" for x in status.replicas))
+    status = await store.get_status()
+    has_majority.labels(_STORE_LABEL).set(status.is_available)
+    unreachable_count.labels(_STORE_LABEL).set(
+        sum(x.role == "unavailable" for x in status.replicas)
+    )
 
 
-async def _add_space_gauge(registry: CollectorRegistry, stores: Mapping[str, Store]) -> None:
+async def _add_space_gauge(registry: CollectorRegistry, store: Store) -> None:
     description = "Disk space that a majority of replicas has left for uploads."
     gauge = Gauge("lattice_store_spare_bytes", description, ["store"], registry=registry)
-
-    async def add_store(label: str) -> None:
-        with suppress(StoreError, TimeoutError):
-            async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
-                spare_bytes = await stores[label].read_spare_bytes()
-            gauge.labels(label).set(spare_bytes)
-
-    await asyncio.gather(*map(add_store, stores))
+    with suppress(StoreError, TimeoutError):
+        async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
+            spare_bytes = await store.read_spare_bytes()
+        gauge.labels(_STORE_LABEL).set(spare_bytes)
 
 
 async def _add_market_gauges(registry: CollectorRegistry, services: ApiServices) -> None:

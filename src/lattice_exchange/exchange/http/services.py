@@ -1,6 +1,5 @@
 """The services that request handlers may call."""
 
-from collections.abc import Mapping
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
@@ -44,7 +43,6 @@ class ApiServices:
     config: ExchangeConfig
     clock: MarketClock
     store: Store
-    buyer_stores: Mapping[str, Store]
     cluster_version: ClusterVersion
     ledger: Ledger
     archive: ArchiveMonitor

@@ -5,11 +5,10 @@ node replays the entries that it has not seen. The log's last key therefore prov
 copy is current, which is how a revocation takes effect at once on every node.
 """
 
-import asyncio
 import hmac
 import secrets
-from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Hashable
 from contextlib import suppress
 
 import msgspec
@@ -25,7 +24,6 @@ from lattice_exchange.exchange.parties.approvals import (
     build_failure,
     encode_status,
 )
-from lattice_exchange.exchange.parties.full_stores import find_full_stores
 from lattice_exchange.exchange.parties.log_writer import LogWriter, Priority
 from lattice_exchange.exchange.parties.named_keys import KeyIndex, KeyRecord
 from lattice_exchange.exchange.parties.party_access import (
@@ -33,13 +31,7 @@ from lattice_exchange.exchange.parties.party_access import (
     PartyAccess,
     SellerCredential,
 )
-from lattice_exchange.exchange.parties.surviving_stores import (
-    find_responsive_surviving_store,
-    find_surviving_store,
-)
 from lattice_exchange.ledger.reader import LedgerReader
-from lattice_exchange.ledger.recovery.restore_marker import is_recently_recovered
-from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol.api import Identity, Page, RequestBody, Role
 from lattice_exchange.protocol.api_access import Approval, ApprovalAction
 from lattice_exchange.protocol.api_operator import (
@@ -63,11 +55,6 @@ _HISTORY_PREFIX = "directory/action/"
 # It has no content. Its revision changes with each revocation of an operator's key.
 _OPERATOR_REVOCATION_KEY = "directory/operator-revocation"
 _PARTY_CHANGE_PREFIX = "directory/party-change/"
-# The same in a buyer store. Only a running node compares its revision, so no archive needs it.
-_BUYER_CHANGE_PREFIX = "index/party-change/"
-_BUYER_STORE_TIMEOUT_SECONDS = 2.0
-# A paused node's open transaction blocks the write until the server aborts it, after up to 4.5 s.
-_BUYER_WRITE_TIMEOUT_SECONDS = 8.0
 # The actions that have an entry under both prefixes.
 _LOGGED_ACTIONS = (
     "admit_party",
@@ -111,7 +98,6 @@ class _PartyRecord(msgspec.Struct, frozen=True):
         join_token_expires_at: The Unix time from which the token is refused, even for its own key.
         seller_key_hash: The only key that may connect as this seller. None, after a first
             admission, also allows a certificate that the operator has issued without a token.
-        store_name: A buyer's entry in `buyer_stores`, which never changes. None is the main store.
     """
 
     party: Party
@@ -120,7 +106,6 @@ class _PartyRecord(msgspec.Struct, frozen=True):
     join_token_expires_at: float | None = None
     is_join_token_redeemed: bool = False
     seller_key_hash: str | None = None
-    store_name: str | None = None
 
     @property
     def credential(self) -> SellerCredential:
@@ -202,11 +187,7 @@ class Directory:
         readmitted_party_ids: The parties whose primary key was ever replaced.
     """
 
-    def __init__(
-        self, store: Store, operator_key_hash: str, buyer_stores: Mapping[str, Store] | None = None
-    ) -> None:
-        """New buyers are spread over `buyer_stores`."""
-        self._buyer_stores = dict(sorted((buyer_stores or {}).items()))
+    def __init__(self, store: Store, operator_key_hash: str) -> None:
         self._store = store
         # Each read of the log first checks the head, so a partly restored store serves nothing.
         self._ledger = LedgerReader(store)
@@ -251,23 +232,10 @@ class Directory:
         await self.refresh_state()
         return {_OPERATOR_REVOCATION_KEY: document.revision if document else None}
 
-    async def read_party_condition(self, store: Store, party_id: str) -> dict[str, str | None]:
-        """Return `expected_revisions` in `store` that the next change of a party or its keys ends.
-
-        In a buyer store, only `end_buyer_condition` ends them.
-        """
-        prefix = _PARTY_CHANGE_PREFIX if store is self._store else _BUYER_CHANGE_PREFIX
-        document = await store.get_document(key := prefix + party_id)
+    async def read_party_condition(self, party_id: str) -> dict[str, str | None]:
+        """Return `expected_revisions` that the next change of a party or its keys ends."""
+        document = await self._store.get_document(key := _PARTY_CHANGE_PREFIX + party_id)
         return {key: document.revision if document else None}
-
-    async def end_buyer_condition(self, party_id: str) -> None:
-        """Call this after a change of the party. A failed buyer store must not stop that change."""
-        if (store := self._buyer_stores.get(self.get_store_name(party_id) or "")) is not None:
-            with suppress(StoreError, TimeoutError):
-                async with asyncio.timeout(_BUYER_STORE_TIMEOUT_SECONDS):
-                    await store.get_document(key := _BUYER_CHANGE_PREFIX + party_id)
-                async with asyncio.timeout(_BUYER_WRITE_TIMEOUT_SECONDS):
-                    await store.put_document(key, b"")
 
     async def require_majority(self) -> None:
         """Raise `unavailable` unless a majority of the store answers. It needs no primary."""
@@ -316,18 +284,12 @@ class Directory:
         record = self._records.get(seller_id)
         return None if record is None else record.seller_key_hash
 
-    def get_store_name(self, party_id: str) -> str | None:
-        """Return `_PartyRecord.store_name`."""
-        record = self._records.get(party_id)
-        return None if record is None else record.store_name
-
-    def is_store_shared(self, buyer_id: str) -> bool:
-        """Return whether another buyer that is not revoked has the store of `buyer_id`."""
-        store_name = self.get_store_name(buyer_id)
+    def has_other_buyers(self, buyer_id: str) -> bool:
+        """Return whether the market has another buyer that is not revoked."""
         return any(
             record.party.role == "buyer" and record.party.status != "revoked"
             for party_id, record in self._records.items()
-            if party_id != buyer_id and record.store_name == store_name
+            if party_id != buyer_id
         )
 
     def find_key_owner(self, api_key: str) -> Party | None:
@@ -393,9 +355,6 @@ class Directory:
             raise LatticeError(ErrorCode.INVALID_REQUEST, "keep_seller_key needs the role 'seller'")
         api_key = create_secret("lxk")
         join_token = create_secret("lxj") if request.role == "seller" else None
-        surviving_name = await self._find_surviving_store(request)
-        needs_store = surviving_name is None and self._is_new_buyer(request.role, request.party_id)
-        full_names = await find_full_stores(self._buyer_stores if needs_store else {})
 
         def build_entry() -> LogEntry:
             now = self._store.read_time()
@@ -417,7 +376,6 @@ class Directory:
                 join_token_hash=join_token and hash_secret(join_token),
                 join_token_expires_at=expires_at,
                 seller_key_hash=_REVOKED_KEY_HASH if is_key_revoked else key_hash,
-                store_name=self._choose_store_name(party, surviving_name, full_names),
             )
             action = build_action(now, "admit_party", party.party_id, key_name, role=party.role)
             entry = LogEntry(action, record)
@@ -672,39 +630,6 @@ class Directory:
             puts, expected_revisions={_build_log_key(first_number): None}
         )
         return revision is not None
-
-    def _is_new_buyer(self, role: Role, party_id: str) -> bool:
-        return role == "buyer" and party_id not in self._records
-
-    async def _find_surviving_store(self, request: AdmissionRequest) -> str | None:
-        """Return the store with the documents of a lost admission. The ledger's name is empty."""
-        if not self._is_new_buyer(request.role, request.party_id) or not self._buyer_stores:
-            return None
-        if (name := await find_surviving_store(request.party_id, {"": self._store})) is not None:
-            return name
-        name = await find_responsive_surviving_store(request.party_id, self._buyer_stores)
-        account_id = build_buyer_account_id(request.party_id)
-        if name is None and (
-            await is_recently_recovered(self._store)
-            or (await self._ledger.get_statement(account_id, limit=1)).items
-        ):
-            # An earlier admission may be lost. The assignment is final, so omit no store.
-            return await find_surviving_store(request.party_id, self._buyer_stores)
-        return name
-
-    def _choose_store_name(
-        self, party: Party, surviving_name: str | None, full_names: set[str]
-    ) -> str | None:
-        """Give a new buyer the store `surviving_name`, or else the one with the fewest buyers.
-
-        One of `full_names` is chosen only if all stores are full.
-        """
-        if not self._is_new_buyer(party.role, party.party_id) or not self._buyer_stores:
-            return self.get_store_name(party.party_id)
-        if surviving_name is not None:
-            return surviving_name or None
-        buyer_counts = Counter(record.store_name for record in self._records.values())
-        return min(self._buyer_stores, key=lambda name: (name in full_names, buyer_counts[name]))
 
     def _affects_key(self, entry: LogEntry, key_hash: str) -> bool:
         """Return whether `entry` changes the settings, a seller, or the key or its buyer."""

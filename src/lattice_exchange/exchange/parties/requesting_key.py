@@ -8,7 +8,6 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.store.base import Store
 
 _key_hash: ContextVar[str | None] = ContextVar("requesting_key_hash", default=None)
 
@@ -34,15 +33,13 @@ async def require_requesting_key(directory: Directory) -> None:
         await directory.authenticate_key_hash(key_hash)
 
 
-async def read_key_condition(
-    directory: Directory, store: Store, buyer_id: str
-) -> dict[str, str | None]:
-    """Like `require_requesting_key`, and return the `expected_revisions` of a write to `store`.
+async def read_key_condition(directory: Directory, buyer_id: str) -> dict[str, str | None]:
+    """Like `require_requesting_key`, and return the `expected_revisions` of a write.
 
     They fail the write of a node that pauses until the key is revoked. Then call this again.
     """
     if _key_hash.get() is None:
         return {}
-    condition = await directory.read_party_condition(store, buyer_id)
+    condition = await directory.read_party_condition(buyer_id)
     await require_requesting_key(directory)
     return condition

@@ -5,19 +5,18 @@ import secrets
 import msgspec
 
 from lattice_exchange.exchange.paging import scan_page
-from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
-from lattice_exchange.store.base import Put
+from lattice_exchange.store.base import Put, Store
 
 
 class QuoteStore:
     """Every key contains the buyer's ID, so one buyer cannot name another's quote."""
 
-    def __init__(self, get_store: StoreLookup, retention_seconds: float) -> None:
-        self._get_store = get_store
+    def __init__(self, store: Store, retention_seconds: float) -> None:
+        self._store = store
         self._retention_seconds = retention_seconds
 
     async def save_quote(self, quote: Quote, signed: SignedDocument) -> None:
@@ -25,8 +24,7 @@ class QuoteStore:
         key = _build_prefix(quote.buyer_id) + quote.quote_id
         purge_at = quote.expires_at + self._retention_seconds
         try:
-            store = await self._get_store(quote.buyer_id)
-            await store.insert_immutable(Put(key, msgspec.msgpack.encode(signed), purge_at))
+            await self._store.insert_immutable(Put(key, msgspec.msgpack.encode(signed), purge_at))
         except LatticeError as error:
             # A quote that was stored but not returned has no effect, so a retry is always safe.
             raise LatticeError(ErrorCode.UNAVAILABLE, error.message) from error
@@ -34,21 +32,20 @@ class QuoteStore:
     async def delete_unsold_quote(self, quote: Quote) -> None:
         """Undo `save_quote`, unless another key has listed and paid the quote since."""
         key = _build_prefix(quote.buyer_id) + quote.quote_id
-        store = await self._get_store(quote.buyer_id)
-        await store.flush_insertions(key)
-        if (document := await store.get_document(key)) and document.expires_at is not None:
-            await store.write_documents(deletes=[key], expected_revisions={key: document.revision})
+        await self._store.flush_insertions(key)
+        if (document := await self._store.get_document(key)) and document.expires_at is not None:
+            await self._store.write_documents(
+                deletes=[key], expected_revisions={key: document.revision}
+            )
 
     async def retain_quote(self, signed: SignedDocument) -> None:
         """Keep a verified quote permanently, because it was sold."""
         quote = decode_document(signed, Quote)
-        store = await self._get_store(quote.buyer_id)
-        await store.put_object(_build_prefix(quote.buyer_id) + quote.quote_id, signed)
+        await self._store.put_object(_build_prefix(quote.buyer_id) + quote.quote_id, signed)
 
     async def get_quote(self, buyer_id: str, quote_id: str) -> SignedDocument:
         """Return the buyer's quote, or raise `not_found`."""
-        store = await self._get_store(buyer_id)
-        document = await store.get_immutable(_build_prefix(buyer_id) + quote_id)
+        document = await self._store.get_immutable(_build_prefix(buyer_id) + quote_id)
         if document is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"buyer {buyer_id} has no quote {quote_id!r}")
         return document.decode(SignedDocument)
@@ -57,9 +54,8 @@ class QuoteStore:
         self, buyer_id: str, cursor: str | None, limit: int
     ) -> Page[SignedDocument]:
         """Return a page of the buyer's quotes, newest first."""
-        store = await self._get_store(buyer_id)
-        await store.flush_insertions(_build_prefix(buyer_id))
-        return await scan_page(store, _build_prefix(buyer_id), SignedDocument, cursor, limit)
+        await self._store.flush_insertions(_build_prefix(buyer_id))
+        return await scan_page(self._store, _build_prefix(buyer_id), SignedDocument, cursor, limit)
 
 
 def generate_quote_id(issued_at: float) -> str:

@@ -117,7 +117,7 @@ class ValuationJobService:
             ]
             async with self._submission_locks[buyer_id, request.is_simulated]:
                 await self._check_pending_counts(buyer_id, request)
-                condition = await read_key_condition(self._quotes.directory, self._store, buyer_id)
+                condition = await read_key_condition(self._quotes.directory, buyer_id)
                 if await self._store.write_documents(
                     puts, expected_revisions={_JOB_PREFIX + name: None, **condition}
                 ):
@@ -272,7 +272,7 @@ class ValuationJobService:
         while document := await self._store.get_document(key):
             record = document.decode(_JobRecord)
             directory = self._quotes.directory
-            condition = await read_key_condition(directory, self._store, record.buyer_id)
+            condition = await read_key_condition(directory, record.buyer_id)
             updated = replace(record, job=job, outage=outage)
             if record.job.status != "pending" or record == updated:
                 return record.job

@@ -1,10 +1,10 @@
 """Imports what nodes confirmed without the archive, from their `receipts/` directories."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from lattice_exchange.exchange.config import ExchangeConfig, load_config
+from lattice_exchange.exchange.config import ExchangeConfig, find_node_config
 from lattice_exchange.exchange.recovery.receipt_import import (
     ImportResult,
     ReceiptImporter,
@@ -29,9 +29,8 @@ from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.keys import PAYMENT_PREFIX
 from lattice_exchange.ledger.types import EntryKind, JournalEntry, Payment
 from lattice_exchange.protocol.api_payments import Receipt
-from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.archive.snapshot import SavedStores, find_saved_document
+from lattice_exchange.store.archive.snapshot import SavedStore, find_saved_document
 from lattice_exchange.store.base import Store
 
 
@@ -64,9 +63,8 @@ class ConfirmedWrites:
 
 def read_own_writes(config_file: Path) -> ConfirmedWrites:
     """Return the copies that the node of `config_file` has kept, if it is on this machine."""
-    if "data_directory" not in read_config_file(config_file, dict[str, object]):
-        return ConfirmedWrites()
-    return read_node_writes(load_config(config_file))
+    config = find_node_config(config_file)
+    return ConfirmedWrites() if config is None else read_node_writes(config)
 
 
 def read_node_writes(config: ExchangeConfig) -> ConfirmedWrites:
@@ -102,11 +100,11 @@ def read_given_writes(
     return writes
 
 
-def select_unarchived_writes(archive: SavedStores, writes: ConfirmedWrites) -> ConfirmedWrites:
+def select_unarchived_writes(archive: SavedStore, writes: ConfirmedWrites) -> ConfirmedWrites:
     """Return the payments and transfers of `writes` that `archive` lacks. It blocks."""
 
     def is_unarchived(receipt: Receipt) -> bool:
-        document = find_saved_document(archive, "", PAYMENT_PREFIX + receipt.payment_id)
+        document = find_saved_document(archive, PAYMENT_PREFIX + receipt.payment_id)
         return is_receipt_lost(receipt, None if document is None else document.decode(Payment))
 
     return ConfirmedWrites(
@@ -116,7 +114,7 @@ def select_unarchived_writes(archive: SavedStores, writes: ConfirmedWrites) -> C
 
 
 async def describe_lost_writes(store: Store, writes: ConfirmedWrites) -> list[str]:
-    """Describe each of `writes` that the ledger's `store` lacks, and each unreadable one."""
+    """Describe each of `writes` that `store` lacks, and each unreadable one."""
     receipts = await find_lost_receipts(store, writes.receipts)
     transfers = await find_lost_transfers(store, writes.transfers)
     return [
@@ -127,12 +125,12 @@ async def describe_lost_writes(store: Store, writes: ConfirmedWrites) -> list[st
 
 
 async def import_writes(
-    stores: Mapping[str, Store], writes: ConfirmedWrites
+    store: Store, writes: ConfirmedWrites
 ) -> tuple[list[ImportResult], list[str]]:
     """Apply each of `writes` once. Return the receipts' results, and all other problems."""
     deposits = [entry for entry in writes.transfers if entry.kind is EntryKind.DEPOSIT]
     withdrawals = [entry for entry in writes.transfers if entry.kind is not EntryKind.DEPOSIT]
-    problems = writes.problems + await import_transfers(stores[""], deposits)
-    importer = ReceiptImporter(stores, writes.directories)
+    problems = writes.problems + await import_transfers(store, deposits)
+    importer = ReceiptImporter(store, writes.directories)
     results = await importer.import_receipts(writes.receipts)
-    return results, problems + importer.problems + await import_transfers(stores[""], withdrawals)
+    return results, problems + importer.problems + await import_transfers(store, withdrawals)

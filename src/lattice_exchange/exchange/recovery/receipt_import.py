@@ -3,15 +3,13 @@
 import asyncio
 import json
 from collections import Counter
-from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
-from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.purchase_copies import (
     import_purchase_copy,
     read_final_purchase,
@@ -104,21 +102,20 @@ def _select_signed_documents(content: object) -> list[SignedDocument]:
 
 
 class ReceiptImporter:
-    """Writes to `stores` by name, of which the ledger's has an empty one.
+    """Writes to `store`.
 
     Attributes:
         problems: One for each purchase in `node_directories` that could not be imported.
     """
 
-    def __init__(self, stores: Mapping[str, Store], node_directories: Sequence[Path] = ()) -> None:
+    def __init__(self, store: Store, node_directories: Sequence[Path] = ()) -> None:
         self.problems: list[str] = []
         self._node_directories = node_directories
-        self._store = store = stores[""]
+        self._store = store
         self._committer = Committer(store, store.read_time)
         self._reader = LedgerReader(store)
         self._purchases = PurchaseStore(store)
-        self._get_buyer_store = BuyerStores(store, stores, Directory(store, "")).get_store
-        self._tasks = TaskStore(self._get_buyer_store, purge_delay_seconds=0)
+        self._tasks = TaskStore(store, purge_delay_seconds=0)
 
     async def import_receipts(self, receipts: Iterable[Receipt]) -> list[ImportResult]:
         """Apply verified `receipts` in their original order. A refusal affects no other one."""
@@ -164,14 +161,13 @@ class ReceiptImporter:
         return _build_result(receipt, outcome, lost_data=lost_data)
 
     async def _find_lost_data(self, payment: Payment | None) -> _LostData | None:
-        """Read it from the stores, so that the repeat of an interrupted import reports it too."""
+        """Read it from the store, so that the repeat of an interrupted import reports it too."""
         if not (payment and payment.imported_receipt and payment.status is PaymentStatus.SETTLED):
             return None
         if payment.task_id is None:
             return "model"
         task_key = build_task_key(payment.buyer_id, payment.task_id)
-        buyer_store = await self._get_buyer_store(payment.buyer_id)
-        if await buyer_store.get_document(task_key) is not None:
+        if await self._store.get_document(task_key) is not None:
             return None
         return "task" if payment.is_released else "model"  # No model is built without its task.
 
@@ -239,10 +235,9 @@ class ReceiptImporter:
 
         With a node's `copy` the task may be lost, because some node may have the model.
         """
-        buyer_store = await self._get_buyer_store(receipt.buyer_id)
         quote_key = build_quote_key(receipt.buyer_id, receipt.quote_id)
         if (purchase := await self._purchases.find_purchase(receipt.payment_id)) is None:
-            if (signed_quote := await buyer_store.get_object(quote_key, SignedDocument)) is None:
+            if (signed_quote := await self._store.get_object(quote_key, SignedDocument)) is None:
                 return None
             purchase = Purchase(signed_quote, needs_outcome_audit=False)
         quote = purchase.decode_quote()
@@ -254,8 +249,8 @@ class ReceiptImporter:
             if copy is None:
                 return None
             task_key = build_task_key(quote.buyer_id, quote.task_id)
-            await buyer_store.put_document(LOST_PREFIX + task_key, b"")
-        await buyer_store.put_object(quote_key, purchase.signed_quote)
+            await self._store.put_document(LOST_PREFIX + task_key, b"")
+        await self._store.put_object(quote_key, purchase.signed_quote)
         await self._purchases.create_purchase(receipt.payment_id, purchase, quote)
         await self._purchases.confirm_purchase(receipt.payment_id, audit_ids={})
         return quote.task_id

@@ -1,7 +1,6 @@
-"""After a recovery of the ledger's store, a node imports its `receipts/` before it serves."""
+"""After a recovery of the store, a node imports its `receipts/` before it serves."""
 
 import asyncio
-from collections.abc import Mapping
 from contextlib import suppress
 
 import msgspec
@@ -24,34 +23,32 @@ _logger = structlog.get_logger()
 
 
 class StartupImport:
-    """Imports the node's copies into `stores`, by name, once for each `request_node_imports`."""
+    """Imports the node's copies once for each `request_node_imports`."""
 
-    def __init__(self, config: ExchangeConfig, stores: Mapping[str, Store]) -> None:
-        self._stores = stores
+    def __init__(self, config: ExchangeConfig) -> None:
         self._is_complete = False
         self._config = config
         self._id_file = get_receipt_directory(config.data_directory) / "imported-recovery"
         self._refused_writes: ConfirmedWrites | None = None
 
-    async def import_copies(self) -> None:
+    async def import_copies(self, store: Store) -> None:
         """Call this periodically, because another node's deposit may have funded a payment."""
         if self._is_complete:
             return
-        stores = self._stores
-        request = await stores[""].get_monotonic(RECOVERY_ID_KEY)
+        request = await store.get_monotonic(RECOVERY_ID_KEY)
         if request is None or request.value == await asyncio.to_thread(self._read_imported_id):
             self._is_complete = True
             return
         writes = self._refused_writes or await asyncio.to_thread(read_node_writes, self._config)
-        results, problems = await import_writes(stores, writes)
+        results, problems = await import_writes(store, writes)
         for result in results:
             if result.outcome != "already_present":
                 log = _logger.error if result.message or result.lost_data else _logger.info
                 log("own_receipt_import", **msgspec.structs.asdict(result))
         for problem in problems:
             _logger.error("own_copy_not_imported", error=problem)
-        receipts = await find_lost_receipts(stores[""], writes.receipts)
-        transfers = await find_lost_transfers(stores[""], writes.transfers)
+        receipts = await find_lost_receipts(store, writes.receipts)
+        transfers = await find_lost_transfers(store, writes.transfers)
         self._refused_writes = ConfirmedWrites(receipts, transfers, writes.directories)
         if not (receipts or transfers):
             self._is_complete = True

@@ -1,6 +1,6 @@
 """A node's record of the last journal entry that it has seen in the archive.
 
-An archive without its last commits is consistent. Once the stores are lost, only this shows it.
+An archive without its last commits is consistent. Once the store is lost, only this shows it.
 """
 
 import asyncio
@@ -9,13 +9,12 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
-from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.config import find_node_config
 from lattice_exchange.exchange.settlement.receipt_copies import get_receipt_directory
 from lattice_exchange.ledger.recovery.history import read_saved_head
-from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.store.archive.snapshot import SavedStores
+from lattice_exchange.store.archive.snapshot import SavedStore
 
 
 class _ArchiveEnd(msgspec.Struct, frozen=True):
@@ -40,11 +39,11 @@ class ArchiveEndRecorder:
             self._saved_sequence = sequence
 
 
-def describe_lost_archive_end(config_file: Path, saved: SavedStores) -> list[str]:
+def describe_lost_archive_end(config_file: Path, saved: SavedStore) -> list[str]:
     """Return a problem if the node of `config_file` has seen an entry that `saved` lacks."""
-    if "data_directory" not in read_config_file(config_file, dict[str, object]):
+    if (config := find_node_config(config_file)) is None:
         return []
-    path = _build_path(load_config(config_file).data_directory)
+    path = _build_path(config.data_directory)
     try:
         end = decode_record(path.read_bytes(), _ArchiveEnd)
     except FileNotFoundError:

@@ -12,7 +12,6 @@ from dataclasses import dataclass
 import structlog
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
-from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.copy_files import write_origin_proof
 from lattice_exchange.exchange.settlement.purchase_copies import PurchaseCopies
 from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
@@ -32,7 +31,6 @@ class Confirmations:
 
     store: Store
     archive: ArchiveMonitor
-    directory: Directory
     receipt_copies: ReceiptCopies
     derivation_secret: DerivationSecret
     root_public_key: bytes
@@ -51,7 +49,7 @@ class Confirmations:
 
     async def confirm_transfer(self, entry: JournalEntry) -> None:
         """Confirm a deposit or withdrawal, or raise `unavailable`."""
-        if await self.archive.wait_for_entry(entry.sequence, ""):
+        if await self.archive.wait_for_entry(entry.sequence):
             return
         if entry.kind is EntryKind.WITHDRAWAL and self.archive.is_required:
             raise _build_stall_error(f"the confirmation of withdrawal {entry.reference!r}")
@@ -86,11 +84,8 @@ class Confirmations:
         await asyncio.to_thread(write_origin_proof, directory, self.derivation_secret)
 
     async def _wait_for_payment(self, payment: Payment) -> bool:
-        if self.directory.get_party(payment.buyer_id) is None:
-            await self.directory.refresh_state()
-        store_name = self.directory.get_store_name(payment.buyer_id) or ""
         sequence = max(payment.receipt.journal_sequence, payment.release_sequence)
-        return await self.archive.wait_for_entry(sequence, store_name)
+        return await self.archive.wait_for_entry(sequence)
 
     @contextmanager
     def _convert_disk_error(self) -> Iterator[None]:

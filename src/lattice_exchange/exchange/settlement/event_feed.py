@@ -114,8 +114,8 @@ class EventFeed:
         archive = self._archive
         if not (sequences and archive.is_required):
             return len(items)
-        await archive.wait_for_entry(max(sequences.values()), "")
-        return next((x for x in sequences if not archive.has_entry(sequences[x], "")), len(items))
+        await archive.wait_for_entry(max(sequences.values()))
+        return next((x for x in sequences if not archive.has_entry(sequences[x])), len(items))
 
     async def _list_audits(
         self, log_name: str, cursor: _Cursor, log_end: AuditLogEnd, limit: int

@@ -20,10 +20,8 @@ from lattice_exchange.exchange.settlement.sold_documents import list_sold_keys
 from lattice_exchange.exchange.tasks import chunk_store
 from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, StoredTask, build_request_key
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.ledger.types import Listing, Payment, PaymentStatus
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, decode_schema_version
-from lattice_exchange.store.archive.snapshot import describe_store
 from lattice_exchange.store.base import TRANSACTION_PREFIX, Document, Store
 from lattice_exchange.store.blobs import (
     CHUNK_PREFIX,
@@ -41,69 +39,58 @@ _SOLD_PREFIXES = list_prefixes(KeyFamily.SOLD)
 
 
 class ReferenceChecker:
-    """Takes the documents of one consistent state of each store, and groups them on disk.
+    """Takes the documents of one consistent state of the store, and groups them on disk."""
 
-    It looks for the sold quotes and tasks of each buyer in `store_names_by_buyer`.
-    """
-
-    def __init__(self, store_names_by_buyer: Mapping[str, str] | None = None) -> None:
-        self._store_names_by_buyer = store_names_by_buyer or {}
+    def __init__(self) -> None:
         self._records = ExternalSorter()
         self._chunk_records = ExternalSorter()
         self._blob_referrers = ExternalSorter()
-        self._schema_store_names: set[str] = set()
-        # By store name, a problem that makes the references meaningless.
-        self._fatal_problems: dict[str, str] = {}
+        self._has_schema = False
+        # It makes the references meaningless.
+        self._unreadable_key: str | None = None
 
-    def add_document(self, store_name: str, document: Document) -> None:
+    def add_document(self, document: Document) -> None:
         """Record what `document` is, and what it refers to."""
-        key, scope = document.key, f"{store_name} "
+        key = document.key
         if key.startswith(TRANSACTION_PREFIX) and not key.startswith(_REFERRING_LEDGER_PREFIXES):
             return
         try:
             for name in _iterate_contents(document):
-                self._records.add_record(scope + name, "stored")
+                self._records.add_record(name, "stored")
             for name in _iterate_references(document):
-                self._records.add_record(scope + name, "referrer", key.encode())
+                self._records.add_record(name, "referrer", key.encode())
             if key.startswith(MANIFEST_PREFIX) and document.expires_at is None:
                 chunk_keys = " ".join(list_chunk_keys(document))
-                self._records.add_record(scope + key, "chunks", chunk_keys.encode())
+                self._records.add_record(key, "chunks", chunk_keys.encode())
             elif key.startswith(_SOLD_PREFIXES) and document.expires_at is None:
-                self._records.add_record(scope + _describe_copy(key), "stored")
+                self._records.add_record(_describe_copy(key), "stored")
             elif key.startswith(CHUNK_PREFIX):
-                self._chunk_records.add_record(scope + key, "stored")
-            elif key.startswith(keys.PAYMENT_PREFIX) and not store_name:
+                self._chunk_records.add_record(key, "stored")
+            elif key.startswith(keys.PAYMENT_PREFIX):
                 self._add_payment(document.decode(Payment))
             elif key.startswith(keys.LISTING_PREFIX):
                 name = _describe_commitment(document.decode(Listing).commitment_id)
-                self._records.add_record(scope + name, "listing", key.encode())
+                self._records.add_record(name, "listing", key.encode())
         except ValueError:  # A row without a checksum does not show its damage otherwise.
-            self._fatal_problems.setdefault(store_name, f"a readable value of {key}")
-        if key == SCHEMA_KEY:
-            self._schema_store_names.add(store_name)
-        elif key == RESTORE_MARKER_KEY:
-            problem = "the end of its restore; run the same `lattice ledger restore` again"
-            self._fatal_problems.setdefault(store_name, problem)
+            self._unreadable_key = self._unreadable_key or key
+        self._has_schema |= key == SCHEMA_KEY
 
     def iterate_problems(self) -> Iterator[str]:
         """Describe each missing document or log entry, once all documents have been added."""
-        if self._fatal_problems:
-            for store_name, problem in self._fatal_problems.items():
-                yield f"{describe_store(store_name)} lacks {problem}"
+        if self._unreadable_key is not None:
+            yield f"the store lacks a readable value of {self._unreadable_key}"
             return
         for sorter in (self._records, self._chunk_records):
-            for scoped_name, records in sorter.iterate_groups():
-                yield from self._check_name(scoped_name, dict(records))
+            for name, records in sorter.iterate_groups():
+                yield from self._check_name(name, dict(records))
 
-    async def describe_damaged_blobs(self, stores: Mapping[str, Store]) -> list[str]:
+    async def describe_damaged_blobs(self, store: Store) -> list[str]:
         """Compare each referenced permanent blob with its hash, after `iterate_problems`."""
-        problems = []
-        for scoped_name, ((_, referrer),) in self._blob_referrers.iterate_groups():
-            store_name, _, key = scoped_name.partition(" ")
-            blob_key = key.removeprefix(MANIFEST_PREFIX)
-            if await find_intact_blob(stores[store_name], blob_key) is None:
-                problems.append(_describe_loss(store_name, f"an intact value of {key}", referrer))
-        return problems
+        return [
+            _describe_loss(f"an intact value of {key}", referrer)
+            for key, ((_, referrer),) in self._blob_referrers.iterate_groups()
+            if await find_intact_blob(store, key.removeprefix(MANIFEST_PREFIX)) is None
+        ]
 
     def close(self) -> None:
         """Delete the temporary files."""
@@ -114,26 +101,24 @@ class ReferenceChecker:
         if payment.status is not PaymentStatus.SETTLED or payment.is_purchase_lost:
             return
         referrer = f"payment {payment.payment_id}".encode()
-        self._records.add_record(f" purchase/{payment.payment_id}", "referrer", referrer)
-        if (store_name := self._store_names_by_buyer.get(payment.buyer_id)) is not None:
-            for name in map(_describe_copy, list_sold_keys(payment)):
-                self._records.add_record(f"{store_name} {name}", "referrer", referrer)
+        self._records.add_record(f"purchase/{payment.payment_id}", "referrer", referrer)
+        for name in map(_describe_copy, list_sold_keys(payment)):
+            self._records.add_record(name, "referrer", referrer)
 
-    def _check_name(self, scoped_name: str, values: Mapping[str, bytes]) -> Iterator[str]:
-        store_name, _, name = scoped_name.partition(" ")
-        has_market = store_name in self._schema_store_names  # A ledger can be used without one.
-        if not (referrer := values.get("referrer") or (has_market and values.get("listing"))):
+    def _check_name(self, name: str, values: Mapping[str, bytes]) -> Iterator[str]:
+        # A ledger can be used without a market, which has a schema.
+        if not (referrer := values.get("referrer") or (self._has_schema and values.get("listing"))):
             return
         if "stored" not in values:
-            yield _describe_loss(store_name, name, referrer)
+            yield _describe_loss(name, referrer)
         elif "chunks" in values:
-            self._blob_referrers.add_record(scoped_name, "referrer", referrer)
+            self._blob_referrers.add_record(name, "referrer", referrer)
             for key in values["chunks"].decode().split():
-                self._chunk_records.add_record(f"{store_name} {key}", "referrer", name.encode())
+                self._chunk_records.add_record(key, "referrer", name.encode())
 
 
-def _describe_loss(store_name: str, name: str, referrer: bytes) -> str:
-    return f"{describe_store(store_name)} lacks {name}, which {referrer.decode()} needs"
+def _describe_loss(name: str, referrer: bytes) -> str:
+    return f"the store lacks {name}, which {referrer.decode()} needs"
 
 
 def _iterate_contents(document: Document) -> Iterator[str]:

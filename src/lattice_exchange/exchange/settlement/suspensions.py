@@ -46,7 +46,6 @@ class SuspensionService:
                     if party_id in (payment.buyer_id, *(line.seller_id for line in payment.lines))
                 )
             )
-        await self.directory.end_buyer_condition(party_id)
 
     async def apply_settlement_pause(self) -> None:
         """Give the ledger the directory's `settlement_paused`, unless it has a later version."""

@@ -11,7 +11,7 @@ from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.archive.snapshot import SavedStores, find_saved_document
+from lattice_exchange.store.archive.snapshot import SavedStore, find_saved_document
 from lattice_exchange.store.base import Store, StoreError
 
 
@@ -45,9 +45,9 @@ async def has_transfer(store: Store, account_id: str, idempotency_key: str) -> b
     return outcome is not None and outcome.transfer is not None
 
 
-def is_transfer_saved(saved: SavedStores, entry: JournalEntry) -> bool:
+def is_transfer_saved(saved: SavedStore, entry: JournalEntry) -> bool:
     """Return whether the ledger in `saved` has the transfer of `entry`. It blocks."""
-    document = find_saved_document(saved, "", _build_outcome_key(entry))
+    document = find_saved_document(saved, _build_outcome_key(entry))
     return document is not None and document.decode(Outcome).transfer is not None
 
 

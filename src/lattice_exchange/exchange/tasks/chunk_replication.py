@@ -43,7 +43,7 @@ class ChunkReplicator:
         """Return once `content` is durable until `expiry`."""
         if (
             not self._holders.has_enough_domains()
-            or await self.budget.try_take_bytes(chunk.buyer_id, len(content))
+            or await self.budget.try_take_bytes(len(content))
             or not await self.write_to_holders(chunk, content, expiry)
         ):
             await self.write_to_store(chunk, content, expiry)

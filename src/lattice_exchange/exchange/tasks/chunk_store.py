@@ -13,7 +13,6 @@ from typing import NamedTuple
 import msgspec
 
 from lattice_exchange.exchange.background import map_concurrently
-from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.blobs import CHUNK_PREFIX
@@ -52,19 +51,19 @@ class ChunkRecord(NamedTuple):
 class ChunkStore:
     """Every key contains the buyer's ID, so one buyer cannot learn of another's chunks."""
 
-    def __init__(self, get_store: StoreLookup) -> None:
-        self._get_store = get_store
+    def __init__(self, store: Store) -> None:
+        self._store = store
 
     async def get_records(
         self, buyer_id: str, chunk_hashes: Sequence[str]
     ) -> dict[str, ChunkRecord]:
         """Return the record of each of `chunk_hashes`, even if the store has no document of it."""
-        store, records = await self._get_store(buyer_id), {}
+        records = {}
         for start in range(0, len(chunk_hashes), _LOOKUP_BATCH_SIZE):
             batch = chunk_hashes[start : start + _LOOKUP_BATCH_SIZE]
             expiries, locations = await asyncio.gather(
-                store.get_expiries([build_chunk_key(buyer_id, x) for x in batch]),
-                store.get_many([_build_location_key(buyer_id, x) for x in batch]),
+                self._store.get_expiries([build_chunk_key(buyer_id, x) for x in batch]),
+                self._store.get_many([_build_location_key(buyer_id, x) for x in batch]),
             )
             for chunk_hash in batch:
                 location = locations.get(_build_location_key(buyer_id, chunk_hash))
@@ -79,37 +78,37 @@ class ChunkStore:
         self, buyer_id: str, chunk_hash: str, *, allow_stale: bool = False
     ) -> bytes | None:
         """Return the chunk's content if the store has it."""
-        store, key = await self._get_store(buyer_id), build_chunk_key(buyer_id, chunk_hash)
-        document = await store.get_document(key, allow_stale=allow_stale)
+        key = build_chunk_key(buyer_id, chunk_hash)
+        document = await self._store.get_document(key, allow_stale=allow_stale)
         return None if document is None else document.value
 
     async def get_holder_ids(
         self, buyer_id: str, chunk_hash: str, *, allow_stale: bool = False
     ) -> tuple[str, ...]:
         """Return the nodes that should have a copy of the chunk."""
-        store, key = await self._get_store(buyer_id), _build_location_key(buyer_id, chunk_hash)
-        location = await store.get_object(key, _Location, allow_stale=allow_stale)
+        key = _build_location_key(buyer_id, chunk_hash)
+        location = await self._store.get_object(key, _Location, allow_stale=allow_stale)
         return () if location is None else location.holder_ids
 
     async def write_content(
         self, buyer_id: str, chunk_hash: str, content: bytes, expiry: float
     ) -> None:
         """Keep `content` in the store at least until `expiry`, which may be `math.inf`."""
-        store, key = await self._get_store(buyer_id), build_chunk_key(buyer_id, chunk_hash)
-        while not await store.put_if_absent(key, content, expires_at=_encode_expiry(expiry)):
-            if await _extend_document(store, key, expiry):
+        key = build_chunk_key(buyer_id, chunk_hash)
+        while not await self._store.put_if_absent(key, content, expires_at=_encode_expiry(expiry)):
+            if await _extend_document(self._store, key, expiry):
                 return
 
     async def write_location(
         self, buyer_id: str, chunk_hash: str, holder_ids: Sequence[str], expiry: float
     ) -> None:
         """Replace the chunk's holders, and keep the location at least until `expiry`."""
-        store, key = await self._get_store(buyer_id), _build_location_key(buyer_id, chunk_hash)
+        key = _build_location_key(buyer_id, chunk_hash)
         value, revision = msgspec.msgpack.encode(_Location(tuple(holder_ids))), None
-        while not await store.compare_and_swap(
+        while not await self._store.compare_and_swap(
             key, revision, value, expires_at=_encode_expiry(expiry)
         ):
-            if document := await store.get_document(key):
+            if document := await self._store.get_document(key):
                 expiry = max(expiry, document.expires_at or math.inf)
             revision = document.revision if document else None
 
@@ -120,12 +119,12 @@ class ChunkStore:
 
         The holders of a chunk with a permanent location later copy its content to the store.
         """
-        store, expiry = await self._get_store(buyer_id), expires_at or math.inf
+        expiry = expires_at or math.inf
         records = await self.get_records(buyer_id, chunk_hashes)
 
         async def extend_chunk(chunk_hash: str) -> None:
             for build_key in (build_chunk_key, _build_location_key):
-                if await _extend_document(store, build_key(buyer_id, chunk_hash), expiry):
+                if await _extend_document(self._store, build_key(buyer_id, chunk_hash), expiry):
                     return
             raise build_missing_chunk_error(buyer_id, chunk_hash)
 

@@ -10,7 +10,6 @@ from functools import partial
 import msgspec
 from cachetools import LRUCache
 
-from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.store_space import StoreSpace
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -45,17 +44,17 @@ class StorageQuota:
 
     def __init__(
         self,
-        get_store: StoreLookup,
+        store: Store,
         directory: Directory,
         retention_seconds: float,
         clock: MarketClock,
     ) -> None:
-        self._get_store = get_store
+        self._store = store
         self._directory = directory
         self._retention_seconds = retention_seconds
         self._clock = clock
         self._space = StoreSpace(
-            get_store, partial(read_uploaded_bytes, clock), directory.is_store_shared
+            store, partial(read_uploaded_bytes, clock, store), directory.has_other_buyers
         )
         self._prepaid_bytes: Counter[str] = Counter()
         self._undecided_writes = LRUCache[tuple[str, str, int], bool](_MAX_UNDECIDED_WRITE_COUNT)
@@ -90,9 +89,9 @@ class StorageQuota:
         """Count `byte_count` before they are stored, or raise `limit_exceeded`."""
         async with self._locks[buyer_id]:
             if self._prepaid_bytes[buyer_id] < byte_count:
-                store, charged_bytes = await self._get_store(buyer_id), byte_count + _PREPAID_BYTES
+                charged_bytes = byte_count + _PREPAID_BYTES
                 add_bytes = partial(self._add_bytes, buyer_id, charged_bytes)
-                await store.update_object(_build_key(buyer_id), _StorageUsage, add_bytes)
+                await self._store.update_object(_build_key(buyer_id), _StorageUsage, add_bytes)
                 self._prepaid_bytes[buyer_id] += charged_bytes
             self._prepaid_bytes[buyer_id] -= byte_count
 

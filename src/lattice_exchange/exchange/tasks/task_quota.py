@@ -10,13 +10,12 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from lattice_exchange.exchange.errors import RateLimitError
-from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import MarketClock
+from lattice_exchange.store.base import MarketClock, Store
 
 FREE_DAY_COUNT = 3
 """The free allowance, as a multiple of the buyer's `tasks_per_day`."""
@@ -41,7 +40,7 @@ class TaskQuota:
 
     def __init__(
         self,
-        get_store: StoreLookup,
+        store: Store,
         directory: Directory,
         ledger: LedgerReader,
         find_quote: Callable[[str], Awaitable[Quote | None]],
@@ -49,23 +48,22 @@ class TaskQuota:
     ) -> None:
         """`find_quote` takes a payment ID."""
         self._find_quote = find_quote
-        self._get_store = get_store
+        self._store = store
         self._directory = directory
         self._ledger = ledger
         self._clock = clock
 
     async def check_quota(self, buyer_id: str, task_id: str) -> None:
         """Refuse the task before any work is spent on it. This charges nothing."""
-        store = await self._get_store(buyer_id)
-        usage = await store.get_object(_build_key(buyer_id), _QuotaUsage)
+        usage = await self._store.get_object(_build_key(buyer_id), _QuotaUsage)
         self._add_task(buyer_id, task_id, usage, await self._compute_total_limit(buyer_id, usage))
 
     async def charge_quota(self, buyer_id: str, task_id: str) -> None:
         """Count the task, once for each `task_id`."""
-        store, key = await self._get_store(buyer_id), _build_key(buyer_id)
-        usage = await store.get_object(key, _QuotaUsage)
+        key = _build_key(buyer_id)
+        usage = await self._store.get_object(key, _QuotaUsage)
         total_limit = await self._compute_total_limit(buyer_id, usage)
-        await store.update_object(
+        await self._store.update_object(
             key, _QuotaUsage, lambda usage: self._add_task(buyer_id, task_id, usage, total_limit)
         )
 

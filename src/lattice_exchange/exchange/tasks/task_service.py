@@ -17,7 +17,6 @@ from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
-from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.parties.requesting_key import (
     bind_requesting_key,
@@ -58,7 +57,7 @@ from lattice_exchange.protocol.api_quotes import (
     TaskSpelling,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors, suppress_error
-from lattice_exchange.store.base import MarketClock
+from lattice_exchange.store.base import MarketClock, Store
 
 _MAX_CACHED_BYTES = 4 * 2**30
 # A chunk is stored this much longer than a task, so that the tasks of one day need not extend it.
@@ -93,7 +92,7 @@ class TaskService:
         self,
         config: ExchangeConfig,
         clock: MarketClock,
-        get_store: StoreLookup,
+        store: Store,
         quota: TaskQuota,
         directory: Directory,
         schemas: SchemaRegistry,
@@ -105,7 +104,7 @@ class TaskService:
     ) -> None:
         self._config = config
         self._task_store = TaskStore(
-            get_store,
+            store,
             config.market.hold_seconds,
             chunk_replicator.retain_chunks,
             partial(read_key_condition, directory),
@@ -118,7 +117,7 @@ class TaskService:
         self.cache_directory = cache_directory
         retention_seconds = config.task_lifetime_seconds + config.market.hold_seconds
         retention_seconds += min(config.task_lifetime_seconds, _CHUNK_REUSE_SECONDS)
-        self._storage_quota = StorageQuota(get_store, directory, retention_seconds, clock)
+        self._storage_quota = StorageQuota(store, directory, retention_seconds, clock)
         self.chunks = ChunkCache(
             chunk_replicator, self._storage_quota, cache_directory, retention_seconds, clock
         )

@@ -9,13 +9,12 @@ import msgspec
 
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.paging import scan_page
-from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.store.base import DamagedStoreError, Document, Put, Store
-from lattice_exchange.store.blobs import MANIFEST_PREFIX, get_blob, put_blob
+from lattice_exchange.store.blobs import get_blob, put_blob
 
 # It is followed by the key of a sold document that no backup had. A restore has reported that loss.
 LOST_PREFIX = "lost/"
@@ -40,22 +39,21 @@ class TaskStore:
 
     def __init__(
         self,
-        get_store: StoreLookup,
+        store: Store,
         purge_delay_seconds: float,
         retain_chunks: Callable[[str, Sequence[str]], Awaitable[None]] | None = None,
-        read_condition: Callable[[Store, str], Awaitable[Mapping[str, str | None]]] | None = None,
+        read_condition: Callable[[str], Awaitable[Mapping[str, str | None]]] | None = None,
     ) -> None:
         self._retain_chunks = retain_chunks
         self._read_condition = read_condition
-        self._get_store = get_store
-        self._chunks = ChunkStore(get_store)
+        self._store = store
+        self._chunks = ChunkStore(store)
         self._purge_delay_seconds = purge_delay_seconds
         self._request_reads: KeyedTasks[bytes | None] = KeyedTasks("task request read")
 
     async def find_task(self, buyer_id: str, task_id: str) -> Task | None:
         """Return the task, which may have expired, or None."""
-        store = await self._get_store(buyer_id)
-        return await store.get_object(build_task_key(buyer_id, task_id), Task)
+        return await self._store.get_object(build_task_key(buyer_id, task_id), Task)
 
     async def get_task(self, buyer_id: str, task_id: str) -> Task:
         """Return the task, which may have expired, or raise `not_found`."""
@@ -65,20 +63,22 @@ class TaskStore:
 
     async def get_chunk_hashes(self, task: Task) -> Sequence[str]:
         """Return the chunks that the stored request of `task` names."""
-        store = await self._get_store(task.buyer_id)
-        stored = await store.get_object(build_task_key(task.buyer_id, task.task_id), StoredTask)
+        stored = await self._store.get_object(
+            build_task_key(task.buyer_id, task.task_id), StoredTask
+        )
         return () if stored is None else stored.chunk_hashes
 
     async def list_tasks(self, buyer_id: str, cursor: str | None, limit: int) -> Page[Task]:
         """Return a page of the buyer's tasks, newest first."""
-        store = await self._get_store(buyer_id)
-        return await scan_page(store, _build_history_prefix(buyer_id), Task, cursor, limit)
+        return await scan_page(self._store, _build_history_prefix(buyer_id), Task, cursor, limit)
 
     async def get_request(self, task: Task) -> bytes:
         """Return the encoded `TaskRequest` of `task`, or raise `not_found` if it was purged."""
         # The request is large and immutable, so concurrent callers share one read of any replica.
-        store, key = await self._get_store(task.buyer_id), build_request_key(task)
-        read = self._request_reads.start_task(key, partial(get_blob, allow_stale=True), store, key)
+        key = build_request_key(task)
+        read = self._request_reads.start_task(
+            key, partial(get_blob, allow_stale=True), self._store, key
+        )
         if (encoded_request := await asyncio.shield(read)) is None:
             raise build_not_found_error(task.buyer_id, task.task_id)
         return encoded_request
@@ -94,13 +94,12 @@ class TaskStore:
         self, task: Task, encoded_request: bytes, chunk_hashes: Sequence[str]
     ) -> Task:
         """Keep the request and its stored chunks as long as the returned version of `task`."""
-        store = await self._get_store(task.buyer_id)
         key = build_task_key(task.buyer_id, task.task_id)
-        if task.expires_at is not None and await store.get_document(LOST_PREFIX + key):
+        if task.expires_at is not None and await self._store.get_document(LOST_PREFIX + key):
             task = msgspec.structs.replace(task, expires_at=None)
         await self.extend_chunks(task, chunk_hashes)
         purge_at = self._compute_purge_time(task)
-        await put_blob(store, build_request_key(task), encoded_request, expires_at=purge_at)
+        await put_blob(self._store, build_request_key(task), encoded_request, expires_at=purge_at)
         return task
 
     async def extend_chunks(self, task: Task, chunk_hashes: Sequence[str]) -> None:
@@ -112,16 +111,15 @@ class TaskStore:
 
     async def commit_task(self, task: Task, chunk_hashes: Sequence[str]) -> Task:
         """Store `task` if it is new, is retained, or replaces an expired one. Return the winner."""
-        store = await self._get_store(task.buyer_id)
         key, purge_at = build_task_key(task.buyer_id, task.task_id), self._compute_purge_time(task)
         document: Document | None = None
         stored: Task | None = None
-        while not await store.write_documents(
+        while not await self._store.write_documents(
             _build_puts(task, chunk_hashes, purge_at),
             list({_build_history_key(stored or task)} - {_build_history_key(task)}),
-            expected_revisions=await self._build_condition(store, task, document),
+            expected_revisions=await self._build_condition(task, document),
         ):
-            document = await store.get_document(key)
+            document = await self._store.get_document(key)
             stored = None if document is None else document.decode(Task)
             if stored and (
                 stored.expires_at is None or (purge_at and not is_expired(stored, task.created_at))
@@ -133,19 +131,18 @@ class TaskStore:
 
     async def update_spelling(self, buyer_id: str, task_id: str, spelling: TaskSpelling) -> Task:
         """Set the `spelling` of a stored task, and return the task."""
-        store, key = await self._get_store(buyer_id), build_task_key(buyer_id, task_id)
-        while (document := await store.get_document(key)) is not None:
+        key = build_task_key(buyer_id, task_id)
+        while (document := await self._store.get_document(key)) is not None:
             task = msgspec.structs.replace(document.decode(Task), **spelling._asdict())
             puts = _build_puts(task, document.decode(StoredTask).chunk_hashes, document.expires_at)
-            condition = await self._build_condition(store, task, document)
-            if await store.write_documents(puts, [], expected_revisions=condition):
+            condition = await self._build_condition(task, document)
+            if await self._store.write_documents(puts, [], expected_revisions=condition):
                 break
         return await self.get_task(buyer_id, task_id)
 
     async def retain_task(self, buyer_id: str, task_id: str) -> None:
         """Keep the task permanently, because the delivery of a purchase needs it."""
-        store = await self._get_store(buyer_id)
-        if (document := await store.get_document(build_task_key(buyer_id, task_id))) is None:
+        if (document := await self._store.get_document(build_task_key(buyer_id, task_id))) is None:
             raise build_not_found_error(buyer_id, task_id)
         chunk_hashes = document.decode(StoredTask).chunk_hashes
         if (task := document.decode(Task)).expires_at is not None:
@@ -155,23 +152,10 @@ class TaskStore:
             with suppress_error(ErrorCode.NOT_FOUND):
                 await self.extend_chunks(task, chunk_hashes)
 
-    async def repair_incomplete_tasks(self, buyer_id: str) -> None:
-        """Complete each task from what the store has, or else delete it for another upload."""
-        store = await self._get_store(buyer_id)
-        async for document in store.iterate_documents(build_task_key(buyer_id, "")):
-            task = document.decode(StoredTask)
-            try:
-                await _repair_request(store, task, document.expires_at)
-                await self._chunks.extend_chunks(buyer_id, task.chunk_hashes, document.expires_at)
-            except LatticeError as error:
-                if error.code is not ErrorCode.NOT_FOUND:
-                    raise
-                await store.write_documents(deletes=[document.key, _build_history_key(task)])
-
     async def _build_condition(
-        self, store: Store, task: Task, document: Document | None
+        self, task: Task, document: Document | None
     ) -> dict[str, str | None]:
-        condition = await self._read_condition(store, task.buyer_id) if self._read_condition else {}
+        condition = await self._read_condition(task.buyer_id) if self._read_condition else {}
         key = build_task_key(task.buyer_id, task.task_id)
         return {key: document.revision if document else None, **condition}
 
@@ -190,17 +174,6 @@ async def repair_task_history(store: Store) -> None:
                     await store.write_documents(
                         deletes=[row.key], expected_revisions={row.key: row.revision}
                     )
-
-
-async def _repair_request(store: Store, task: Task, purge_at: float | None) -> None:
-    """Give a task that lost its request another version's copy, or raise `not_found`."""
-    if await get_blob(store, key := build_request_key(task)) is not None:
-        return
-    prefix = f"{MANIFEST_PREFIX}{build_task_key(task.buyer_id, task.task_id)}/"
-    for copy in await store.scan_documents(prefix, limit=1):
-        if request := await get_blob(store, copy.key.removeprefix(MANIFEST_PREFIX)):
-            return await put_blob(store, key, request, expires_at=purge_at)
-    raise build_not_found_error(task.buyer_id, task.task_id)
 
 
 def _build_puts(task: Task, chunk_hashes: Sequence[str], purge_at: float | None) -> list[Put]:

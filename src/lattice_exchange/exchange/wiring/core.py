@@ -1,7 +1,7 @@
 """The services that every other layer of a node uses: state, keys, peers and workers."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Coroutine, Mapping
+from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +25,6 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.mixture_store import MixtureStore
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties import directory
-from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.parties.revocation_copy import RevocationCopy
 from lattice_exchange.exchange.placement import peers
@@ -56,14 +55,11 @@ _STANDBY_NODE_COUNT = 3
 class CoreServices(ABC):
     """The first layer of a node."""
 
-    def __init__(
-        self, config: ExchangeConfig, store: Store, buyer_stores: Mapping[str, Store]
-    ) -> None:
+    def __init__(self, config: ExchangeConfig, store: Store) -> None:
         self.cache_directory = CacheDirectory(Path(config.data_directory) / "cache")
         self.config = config
         self.store = store
         self.clock: MarketClock = store.read_time
-        self.buyer_stores = buyer_stores
         self.cluster_version = ClusterVersion(store)
         self.events = events.EventBus(store)
         self.ledger = Ledger(store, self.clock)
@@ -73,11 +69,10 @@ class CoreServices(ABC):
         self.metrics = NodeMetrics()
         archive_wait_seconds = config.archive_wait_seconds if config.archive else 0.0
         self.archive = archive_monitor.ArchiveMonitor(
-            store, buyer_stores, archive_wait_seconds, self.metrics.registry, config.archive
+            store, archive_wait_seconds, self.metrics.registry, config.archive
         )
-        self.directory = Directory(store, config.operator_key_hash, buyer_stores)
+        self.directory = Directory(store, config.operator_key_hash)
         self.revocation_copy = RevocationCopy(config.data_directory, self.directory)
-        self.get_buyer_store = BuyerStores(store, buyer_stores, self.directory).get_store
         self.evidence = EvidenceStore(store)
         self.mixtures = MixtureStore(store, self.evidence)
         self._build_presence()

@@ -1,6 +1,6 @@
 """Starts and stops the services of a node, in order."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
@@ -21,18 +21,14 @@ from lattice_exchange.store.config import StoreConfig, open_store
 @asynccontextmanager
 async def open_node(
     config: ExchangeConfig,
-    migrate_stores: Callable[[Store, Collection[Store]], Awaitable[MigrationProgress]],
+    migrate_store: Callable[[Store], Awaitable[MigrationProgress]],
 ) -> AsyncIterator[ExchangeNode]:
-    """Migrate the stores, and run the workers and the periodic work while the context is open."""
+    """Migrate the store, and run the workers and the periodic work while the context is open."""
     store_uncached_kernels(Path(config.data_directory) / "kernels", initialize_worker.__module__)
     async with AsyncExitStack() as stack:
         store = await stack.enter_async_context(_connect_store(config.store))
-        buyer_stores = {
-            name: await stack.enter_async_context(_connect_store(store_config))
-            for name, store_config in config.buyer_stores.items()
-        }
-        progress = await migrate_stores(store, buyer_stores.values())
-        node = ExchangeNode(config, store, buyer_stores)
+        progress = await migrate_store(store)
+        node = ExchangeNode(config, store)
         stack.push_async_callback(node.ledger.close)
         node.cluster_version.progress = progress
         node.signer.require_valid_key()

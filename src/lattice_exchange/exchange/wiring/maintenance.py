@@ -7,7 +7,6 @@ from lattice_exchange.exchange.parties.transfer_log import reconcile_transfer_lo
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.training import reservations, runner
 from lattice_exchange.exchange.wiring.settlement import SettlementServices
-from lattice_exchange.ledger.recovery.restore_marker import RESTORE_MARKER_KEY
 from lattice_exchange.store import leases
 from lattice_exchange.store.base import Fence, Store
 
@@ -33,14 +32,12 @@ async def run_maintenance(node: SettlementServices, _: Fence) -> None:
         ),
         run_periodically(node.runner.delete_ended_jobs, runner.SWEEP_INTERVAL_SECONDS),
         run_periodically(node.leases.delete_abandoned_leases, leases.SWEEP_INTERVAL_SECONDS),
-        *map(_run_purges, [node.store, *node.buyer_stores.values()]),
+        _run_purges(node.store),
     )
 
 
 async def _run_purges(store: Store) -> None:
     async def purge_expired_documents() -> None:
-        # Only the last step of a buyer store's restore retains what was sold after the backup.
-        if await store.get_document(RESTORE_MARKER_KEY) is None:
-            await store.purge_expired(await store.read_purge_time())
+        await store.purge_expired(await store.read_purge_time())
 
     await run_periodically(purge_expired_documents, _PURGE_INTERVAL_SECONDS)

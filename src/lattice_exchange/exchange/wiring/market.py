@@ -1,6 +1,5 @@
 """The services that hold the schemas and the sellers' profiles."""
 
-from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
@@ -25,10 +24,8 @@ from lattice_exchange.store.base import Store
 class MarketServices(CoreServices):
     """Adds the market's caches and the selection of sellers."""
 
-    def __init__(
-        self, config: ExchangeConfig, store: Store, buyer_stores: Mapping[str, Store]
-    ) -> None:
-        super().__init__(config, store, buyer_stores)
+    def __init__(self, config: ExchangeConfig, store: Store) -> None:
+        super().__init__(config, store)
         self.schemas = SchemaRegistry(store, self.workers)
         self.market_caches = MarketCaches(
             self.evidence, partial(self._create_market_cache, self.cache_directory)

@@ -26,7 +26,6 @@ class ExchangeNode(SettlementServices):
             clock=self.clock,
             config=self.config,
             store=self.store,
-            buyer_stores=self.buyer_stores,
             ledger=self.ledger,
             cluster_version=self.cluster_version,
             archive=self.archive,

@@ -1,7 +1,5 @@
 """The services that answer quotes, rankings and valuation jobs."""
 
-from collections.abc import Mapping
-
 from lattice_exchange.exchange.background import run_on_change
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
@@ -20,11 +18,9 @@ _JOB_RESUME_INTERVAL_SECONDS = 2.0
 class QuoteServices(TaskServices):
     """Adds valuations."""
 
-    def __init__(
-        self, config: ExchangeConfig, store: Store, buyer_stores: Mapping[str, Store]
-    ) -> None:
-        super().__init__(config, store, buyer_stores)
-        self.quotes = QuoteStore(self.get_buyer_store, config.unsold_quote_retention_seconds)
+    def __init__(self, config: ExchangeConfig, store: Store) -> None:
+        super().__init__(config, store)
+        self.quotes = QuoteStore(store, config.unsold_quote_retention_seconds)
         self.quote_service = QuoteService(
             clock=self.clock,
             directory=self.directory,

@@ -1,6 +1,5 @@
 """The services that talk to sellers: the gateway, enrollment, pilots and audits."""
 
-from collections.abc import Mapping
 from pathlib import Path
 
 from prometheus_client import Gauge
@@ -35,10 +34,8 @@ from lattice_exchange.store.base import Store
 class SellerServices(QuoteServices):
     """Adds everything that a seller's connection reaches."""
 
-    def __init__(
-        self, config: ExchangeConfig, store: Store, buyer_stores: Mapping[str, Store]
-    ) -> None:
-        super().__init__(config, store, buyer_stores)
+    def __init__(self, config: ExchangeConfig, store: Store) -> None:
+        super().__init__(config, store)
         self._build_training()
         self._build_audits()
         self._build_enrollment()

@@ -1,7 +1,6 @@
 """The services that move funds and deliver models."""
 
 import asyncio
-from collections.abc import Mapping
 
 from lattice_exchange.exchange.background import run_in_background, run_on_change, run_periodically
 from lattice_exchange.exchange.config import ExchangeConfig
@@ -26,10 +25,8 @@ from lattice_exchange.store.base import Fence, Store
 class SettlementServices(SellerServices):
     """Adds payments, transfers and deliveries."""
 
-    def __init__(
-        self, config: ExchangeConfig, store: Store, buyer_stores: Mapping[str, Store]
-    ) -> None:
-        super().__init__(config, store, buyer_stores)
+    def __init__(self, config: ExchangeConfig, store: Store) -> None:
+        super().__init__(config, store)
         self.training_jobs = TrainingJobService(
             store=self.store,
             leases=self.leases,
@@ -90,7 +87,6 @@ class SettlementServices(SellerServices):
             derivation_secret=self.derivation_secret,
             store=self.store,
             archive=self.archive,
-            directory=self.directory,
             receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.verifier),
         )
         self.withdrawals = WithdrawalService(

@@ -1,11 +1,9 @@
 """The services that place, store and prepare buyers' tasks."""
 
-from collections.abc import Mapping
 from pathlib import Path
 
 from lattice_exchange.exchange.background import run_periodically
 from lattice_exchange.exchange.config import ExchangeConfig
-from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.placement.owners import TaskOwners
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
@@ -25,19 +23,17 @@ from lattice_exchange.store.base import Store
 class TaskServices(MarketServices):
     """Adds placement and task storage."""
 
-    def __init__(
-        self, config: ExchangeConfig, store: Store, buyer_stores: Mapping[str, Store]
-    ) -> None:
-        super().__init__(config, store, buyer_stores)
+    def __init__(self, config: ExchangeConfig, store: Store) -> None:
+        super().__init__(config, store)
         self.admission = ValuationAdmission(self.directory, self.workers)
         self.owners = TaskOwners(self.peers, self.preparations, self.admission)
         find_quote = PurchaseStore(store).find_quote
-        self._build_chunk_storage(self.get_buyer_store)
+        self._build_chunk_storage()
         self.tasks = TaskService(
             config,
             self.clock,
-            self.get_buyer_store,
-            TaskQuota(self.get_buyer_store, self.directory, self.ledger, find_quote, self.clock),
+            store,
+            TaskQuota(store, self.directory, self.ledger, find_quote, self.clock),
             self.directory,
             self.schemas,
             self.market_caches,
@@ -61,13 +57,13 @@ class TaskServices(MarketServices):
             ),
         ]
 
-    def _build_chunk_storage(self, get_store: StoreLookup) -> None:
-        chunk_store = ChunkStore(get_store)
+    def _build_chunk_storage(self) -> None:
+        chunk_store = ChunkStore(self.store)
         budget = StoreBudget(
-            get_store,
+            self.store,
             self.config.store_upload_bytes_per_second,
             self.clock,
-            self.directory.is_store_shared,
+            self.directory.has_other_buyers,
         )
         files = ChunkDirectory(Path(self.config.data_directory) / "chunks")
         holders = ChunkHolders(

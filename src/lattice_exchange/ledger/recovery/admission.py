@@ -13,11 +13,11 @@ from lattice_exchange.ledger.recovery.identity import (
 )
 from lattice_exchange.ledger.recovery.restore_marker import require_complete_restore
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.archive.commits import is_archive_removed, read_commit
+from lattice_exchange.store.archive.commits import STORE_NAME, is_archive_removed, read_commit
 from lattice_exchange.store.archive.locations import is_same_location
 from lattice_exchange.store.archive.markers import NodesArchive
 from lattice_exchange.store.archive.objects import DamagedArchiveError
-from lattice_exchange.store.archive.snapshot import Snapshot, describe_store
+from lattice_exchange.store.archive.snapshot import Snapshot
 from lattice_exchange.store.base import ChangeLogGapError, Store
 
 
@@ -53,13 +53,13 @@ def build_replacement_error(location: str) -> LatticeError:
 
 
 async def require_archived_history(
-    snapshot: Snapshot, name: str, store: Store, accepts_data_loss: bool
+    snapshot: Snapshot, store: Store, accepts_data_loss: bool
 ) -> None:
-    """Raise if `store` is being restored, is not the archived store `name`, or is behind it."""
-    await require_complete_restore(name, store)
+    """Raise if `store` is being restored, is of another market, or is behind `snapshot`."""
+    await require_complete_restore(store)
     with suppress(DamagedArchiveError):  # `describe_lost_history` raises it.
-        await _require_same_store(snapshot, name, store)
-    if not accepts_data_loss and (loss := await describe_lost_history(snapshot, name, store)):
+        await require_same_market(snapshot, store)
+    if not accepts_data_loss and (loss := await describe_lost_history(snapshot, store)):
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"{loss}. Restore the store from it, or continue without those changes: "
@@ -68,7 +68,7 @@ async def require_archived_history(
 
 
 async def require_unreadable_history(
-    snapshot: Snapshot, name: str, store: Store, damage: DamagedArchiveError
+    snapshot: Snapshot, store: Store, damage: DamagedArchiveError
 ) -> None:
     """Raise unless `store` has all that was archived up to the unreadable `snapshot.commit`."""
     commit = snapshot.commit
@@ -78,28 +78,22 @@ async def require_unreadable_history(
             return
         with suppress(DamagedArchiveError, ChangeLogGapError):
             last_commit, _ = await asyncio.to_thread(read_commit, snapshot.objects, commit.number)
-            if name in last_commit.stores:
-                await store.read_changes(last_commit.stores[name].position)
+            if STORE_NAME in last_commit.stores:
+                await store.read_changes(last_commit.stores[STORE_NAME].position)
                 return
     raise DamagedArchiveError(
         snapshot.location,
-        f"{damage.cause}, so {describe_store(name)} may be behind it. "
+        f"{damage.cause}, so the store may be behind it. "
         f"If it is current, run {_format_override_command(snapshot.location)}",
     )
 
 
-async def _require_same_store(snapshot: Snapshot, name: str, store: Store) -> None:
-    if name not in snapshot.commit.stores:
-        return
-    identity = await read_store_identity(store)
-    if is_other_market(identity, await asyncio.to_thread(read_saved_identity, snapshot, name)):
-        cause = "it belongs to another market"
-    elif identity.names - {""} and name not in identity.names:
-        cause = f"it was archived as {describe_store(max(identity.names))}"
-    else:
-        return
-    raise LatticeError(
-        ErrorCode.INVALID_REQUEST,
-        f"{describe_store(name)} has diverged from the archive {snapshot.location}: {cause}. "
-        "Pass the configuration of the archived stores, or a new --output",
-    )
+async def require_same_market(snapshot: Snapshot, store: Store) -> None:
+    """Raise if the journals of `snapshot` and `store` have different first entries."""
+    saved_identity = await asyncio.to_thread(read_saved_identity, snapshot)
+    if is_other_market(await read_store_identity(store), saved_identity):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"the store has diverged from the archive {snapshot.location}, which is of another "
+            "market. Pass the configuration of the archived store, or another location",
+        )

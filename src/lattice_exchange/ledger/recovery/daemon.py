@@ -2,21 +2,23 @@
 
 import asyncio
 import signal
-from collections.abc import AsyncIterator, Mapping
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
-from functools import partial
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 
 import structlog
 
-from lattice_exchange.ledger.recovery.archiver import Archiver, StoreOpener
+from lattice_exchange.ledger.recovery.archiver import Archiver
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.administration import open_stores
+from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.archive.locations import load_archive_location, open_objects
 from lattice_exchange.store.archive.objects import ObjectStore
 from lattice_exchange.store.base import Store
-from lattice_exchange.store.config import StoreConfig, load_store_configs
+from lattice_exchange.store.config import StoreConfig, load_store_config
 from lattice_exchange.store.process_logging import configure_logging
+
+StoreCheck = Callable[[Store], Awaitable[None]]
+"""Raises a `LatticeError` for a store that must not be archived yet."""
 
 _RETRY_DELAY_SECONDS = 1.0
 _CONFIG_POLL_SECONDS = 1.0
@@ -24,75 +26,59 @@ _CONFIG_POLL_SECONDS = 1.0
 _logger = structlog.get_logger()
 
 
-def run_archiver(config_file: Path, location: str) -> None:
-    """Follow the stores that `config_file` names at each time, until SIGTERM or SIGINT."""
+def run_archiver(config_file: Path, location: str, require_store: StoreCheck) -> None:
+    """Follow the store that `config_file` names at each time, until SIGTERM or SIGINT."""
     configure_logging()
     with suppress(asyncio.CancelledError):
-        asyncio.run(_run_until_signal(config_file, location))
+        asyncio.run(_run_until_signal(config_file, location, require_store))
 
 
-async def follow_configured_stores(config_file: Path, location: str) -> None:
-    """Copy the stores into `location` until cancelled, and switch when `config_file` does."""
+async def follow_configured_store(
+    config_file: Path, location: str, require_store: StoreCheck
+) -> None:
+    """Copy the store into `location` until cancelled, and switch when `config_file` does."""
     objects, node_location = open_objects(location), load_archive_location(config_file)
-    configs = load_store_configs(config_file)
+    config = load_store_config(config_file)
     _logger.info("archiver_started", location=objects.location)
     while True:
-        follower = asyncio.create_task(_follow_stores(configs, objects, node_location))
+        follower = asyncio.create_task(_follow_store(config, objects, node_location, require_store))
         try:
-            configs = await _wait_for_other_stores(config_file, configs, follower)
+            config = await _wait_for_other_store(config_file, config, follower)
         finally:
             follower.cancel()
             await asyncio.gather(follower, return_exceptions=True)
-        _logger.info("archived_stores_changed", config_file=str(config_file))
+        _logger.info("archived_store_changed", config_file=str(config_file))
 
 
-@asynccontextmanager
-async def open_ledger_store(
-    configs: Mapping[str, StoreConfig],
-) -> AsyncIterator[tuple[Store, dict[str, StoreOpener]]]:
-    """Yield the ledger's store and the openers of the buyer stores, any of which may be absent."""
-    async with AsyncExitStack() as stack:
-        openers: dict[str, StoreOpener] = {
-            name: partial(_reopen_store, await stack.enter_async_context(AsyncExitStack()), config)
-            for name, config in configs.items()
-        }
-        yield await openers.pop("")(), openers
-
-
-async def _run_until_signal(config_file: Path, location: str) -> None:
+async def _run_until_signal(config_file: Path, location: str, require_store: StoreCheck) -> None:
     if (task := asyncio.current_task()) is not None:
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-    await follow_configured_stores(config_file, location)
+    await follow_configured_store(config_file, location, require_store)
 
 
-async def _wait_for_other_stores(
-    config_file: Path, configs: dict[str, StoreConfig], follower: asyncio.Task[None]
-) -> dict[str, StoreConfig]:
-    """Return the stores of `config_file` once they differ from `configs`."""
+async def _wait_for_other_store(
+    config_file: Path, config: StoreConfig, follower: asyncio.Task[None]
+) -> StoreConfig:
+    """Return the store of `config_file` once it differs from `config`."""
     while True:
         if (await asyncio.wait([follower], timeout=_CONFIG_POLL_SECONDS))[0]:
             follower.result()
         with suppress(LatticeError, OSError):  # An editor may be writing the file.
-            if (current := await asyncio.to_thread(load_store_configs, config_file)) != configs:
+            if (current := await asyncio.to_thread(load_store_config, config_file)) != config:
                 return current
 
 
-async def _follow_stores(
-    configs: dict[str, StoreConfig], objects: ObjectStore, node_location: str | None
+async def _follow_store(
+    config: StoreConfig, objects: ObjectStore, node_location: str | None, require_store: StoreCheck
 ) -> None:
     """After any failure, start again from the archive's last commit, as after a crash."""
     while True:
         try:
-            async with open_ledger_store(configs) as (store, openers):
-                archiver = await Archiver.open({"": store}, objects, buyer_store_openers=openers)
-                await archiver.follow_stores(node_location)
+            async with connect_store(config) as store:
+                await require_store(store)
+                archiver = await Archiver.open(store, objects)
+                await archiver.follow_store(node_location)
         except (LatticeError, OSError) as error:
             _logger.warning("archiving_interrupted", error=str(error))
         await asyncio.sleep(_RETRY_DELAY_SECONDS)
-
-
-async def _reopen_store(stack: AsyncExitStack, config: StoreConfig) -> Store:
-    """Replace the client in `stack`."""
-    await stack.aclose()
-    return (await stack.enter_async_context(open_stores({"": config})))[""]

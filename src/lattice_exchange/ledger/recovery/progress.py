@@ -13,7 +13,6 @@ from lattice_exchange.store.archive.markers import (
     ArchiveProgress,
     NodeLocation,
     NodesArchive,
-    StoreProgress,
 )
 from lattice_exchange.store.base import DamagedStoreError, Put, Store
 
@@ -22,13 +21,9 @@ class ProgressPublisher:
     """Nodes confirm writes on the progress, so only the archiver of their archive publishes it.
 
     `configured_location` is the `archive` in the archiver's configuration, if that has one.
-
-    Attributes:
-        stores: The progress of each store that has been read, by name.
     """
 
     def __init__(self, archive_id: str, location: str, configured_location: str | None) -> None:
-        self.stores: dict[str, StoreProgress] = {}
         self._archive_id = archive_id
         self._location = location
         self._configured_location = configured_location
@@ -42,7 +37,7 @@ class ProgressPublisher:
         return self._node_location is not None
 
     async def refresh_node_location(self, store: Store) -> None:
-        """Find out from the ledger's `store` whether the nodes wait for this archive."""
+        """Find out from `store` whether the nodes wait for this archive."""
         self._recorded_archive = recorded = await find_nodes_archive(store)
         location = self._configured_location
         if location is None and recorded is not None:
@@ -54,22 +49,16 @@ class ProgressPublisher:
         location = location or self._location
         self._node_location = location if is_same_location(location, self._location) else None
 
-    def build_puts(self, store_name: str) -> list[Put]:
-        """Return what to write to a store, in one transaction with its marker."""
+    def build_puts(self, journal_sequence: int, complete_at: float) -> list[Put]:
+        """Return what to write to the store, in one transaction with its marker."""
         if self._node_location is None:
             return []
         progress = ArchiveProgress(
-            self._location,
-            store_name,
-            list(self.stores),
-            min(item.journal_sequence for item in self.stores.values()),
-            min(item.complete_at for item in self.stores.values()),
-            node_location=self._node_location,
-            stores=self.stores,
+            self._location, journal_sequence, complete_at, node_location=self._node_location
         )
         puts = [Put(PROGRESS_KEY, msgspec.msgpack.encode(progress))]
         archive = NodesArchive(self._archive_id, [self._node_location, self._location])
-        if not store_name and archive != self._recorded_archive:
+        if archive != self._recorded_archive:
             puts.append(Put(NODES_ARCHIVE_KEY, msgspec.msgpack.encode(archive)))
             self._recorded_archive = archive
         return puts

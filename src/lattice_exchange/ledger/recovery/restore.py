@@ -1,4 +1,4 @@
-"""Restores empty stores from a saved copy, or completes a store that is behind its archive."""
+"""Restores an empty store from a saved copy, or completes a store that is behind its archive."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
@@ -7,7 +7,7 @@ import msgspec
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.journal_replay import VerificationReport
-from lattice_exchange.ledger.recovery.buyer_store import iterate_buyer_documents
+from lattice_exchange.ledger.recovery.admission import require_same_market
 from lattice_exchange.ledger.recovery.history import (
     decode_journal_end,
     describe_lost_history,
@@ -16,24 +16,24 @@ from lattice_exchange.ledger.recovery.history import (
 )
 from lattice_exchange.ledger.recovery.loading import load_documents, prefer_saved
 from lattice_exchange.ledger.recovery.restore_marker import (
-    RESTORE_MARKER_KEY,
     UNFINISHED_RESTORE_KEY,
     is_restoring,
 )
-from lattice_exchange.ledger.recovery.sources import get_source
 from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.ledger.verification import require_consistent_ledger
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive.markers import MARKER_PREFIX
 from lattice_exchange.store.archive.snapshot import (
-    SavedStores,
+    SavedStore,
     Snapshot,
-    describe_store,
     find_saved_document,
 )
-from lattice_exchange.store.base import Document, RowChanges, Store
+from lattice_exchange.store.base import TRANSACTION_PREFIX, Document, RowChanges, Store
 from lattice_exchange.store.retries import retry_store_call
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES
+
+# A node writes the second at its first start, so a ledger without entries is recognized too.
+_LEDGER_STORE_PREFIXES = (TRANSACTION_PREFIX, "migration/progress")
 
 
 class _LoadedState(msgspec.Struct, frozen=True):
@@ -42,84 +42,72 @@ class _LoadedState(msgspec.Struct, frozen=True):
     format_version: int = 1
 
 
-async def restore_stores(
-    stores: Mapping[str, Store],
-    saved: SavedStores,
+async def restore_store(
+    store: Store,
+    saved: SavedStore,
     finish_restore: Callable[[VerificationReport], Awaitable[VerificationReport]] | None = None,
 ) -> VerificationReport:
-    """Verify the ledger of `saved` and load it into empty `stores`, or resume doing so.
+    """Verify the ledger of `saved` and load it into the empty `store`, or resume doing so.
 
     During the load, the head row has `is_restoring`, so the ledger refuses every call.
     `finish_restore` then runs on the working ledger, and again if it was interrupted.
     No node starts until it has returned.
     """
-    if names := set(saved.list_store_names()) - stores.keys():
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST,
-            f"{saved.location} needs a configuration with buyer_stores {sorted(names)}",
-        )
-    if await _is_loaded(stores[""], saved):
+    if await _is_loaded(store, saved):
         report = await require_consistent_ledger(saved)
     else:
-        report = await _load_stores(stores, saved)
+        report = await _load_store(store, saved)
     if finish_restore is not None:
         report = await retry_store_call(finish_restore, report)
-    await retry_store_call(stores[""].delete_document, UNFINISHED_RESTORE_KEY)
+    await retry_store_call(store.delete_document, UNFINISHED_RESTORE_KEY)
     return report
 
 
-async def _is_loaded(store: Store, saved: SavedStores) -> bool:
+async def _is_loaded(store: Store, saved: SavedStore) -> bool:
     """`saved` can be later than the loaded state, because an archiver may have resumed."""
     loaded = await store.get_object(UNFINISHED_RESTORE_KEY, _LoadedState)
-    if loaded is None or await is_restoring("", store):
+    if loaded is None or await is_restoring(store):
         return False
-    source = get_source(saved, "")
     return saved.digest == loaded.digest or (
-        isinstance(source, Snapshot)
-        and source.archived_at > loaded.archived_at
-        and await describe_lost_history(source, "", store) is None
+        isinstance(saved, Snapshot)
+        and saved.archived_at > loaded.archived_at
+        and await describe_lost_history(saved, store) is None
     )
 
 
-async def _load_stores(stores: Mapping[str, Store], saved: SavedStores) -> VerificationReport:
-    head_value = await _read_head_value(stores[""])
+async def _load_store(store: Store, saved: SavedStore) -> VerificationReport:
+    head_value = await _read_head_value(store)
     if head_value != (placeholder := _encode_placeholder(saved)):
-        await _require_empty_stores(stores)
+        await _require_empty_store(store)
     report = await require_consistent_ledger(saved)
-    await _replace_head(stores[""], head_value, placeholder)
-    await _load_ledger_store(stores[""], saved)
-    for name in filter(None, saved.list_store_names()):
-        await _load_buyer_store(stores[name], saved, name)
+    await _replace_head(store, head_value, placeholder)
+    await _load_rows(store, saved)
     loaded = _LoadedState(saved.digest, saved.archived_at)
-    await retry_store_call(stores[""].put_object, UNFINISHED_RESTORE_KEY, loaded)
-    await _load_head(stores[""], saved)
+    await retry_store_call(store.put_object, UNFINISHED_RESTORE_KEY, loaded)
+    await _load_head(store, saved)
     return report
 
 
-async def complete_store(store: Store, snapshot: Snapshot, name: str) -> bool:
-    """Bring the store `name` up to `snapshot` if it is behind, and return whether it was.
+async def complete_store(store: Store, snapshot: Snapshot) -> bool:
+    """Bring `store` up to `snapshot` if it is behind, and return whether it was.
 
     Raises:
-        LatticeError: `snapshot` lacks that store, or each journal has entries that the other lacks.
+        LatticeError: `store` has no ledger, or each journal has entries that the other lacks.
     """
-    if name not in snapshot.list_store_names():
+    await require_same_market(snapshot, store)
+    if not any([await store.export_documents(None, x) for x in _LEDGER_STORE_PREFIXES]):
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
-            f"{snapshot.location} has no copy of {describe_store(name)}; name an archive that has",
+            "the remaining disk has no ledger; erase it, and run `lattice ledger restore`",
         )
-    if not (await is_restoring(name, store) or await describe_lost_history(snapshot, name, store)):
+    if not (await is_restoring(store) or await describe_lost_history(snapshot, store)):
         return False
-    if name:
-        await store.put_document(RESTORE_MARKER_KEY, b"")
-        await _load_buyer_store(store, snapshot, name)
-        await retry_store_call(store.delete_document, RESTORE_MARKER_KEY)
-        return True
     head = decode_journal_end(head_value := await _read_head_value(store))
     if not await asyncio.to_thread(is_head_saved, snapshot, head):
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             f"the store has diverged from {snapshot.location}, which lacks its journal entry "
-            f"{head.journal_sequence}; restore the archive into empty stores, and import the "
+            f"{head.journal_sequence}; restore the archive into an empty store, and import the "
             "receipts of this store's later payments",
         )
     # A node that still runs must not append to the journal during the verification.
@@ -129,34 +117,24 @@ async def complete_store(store: Store, snapshot: Snapshot, name: str) -> bool:
     except LatticeError:
         await _replace_head(store, _encode_placeholder(snapshot), head_value)
         raise
-    await _load_ledger_store(store, snapshot)
+    await _load_rows(store, snapshot)
     await _load_head(store, snapshot)
     return True
 
 
-async def _load_ledger_store(store: Store, saved: SavedStores) -> None:
+async def _load_rows(store: Store, saved: SavedStore) -> None:
     """Make `store` equal to its saved copy, but for the head row."""
 
     def resolve(key: str, stored: Document | None, document: Document | None) -> Document | None:
         is_kept = key == keys.HEAD_KEY or (document is None and key.startswith(MARKER_PREFIX))
         return stored if is_kept else prefer_saved(stored, document)
 
-    await load_documents(store, saved.iterate_documents(""), resolve)
-    await record_loaded_state(store, get_source(saved, ""), "")
+    await load_documents(store, saved.iterate_documents(), resolve)
+    await record_loaded_state(store, saved)
 
 
-async def _load_buyer_store(store: Store, saved: SavedStores, name: str) -> None:
-    """Delete nothing, because `store` may also be the ledger's."""
-    await load_documents(
-        store,
-        iterate_buyer_documents(saved, name),
-        lambda _, stored, document: prefer_saved(stored, document) or stored,
-    )
-    await record_loaded_state(store, get_source(saved, name), name)
-
-
-async def _load_head(store: Store, saved: SavedStores) -> None:
-    head = await asyncio.to_thread(find_saved_document, saved, "", keys.HEAD_KEY)
+async def _load_head(store: Store, saved: SavedStore) -> None:
+    head = await asyncio.to_thread(find_saved_document, saved, keys.HEAD_KEY)
     # An unconditional write that has timed out could commit after the imports of later payments.
     await _replace_head(store, _encode_placeholder(saved), None if head is None else head.value)
 
@@ -170,26 +148,24 @@ async def _read_head_value(store: Store) -> bytes | None:
     return None if document is None else document.value
 
 
-def _encode_placeholder(saved: SavedStores) -> bytes:
+def _encode_placeholder(saved: SavedStore) -> bytes:
     """It names `saved`, because two copies with the same journal can differ in other documents."""
     return msgspec.msgpack.encode(LedgerHead(is_restoring=True, journal_hash=saved.digest))
 
 
-async def _require_empty_stores(stores: Mapping[str, Store]) -> None:
-    if await is_restoring("", stores[""]):
+async def _require_empty_store(store: Store) -> None:
+    if await is_restoring(store):
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             "the store holds an incomplete restore of another backup; repeat it with the same "
-            "arguments, or restore into new stores",
+            "arguments, or restore into a new store",
         )
-    for name, store in stores.items():
-        async for document in store.iterate_documents("", page_size=16):
-            if not document.key.startswith((MARKER_PREFIX, *RUNTIME_PREFIXES)):
-                raise LatticeError(
-                    ErrorCode.INVALID_REQUEST,
-                    f"{describe_store(name)} is not empty; restore into a new one before any "
-                    "exchange node starts, or restore one lost buyer store with --buyer-store",
-                )
+    async for document in store.iterate_documents("", page_size=16):
+        if not document.key.startswith((MARKER_PREFIX, *RUNTIME_PREFIXES)):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                "the store is not empty; restore into a new one before any exchange node starts",
+            )
 
 
 class _ReplaceHead(msgspec.Struct):

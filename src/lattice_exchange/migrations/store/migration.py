@@ -1,11 +1,10 @@
-"""The contract of one migration of the exchange's stores."""
+"""The contract of one migration of the exchange's store."""
 
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.store.base import Store
-
-Conversion = Callable[[Store], Awaitable[None]]
 
 
 @dataclass(frozen=True)
@@ -17,15 +16,15 @@ class Migration:
     serve. It also runs on an empty store.
 
     Attributes:
-        convert_market_store: Runs on the store that holds the ledger.
-        convert_buyer_store: Runs on every store that can hold buyers' documents, which includes the
-            ledger's. It runs again when a buyer store is restored alone.
+        convert_store: Needs only the store.
+        convert_with_config: Also needs the node's configuration, which is None in a restore that
+            was given a `store.toml`.
         is_online: The release works without it, writing the earlier format and reading both. It
             then waits for `lattice operator finalize-upgrade`, and runs while nodes serve.
             Otherwise a starting node applies it first. Clear it with the earlier format's code.
     """
 
     name: str
-    convert_market_store: Conversion | None = None
-    convert_buyer_store: Conversion | None = None
+    convert_store: Callable[[Store], Awaitable[None]] | None = None
+    convert_with_config: Callable[[Store, ExchangeConfig | None], Awaitable[None]] | None = None
     is_online: bool = False

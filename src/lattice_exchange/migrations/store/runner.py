@@ -1,7 +1,7 @@
-"""Applies the pending migrations of the stores, in order and under one lease."""
+"""Applies the pending migrations of the store, in order and under one lease."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -14,6 +14,7 @@ from lattice_exchange.exchange.cluster_version import (
     read_progress,
     require_supported_version,
 )
+from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.node_registry import NodeRegistry, require_stopped_nodes
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.recovery.restore_marker import require_finished_restore
@@ -31,17 +32,17 @@ _POLL_INTERVAL_SECONDS = 0.1
 _RETRY_INTERVAL_SECONDS = 0.5
 
 
-async def migrate_stores(
-    store: Store, buyer_stores: Collection[Store] = (), migrations: Sequence[Migration] = MIGRATIONS
+async def migrate_store(
+    store: Store, config: ExchangeConfig | None = None, migrations: Sequence[Migration] = MIGRATIONS
 ) -> MigrationProgress:
     """Return once this process or another one has applied the migrations that a node needs.
 
     A store without a version gets all `migrations`. Otherwise the latest online ones stay pending.
-    Without a needed migration it reads one document, which needs no primary and no buyer store.
+    Without a needed migration it reads one document, which needs no primary.
 
     Raises:
         LatticeError: `unsupported_version` if a later release has migrated `store`, `unavailable`
-            during its restore or while an earlier release's node runs, or an error of a store.
+            during its restore or while an earlier release's node runs, or an error of the store.
             A repeated call resumes.
     """
     leases = LeaseManager(store, _LEASE_NAME)
@@ -55,13 +56,13 @@ async def migrate_stores(
         if progress.completed_count >= required_count:
             return progress
         await require_stopped_nodes(store, required_count)
-        if not await _try_migrations(store, buyer_stores, leases, migrations[:required_count]):
+        if not await _try_migrations(store, config, leases, migrations[:required_count]):
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
 async def complete_upgrade(
     store: Store,
-    buyer_stores: Collection[Store],
+    config: ExchangeConfig | None,
     leases: LeaseManager,
     version: ClusterVersion,
     nodes: NodeRegistry,
@@ -71,18 +72,18 @@ async def complete_upgrade(
         return
     running_nodes, _ = await nodes.list_nodes()
     if running_nodes and all(node.cluster_version >= version.value for node in running_nodes):
-        await _try_migrations(store, buyer_stores, leases, MIGRATIONS[: version.value])
+        await _try_migrations(store, config, leases, MIGRATIONS[: version.value])
         await version.refresh_progress()
 
 
-async def wait_until_migrated(store: Store, buyer_stores: Collection[Store]) -> MigrationProgress:
-    """Repeat `migrate_stores` through outages and restores. A node opens its ports afterwards."""
+async def wait_until_migrated(store: Store, config: ExchangeConfig | None) -> MigrationProgress:
+    """Repeat `migrate_store` through outages and restores. A node opens its ports afterwards."""
 
-    async def migrate_restored_stores() -> MigrationProgress:
+    async def migrate_restored_store() -> MigrationProgress:
         await require_finished_restore(store)
-        return await migrate_stores(store, buyer_stores, MIGRATIONS)
+        return await migrate_store(store, config, MIGRATIONS)
 
-    return await wait_for_store(migrate_restored_stores)
+    return await wait_for_store(migrate_restored_store)
 
 
 async def wait_for_store(call: Callable[[], Awaitable[T]]) -> T:
@@ -97,38 +98,27 @@ async def wait_for_store(call: Callable[[], Awaitable[T]]) -> T:
         await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
 
-async def migrate_restored_buyer_store(
-    store: Store, buyer_store: Store, migrations: Sequence[Migration] = MIGRATIONS
-) -> None:
-    """Convert the documents that a backup of any release has added to `buyer_store`."""
-    progress = await read_progress(store)
-    for migration in migrations[: progress.cluster_version if progress else None]:
-        if migration.convert_buyer_store is not None:
-            await migration.convert_buyer_store(buyer_store)
-
-
 async def _try_migrations(
     store: Store,
-    buyer_stores: Collection[Store],
+    config: ExchangeConfig | None,
     leases: LeaseManager,
     migrations: Sequence[Migration],
 ) -> bool:
     """Apply the pending ones of `migrations`, or return False if another process has the lease."""
     await LedgerReader(store).require_usable_ledger()
-    apply_migrations = partial(_apply_migrations, store, buyer_stores, migrations)
+    apply_migrations = partial(_apply_migrations, store, config, migrations)
     return await leases.run_exclusively(_LEASE_NAME, apply_migrations, _LEASE_SECONDS)
 
 
 async def _apply_migrations(
-    store: Store, buyer_stores: Collection[Store], migrations: Sequence[Migration], fence: Fence
+    store: Store, config: ExchangeConfig | None, migrations: Sequence[Migration], fence: Fence
 ) -> None:
     completed_count = (await read_progress(store) or MigrationProgress(0)).completed_count
     for number, migration in enumerate(migrations[completed_count:], completed_count + 1):
-        if migration.convert_market_store is not None:
-            await migration.convert_market_store(store)
-        if migration.convert_buyer_store is not None:
-            for buyer_store in (store, *buyer_stores):
-                await migration.convert_buyer_store(buyer_store)
+        if migration.convert_store is not None:
+            await migration.convert_store(store)
+        if migration.convert_with_config is not None:
+            await migration.convert_with_config(store, config)
         await _record_completion(store, MigrationProgress(number, len(migrations)), fence)
 
 

@@ -1,4 +1,4 @@
-"""The numbered, hash-chained commits of an archive. Each names one state of all stores."""
+"""The numbered, hash-chained commits of an archive. Each names one state of the store."""
 
 import hashlib
 import zlib
@@ -12,6 +12,8 @@ from lattice_exchange.protocol.formats import decode_record, require_format_vers
 from lattice_exchange.store.archive.objects import DamagedArchiveError, ObjectStore
 from lattice_exchange.store.archive.runs import Row, Run
 from lattice_exchange.store.base import STORE_FORMAT_VERSION
+
+STORE_NAME = ""
 
 _DIRECTORY_NAME = "commits"
 _DIRECTORY_DEPTH = 4
@@ -27,12 +29,13 @@ class StoreCommit(msgspec.Struct, frozen=True):
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True):
-    """A state of the stores by name. The ledger's store has an empty name.
+    """A state of the store.
 
     Attributes:
         archive_id: Random, and equal in all commits of an archive.
         tail_start: The first commit whose rows are not in `runs`. The tail ends with this commit.
-        archived_at: The ledger store's time after the last read.
+        archived_at: The store's time after the last read.
+        stores: Has the store under `STORE_NAME`. Only `migrations` reads any other entry.
     """
 
     format_version: int = 1

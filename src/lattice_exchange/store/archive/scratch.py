@@ -1,8 +1,8 @@
-"""A consistent, temporary copy of stores that are in use."""
+"""A consistent, temporary copy of a store that is in use."""
 
 import asyncio
 import tempfile
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
 
@@ -15,15 +15,14 @@ from lattice_exchange.store.blobs import remove_blob_content
 
 
 @asynccontextmanager
-async def copy_stores(stores: Mapping[str, Store]) -> AsyncIterator[Snapshot]:
-    """Yield a copy of `stores` without the content of intact blobs. It writes to no store."""
+async def copy_store(store: Store) -> AsyncIterator[Snapshot]:
+    """Yield a copy of `store` without the content of intact blobs. It only reads `store`."""
     with tempfile.TemporaryDirectory(prefix="lattice-verify-") as directory:
         objects = DirectoryObjects(Path(directory), is_durable=False)
         writer = ArchiveWriter(objects)
-        for name, store in stores.items():
-            await store.check_integrity()
-            position = await store.get_change_position()
-            capture = StoreCapture(store, objects, position, remove_blob_content)
-            await capture.scan_store(iter(()))
-            await asyncio.to_thread(writer.commit_captures, {name: capture}, 0.0)
+        await store.check_integrity()
+        position = await store.get_change_position()
+        capture = StoreCapture(store, objects, position, remove_blob_content)
+        await capture.scan_store(iter(()))
+        await asyncio.to_thread(writer.commit_capture, capture, 0.0)
         yield writer.snapshot

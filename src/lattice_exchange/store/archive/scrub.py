@@ -11,10 +11,10 @@ from lattice_exchange.store.archive.snapshot import Snapshot, load_snapshot
 
 @dataclass(frozen=True)
 class Damage:
-    """An unreadable object of the store `store_name`, or an unreadable commit if that is None."""
+    """An unreadable object, which holds rows or values unless it `is_commit`."""
 
-    store_name: str | None
     error: DamagedArchiveError
+    is_commit: bool = False
 
 
 def scrub_snapshot(snapshot: Snapshot) -> Iterator[int | Damage]:
@@ -26,21 +26,20 @@ def scrub_snapshot(snapshot: Snapshot) -> Iterator[int | Damage]:
     try:
         load_snapshot(objects, snapshot.commit.number)
     except DamagedArchiveError as error:
-        yield Damage(None, error)
-    reads = [(name, _read_values(objects, tail.values())) for name, tail in snapshot.tails.items()]
-    for name, store in snapshot.commit.stores.items():
-        for run in store.runs:
-            try:
-                yield len(index := objects.get_content(run.index_digest))
-                reads += [(name, _read_page(objects, digest)) for _, digest in decode_index(index)]
-            except DamagedArchiveError as error:
-                yield Damage(name, error)
+        yield Damage(error, is_commit=True)
+    reads = [_read_values(objects, snapshot.tail.values())]
+    for run in snapshot.store_commit.runs if snapshot.store_commit else ():
+        try:
+            yield len(index := objects.get_content(run.index_digest))
+            reads += [_read_page(objects, digest) for _, digest in decode_index(index)]
+        except DamagedArchiveError as error:
+            yield Damage(error)
     random.shuffle(reads)
-    for name, byte_counts in reads:
+    for byte_counts in reads:
         try:
             yield from byte_counts
         except DamagedArchiveError as error:
-            yield Damage(name, error)
+            yield Damage(error)
 
 
 def _read_page(objects: ObjectStore, digest: str) -> Iterator[int]:

@@ -1,22 +1,27 @@
-"""The state of all stores at one commit of an archive."""
+"""The state of the store at one commit of an archive."""
 
 import itertools
 import secrets
-from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.formatting import format_time
-from lattice_exchange.store.archive.commits import Commit, find_commit_number, read_commit
+from lattice_exchange.store.archive.commits import (
+    STORE_NAME,
+    Commit,
+    StoreCommit,
+    find_commit_number,
+    read_commit,
+)
 from lattice_exchange.store.archive.objects import DamagedArchiveError, ObjectStore
 from lattice_exchange.store.archive.runs import Row, load_document, merge_rows
 from lattice_exchange.store.base import Document
 
 
-class SavedStores(Protocol):
-    """An unchanging copy of the ledger's store, whose name is empty, and of the buyer stores."""
+class SavedStore(Protocol):
+    """An unchanging copy of a store."""
 
     @property
     def location(self) -> str:
@@ -30,21 +35,19 @@ class SavedStores(Protocol):
     def archived_at(self) -> float:
         """The time of the copy, or 0 if it is unknown."""
 
-    def list_store_names(self) -> list[str]:
-        """Return the names of the stores in order."""
-
-    def iterate_documents(self, store_name: str, prefix: str = "") -> Iterator[Document]:
-        """Yield one store's documents under `prefix` in key order."""
+    def iterate_documents(self, prefix: str = "") -> Iterator[Document]:
+        """Yield the documents under `prefix` in key order."""
 
 
 @dataclass(frozen=True)
 class Snapshot:
-    """The `SavedStores` at `commit`. `tails` has each store's rows that are in no run yet."""
+    """The `SavedStore` at `commit`. `tail` has the rows that are in no run yet."""
 
     objects: ObjectStore
     commit: Commit
     digest: str
-    tails: dict[str, dict[str, Row]]
+    tail: dict[str, Row]
+    store_name: str = STORE_NAME
 
     @property
     def location(self) -> str:
@@ -56,24 +59,23 @@ class Snapshot:
         """The time of the commit."""
         return self.commit.archived_at
 
-    def list_store_names(self) -> list[str]:
-        """Return the names of the stores in order."""
-        return sorted(self.commit.stores)
+    @property
+    def store_commit(self) -> StoreCommit | None:
+        """The store's part of `commit`, or None in an empty archive."""
+        return self.commit.stores.get(self.store_name)
 
-    def iterate_rows(
-        self, store_name: str, prefix: str = "", *, skips_damage: bool = False
-    ) -> Iterator[Row]:
+    def iterate_rows(self, prefix: str = "", *, skips_damage: bool = False) -> Iterator[Row]:
         """Like `iterate_documents`, but without reading the large values."""
-        if (store := self.commit.stores.get(store_name)) is None:
+        if (store := self.store_commit) is None:
             return iter(())
-        tail = self.tails[store_name].values()
+        tail = self.tail.values()
         rows = merge_rows(self.objects, store.runs, tail, prefix, skips_damage=skips_damage)
         rows = itertools.takewhile(lambda row: row.key.startswith(prefix), rows) if prefix else rows
         return (row for row in rows if row.value is not None)
 
-    def iterate_documents(self, store_name: str, prefix: str = "") -> Iterator[Document]:
-        """Yield one store's documents under `prefix` in key order."""
-        return (load_document(self.objects, row) for row in self.iterate_rows(store_name, prefix))
+    def iterate_documents(self, prefix: str = "") -> Iterator[Document]:
+        """Yield the documents under `prefix` in key order."""
+        return (load_document(self.objects, row) for row in self.iterate_rows(prefix))
 
 
 def read_snapshot(objects: ObjectStore, until: float | None = None) -> Snapshot:
@@ -85,7 +87,7 @@ def read_snapshot(objects: ObjectStore, until: float | None = None) -> Snapshot:
     return load_snapshot(objects, number)
 
 
-def load_snapshot(objects: ObjectStore, number: int) -> Snapshot:
+def load_snapshot(objects: ObjectStore, number: int, store_name: str = STORE_NAME) -> Snapshot:
     """Return the state at commit `number`. Commit 0 is that of a new, empty archive."""
     if number == 0:
         archive_id = secrets.token_hex(8)
@@ -99,15 +101,14 @@ def load_snapshot(objects: ObjectStore, number: int) -> Snapshot:
         )
         return Snapshot(objects, commit, "", {})
     last_commit, last_digest = read_commit(objects, number)
-    tails: defaultdict[str, dict[str, Row]] = defaultdict(dict)
+    tail: dict[str, Row] = {}
     commit = last_commit
     while True:
-        for name, store in commit.stores.items():
-            tail = tails[name]
+        if (store := commit.stores.get(store_name)) is not None:
             for row in store.rows:
                 tail.setdefault(row.key, row)
         if commit.number == last_commit.tail_start:
-            return Snapshot(objects, last_commit, last_digest, dict(tails))
+            return Snapshot(objects, last_commit, last_digest, tail, store_name)
         expected_digest = commit.previous_digest
         commit, digest = read_commit(objects, commit.number - 1)
         if digest != expected_digest:
@@ -115,12 +116,7 @@ def load_snapshot(objects: ObjectStore, number: int) -> Snapshot:
             raise DamagedArchiveError(objects.location, cause)
 
 
-def find_saved_document(saved: SavedStores, store_name: str, key: str) -> Document | None:
-    """Return the document at `key` in one of the `saved` stores, or None."""
-    document = next(saved.iterate_documents(store_name, key), None)
+def find_saved_document(saved: SavedStore, key: str) -> Document | None:
+    """Return the document at `key` in `saved`, or None."""
+    document = next(saved.iterate_documents(key), None)
     return document if document is not None and document.key == key else None
-
-
-def describe_store(name: str) -> str:
-    """Return how a message names the buyer store `name`, or the ledger's store if it is empty."""
-    return f"buyer_stores.{name}" if name else "the store"

@@ -1,12 +1,12 @@
 """Appends commits to an archive, and compacts its runs."""
 
-from collections.abc import Mapping
 from contextlib import suppress
 
 import msgspec
 
 from lattice_exchange.store.archive.capture import MAX_BUFFER_BYTES, StoreCapture
 from lattice_exchange.store.archive.commits import (
+    STORE_NAME,
     CommitConflictError,
     StoreCommit,
     build_commit_name,
@@ -31,83 +31,78 @@ class ArchiveWriter:
 
     Attributes:
         snapshot: The state at the last commit.
-        damaged_names: The `Damage.store_name` of each damage that no commit has repaired yet.
-            A store needs a capture that `is_base`. The commits' rows are still in memory.
+        needs_base: Whether rows or values are damaged, so that the next capture must be `is_base`.
+        has_damaged_commit: Whether the next commit must repair the tail, which is still in memory.
         load_error: Why the last commit's state is unreadable, if it is. `snapshot` then has that
-            commit's number and the rows of an earlier state, from which the captures continue.
+            commit's number and the rows of an earlier state, from which the next capture continues.
     """
 
     def __init__(self, objects: ObjectStore) -> None:
-        self.damaged_names: set[str | None] = set()
+        self.needs_base = self.has_damaged_commit = False
         self.load_error: DamagedArchiveError | None = None
         last_number = find_commit_number(objects)
         try:
             self.snapshot = load_snapshot(objects, last_number)
         except DamagedArchiveError as error:
             self.snapshot, self.load_error = _load_readable_state(objects, last_number), error
-            self.damaged_names.add(None)
+            self.has_damaged_commit = True
         self._objects = objects
-        self._runs: dict[str, list[Run]] = {}
-        self._compactors: dict[str, RunCompactor] = {}
-        for name, store in self.snapshot.commit.stores.items():
-            self._get_runs(name).extend(store.runs)
-        tails = self.snapshot.tails.values()
-        self._tail_bytes = sum(row.byte_count for tail in tails for row in tail.values())
+        store = self.snapshot.store_commit
+        self._set_runs(list(store.runs) if store else [])
+        self._tail_bytes = sum(row.byte_count for row in self.snapshot.tail.values())
 
-    def commit_captures(self, captures: Mapping[str, StoreCapture], archived_at: float) -> None:
-        """Add `captures` by store name in one atomic commit. Other stores keep their state."""
-        previous, tails = self.snapshot.commit, dict(self.snapshot.tails)
+    def commit_capture(self, capture: StoreCapture, archived_at: float) -> None:
+        """Add `capture` in one atomic commit."""
+        previous, tail = self.snapshot.commit, self.snapshot.tail
         number, tail_start = previous.number + 1, previous.tail_start
         if (
-            any(capture.runs or capture.is_base for capture in captures.values())
-            or None in self.damaged_names
+            capture.runs
+            or capture.is_base
+            or self.has_damaged_commit
             or number - tail_start >= _MAX_TAIL_COMMIT_COUNT
             or self._tail_bytes >= MAX_BUFFER_BYTES
         ):
-            for name, tail in tails.items():
-                self._get_runs(name).extend(write_run(self._objects, tail.values()))
-            tails, tail_start, self._tail_bytes = {name: {} for name in tails}, number, 0
-            self.damaged_names.discard(None)
-        stores = {
-            name: StoreCommit(store.position, list(self._get_runs(name)), [])
-            for name, store in previous.stores.items()
-        }
-        for name, capture in captures.items():
-            if capture.is_base:
-                self._runs.pop(name, None)
-                self.damaged_names.discard(name)
-            (runs := self._get_runs(name)).extend(capture.runs)
-            stores[name] = StoreCommit(capture.position, list(runs), list(capture.rows.values()))
-            tails[name] = tails.get(name, {}) | capture.rows
-            self._tail_bytes += sum(row.byte_count for row in capture.rows.values())
+            self._runs.extend(write_run(self._objects, tail.values()))
+            tail, tail_start, self._tail_bytes = {}, number, 0
+            self.has_damaged_commit = False
+        if capture.is_base:
+            self._set_runs([])
+            self.needs_base = False
+        self._runs.extend(capture.runs)
+        store = StoreCommit(capture.position, list(self._runs), list(capture.rows.values()))
+        self._tail_bytes += sum(row.byte_count for row in capture.rows.values())
         commit = msgspec.structs.replace(
             previous,
             number=number,
             previous_digest=self.snapshot.digest,
             tail_start=tail_start,
             archived_at=archived_at,
-            stores=stores,
+            stores={STORE_NAME: store},
         )
         digest = write_commit(self._objects, commit)
         # A write also succeeds under the mount point of an absent disk, and in an emptied bucket.
         if previous.number > 0:
             self._require_commit(previous.number)
-        self.snapshot = Snapshot(self._objects, commit, digest, tails)
+        self.snapshot = Snapshot(self._objects, commit, digest, tail | capture.rows)
 
     def merge_runs(self, timeout_seconds: float) -> None:
-        """Compact each store's runs for at most `timeout_seconds`. The next commit names them."""
-        for name, compactor in self._compactors.items():
-            try:
-                if name not in self.damaged_names:
-                    compactor.merge_runs(timeout_seconds)
-            except DamagedArchiveError as error:
-                self.record_damage(Damage(name, error))
+        """Compact the runs for at most `timeout_seconds`. The next commit names the result."""
+        try:
+            if not self.needs_base:
+                self._compactor.merge_runs(timeout_seconds)
+        except DamagedArchiveError as error:
+            self.record_damage(Damage(error))
+
+    def is_recorded(self, damage: Damage) -> bool:
+        """Return whether the next commit repairs `damage` anyway."""
+        return self.has_damaged_commit if damage.is_commit else self.needs_base
 
     def record_damage(self, damage: Damage) -> None:
-        """Add to `damaged_names`, or raise if the whole archive is absent, as after an unmount."""
-        if damage.store_name not in self.damaged_names:
+        """Have the next commit repair `damage`, or raise if the whole archive is absent."""
+        if not self.is_recorded(damage):
             self.require_last_commit()
-            self.damaged_names.add(damage.store_name)
+            self.has_damaged_commit |= damage.is_commit
+            self.needs_base |= not damage.is_commit
 
     def require_last_commit(self) -> None:
         """Raise if the archive was emptied or unmounted, or another process has continued it."""
@@ -119,11 +114,9 @@ class ArchiveWriter:
         if not self._objects.has_object(name := build_commit_name(number)):
             raise DamagedArchiveError(self._objects.location, f"{name} is missing")
 
-    def _get_runs(self, name: str) -> list[Run]:
-        if name not in self._runs:
-            runs = self._runs[name] = []
-            self._compactors[name] = RunCompactor(self._objects, runs, keeps_deletions=False)
-        return self._runs[name]
+    def _set_runs(self, runs: list[Run]) -> None:
+        self._runs = runs
+        self._compactor = RunCompactor(self._objects, runs, keeps_deletions=False)
 
 
 def _load_readable_state(objects: ObjectStore, last_number: int) -> Snapshot:
@@ -140,4 +133,4 @@ def _load_readable_state(objects: ObjectStore, last_number: int) -> Snapshot:
     commit = msgspec.structs.replace(
         snapshot.commit, number=last_number, archive_id=archive_id or snapshot.commit.archive_id
     )
-    return Snapshot(objects, commit, digest, snapshot.tails)
+    return Snapshot(objects, commit, digest, snapshot.tail)

@@ -26,7 +26,7 @@ async def test_audit_starts_after_its_plan_is_archived_and_closes_after_its_resu
         assert count_audit_requests(request_type) == 0
         answer_allowed = seller.block_requests(request_type)
         while not count_audit_requests(request_type):
-            progress = ArchiveProgress("archive", "", [""], 0, node.store.read_time())
+            progress = ArchiveProgress("archive", 0, node.store.read_time())
             await node.store.put_object(PROGRESS_KEY, progress)
             await asyncio.sleep(0.02)
         answer_allowed.set()
