@@ -26,6 +26,8 @@ _PREFIXES = {
         FEED_PREFIX,
         "archiver/",
         "consent/",
+        "group-cache/",
+        "group-label/",
         "index/",
         "node/",
         "presence/",

@@ -70,9 +70,9 @@ class StorageKey:
         """A public value that identifies the key."""
         return _derive_key(self._key, "fingerprint", "").hex()[:16]
 
-    def create_group_key(self) -> tuple[GroupKey, EncryptedObject]:
+    def create_group_key(self, id_prefix: str = "") -> tuple[GroupKey, EncryptedObject]:
         """Return the key of a new group, and its wrapped form."""
-        group_id, key = create_group_id(), secrets.token_bytes(KEY_BYTES)
+        group_id, key = create_group_id(id_prefix), secrets.token_bytes(KEY_BYTES)
         wrapping_key, name = _derive_key(self._key, "wrapping", group_id), build_key_name(group_id)
         return GroupKey(group_id, key), EncryptedObject(name, _encrypt(wrapping_key, name, key))
 

@@ -24,6 +24,10 @@ from lattice_exchange.store.base import Put
 RECORD_PREFIX = "group/"
 # It is followed by the time at which the collector must read a record again, and the group's ID.
 SCHEDULE_PREFIX = "group-schedule/"
+# It is followed by an object's label, and names the group that had that object last.
+LABEL_PREFIX = "group-label/"
+# It is followed by a group's ID, and lists the group's objects that are caches.
+CACHE_PREFIX = "group-cache/"
 OBJECT_PREFIX = "groups/"
 KEY_PREFIX = "keys/"
 
@@ -47,10 +51,11 @@ class Group(msgspec.Struct, frozen=True):
     Attributes:
         owner_id: The party whose data it holds.
         expires_at: Until then it waits for its first reference.
-        byte_count: The size of `object_names`.
+        byte_count: What `object_names` count toward the owner's quota.
         references: By the key of each document that refers to it, that document's purge time.
             None means that the document is permanent.
         erase_at: For a dead group, the time from which its key and objects are deleted.
+        is_erased: The object store has deleted them, so archives and backups must delete theirs.
     """
 
     group_id: str
@@ -61,6 +66,8 @@ class Group(msgspec.Struct, frozen=True):
     byte_count: int = 0
     references: Mapping[str, float | None] = {}
     erase_at: float | None = None
+    is_erased: bool = False
+    created_at: float = 0.0
     format_version: int = 1
 
     @property
@@ -107,9 +114,16 @@ class Group(msgspec.Struct, frozen=True):
         return puts
 
 
-def create_group_id() -> str:
-    """Return an ID that no group has had."""
-    return secrets.token_hex(16)
+class Referrer(msgspec.Struct, frozen=True):
+    """The field by which any document refers to groups."""
+
+    group_ids: tuple[str, ...] = ()
+    format_version: int = 1
+
+
+def create_group_id(prefix: str = "") -> str:
+    """Return an ID that no group has had. Groups with one hexadecimal `prefix` can be scanned."""
+    return prefix + secrets.token_hex(12)
 
 
 def build_record_key(group_id: str) -> str:
