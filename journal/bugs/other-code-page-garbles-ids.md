@@ -19,5 +19,9 @@ instead of missing them. This takes up to 20 more hashes for each new patient ID
 
 `test_patient_in_another_code_page_gets_no_second_id` and the test after it show that.
 
-**Open.** A second model tester showed that wrong results remain. `Muńoz` in Windows-1250 silently joins a known `Muñoz`, whose erasure destroys the records of both. `embed` writes
-the garbled ID, and labels are garbled too. `test_id_in_another_code_page_is_not_garbled` keeps its expected failure.
+**The end of guessing.** A second model tester showed that wrong results remained: `Muńoz` in Windows-1250 silently joined a known `Muñoz`, whose erasure destroyed the records of both.
+No rule on one file's bytes can tell them apart, so the alphabets, the test for Mac OS Roman and their exemptions are deleted. A file that is not Unicode needs `encoding` if any text that is used is not ASCII.
+Refusing every such file was rejected, because an accent in an unused note changes no result. `test_id_in_a_code_page_needs_its_encoding` replaces the tests above.
+
+**Joined exports.** A concatenated sheet's second header, `sep=` line, byte-order mark and end-of-file character became IDs. `JoinedExportFilter` removes them. A title that differs from the first is refused, because dropping
+every row that resembles a title could skip an erasure.

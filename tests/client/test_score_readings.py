@@ -323,7 +323,7 @@ def test_index_of_each_series_in_a_mapping_shows_another_order(decode_model, rev
 )
 def test_space_separates_scores_unless_it_is_part_of_a_cell(decode_model, tmp_path, header, rows):
     names, path = ["grade 1", "Bowen\u2019s 2"], tmp_path / "scores.csv"
-    path.write_text("\n".join([header, *rows * (ROW_COUNT // 2)]), "cp1252")
+    path.write_text("\n".join([header, *rows * (ROW_COUNT // 2)]))
 
     model = decode_model(names, (FEATURES, np.resize(names, ROW_COUNT)), path)
 

@@ -1,7 +1,5 @@
 """Feature files, sheets and score files give one verdict on each form of a CSV file."""
 
-from contextlib import suppress
-
 import pytest
 
 from lattice_exchange.datasets.reader import read_table
@@ -16,11 +14,22 @@ PATIENT_IDS = ["Zürich-1", "P2", "P3"]
 ROWS = [f"{name},R{index},nv,ok,0.5,1.5\n" for index, name in enumerate(PATIENT_IDS)]
 TEXT = HEADER + "".join(ROWS)
 READERS = {
-    "features": lambda path: read_table(path).patients.tolist(),
-    "ids": lambda path: Sheet(path, ("record_id", "patient_id")).get_ids("patient_id").tolist(),
-    "labels": lambda path: [x.patient_id for x in read_label_sheet(path, ColumnNames(), None)],
-    "scores": lambda path: dict(read_score_file(path, len(ROWS)))["patient_id"].tolist(),
+    "features": lambda path, encoding=None: read_table(
+        path, columns=ColumnNames(encoding=encoding)
+    ).patients.tolist(),
+    "ids": lambda path, encoding=None: (
+        Sheet(path, ("record_id", "patient_id"), ColumnNames(encoding=encoding))
+        .get_ids("patient_id")
+        .tolist()
+    ),
+    "labels": lambda path, encoding=None: [
+        x.patient_id for x in read_label_sheet(path, ColumnNames(encoding=encoding), None)
+    ],
+    "scores": lambda path, encoding=None: dict(read_score_file(path, len(ROWS), encoding=encoding))[
+        "patient_id"
+    ].tolist(),
 }
+FIRST_EXPORT, SECOND_EXPORT = HEADER + "".join(ROWS[:2]), HEADER + ROWS[2]
 ACCEPTED_FORMS = {
     "commented row": f"{TEXT}# P4,R4,nv,ok,0.5,1.5\n",
     "indented commented row": f"{TEXT}  # P4,R4,nv,ok,0.5,1.5\n",
@@ -32,7 +41,15 @@ ACCEPTED_FORMS = {
     "semicolons": TEXT.replace(",", ";").replace("\n", "\r\n"),
     "spaces": TEXT.replace(",", " "),
     "spaces below a title": f"Export of March\n# checked\n{TEXT.replace(',', ' ')}",
-    "windows-1252": TEXT.encode("cp1252"),
+    "joined exports": FIRST_EXPORT + SECOND_EXPORT,
+    "joined exports with marks": f"\ufeff{FIRST_EXPORT}\ufeff{SECOND_EXPORT}\x1a",
+    "joined rows with marks": f"\ufeff{FIRST_EXPORT}\ufeff{ROWS[2]}",
+    "joined exports with titles": (
+        f"sep=,\nAll clinics\n{FIRST_EXPORT}sep=,\nAll clinics,,,,,\n{SECOND_EXPORT}"
+    ),
+    "joined exports of two programs": FIRST_EXPORT
+    + '\ufeff"Patient ID","Record ID",LABEL,Note,F0,F1\n'
+    + ROWS[2],
     "utf-16": TEXT.replace(",", "\t").encode("utf-16"),
 }
 REFUSED_FORMS = {
@@ -46,12 +63,16 @@ REFUSED_FORMS = {
     "long row": (TEXT.replace("R1,", "R1,x,"), "has 7 fields"),
     "mark without a space": (TEXT.replace("P2", "#P2"), "may be a comment"),
     "mixed encodings": (TEXT.encode().replace(b"ok", b"\xe9paule"), "is UTF-8, but"),
-    "mac os roman": (TEXT.encode("mac_roman"), "Mac OS Roman"),
-    "mac line ends": (
-        TEXT.replace("Zü", "Á").replace("\n", "\r").encode("mac_roman"),
-        "Mac OS Roman",
+    "mac os roman": (TEXT.encode("mac_roman"), "name its encoding in `encoding`"),
+    "windows-1252": (TEXT.encode("cp1252"), "name its encoding in `encoding`"),
+    "joined exports of two orders": (
+        FIRST_EXPORT + "record_id,patient_id,label,note,f0,f1\nR2,P3,nv,ok,0.5,1.5\n",
+        "another order",
     ),
-    "other code page": (TEXT.replace("ok", "kosť").encode("cp1250"), "save it as UTF-8"),
+    "joined export with another title": (
+        f"{FIRST_EXPORT}June,,,,,\n{SECOND_EXPORT}",
+        "may be a title",
+    ),
 }
 
 
@@ -128,7 +149,9 @@ def test_unambiguous_sheet_gives_its_rows_in_order(write_file, text):
 def test_file_column_of_windows_1252_may_have_an_apostrophe(write_file):
     path = write_file("file,label\r\nBowen\u2019s/1.jpg,nv\r\n".encode("cp1252"))
 
-    assert read_label_sheet(path, ColumnNames(), None)[0].file == "Bowen\u2019s/1.jpg"
+    assert (
+        read_label_sheet(path, ColumnNames(encoding="cp1252"), None)[0].file == "Bowen\u2019s/1.jpg"
+    )
 
 
 @pytest.mark.parametrize("placeholder", ["-1", "-1.0", "-999"])
@@ -145,19 +168,6 @@ def test_negative_placeholder_is_no_patient(write_file, placeholder):
 
 
 @pytest.mark.parametrize(
-    "patient_id",
-    [
-        *("Muñoz-García", "SørenMüller", "Hélène_Lefèvre", "Conceição", "Jääskeläinen", "Þórður"),
-        *("Nicolò", "Größe", "ÅÖ-12", "Ø-7", "Nº 5", "5µm", "cm³", "Loïc", "MÜLLER", "Åström"),
-    ],
-)
-def test_western_id_of_windows_1252_is_accepted(write_file, patient_id):
-    path = write_file(TEXT.replace(PATIENT_IDS[0], patient_id).encode("cp1252"))
-
-    assert READERS["ids"](path)[0] == patient_id
-
-
-@pytest.mark.parametrize(
     ("patient_id", "encoding"),
     [
         *((name, "cp1251") for name in ("Иванов", "Анна", "ПТ-001")),
@@ -166,17 +176,51 @@ def test_western_id_of_windows_1252_is_accepted(write_file, patient_id):
         ("Çağr\u0131", "cp1254"),
         ("כהן", "cp1255"),
         ("张伟", "gbk"),
-        pytest.param(
-            "Kučera",
-            "cp1250",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="Kuèera is a possible French spelling"
-            ),
-        ),
+        *((name, "cp1250") for name in ("Kučera", "Muńoz", "kosť")),
+        *((name, "cp1252") for name in ("Muñoz-García", "Þórður", "ÅÖ-12", "O\u2019Brien")),
+        ("Solís", "mac_roman"),
     ],
 )
-def test_id_in_another_code_page_is_not_garbled(write_file, patient_id, encoding):
+@pytest.mark.parametrize("reader", READERS)
+def test_id_in_a_code_page_needs_its_encoding(write_file, reader, patient_id, encoding):
     path = write_file(TEXT.replace(PATIENT_IDS[0], patient_id).encode(encoding))
 
-    with suppress(LatticeError):
-        assert READERS["ids"](path)[0] == patient_id
+    with pytest.raises(LatticeError, match=r"data row 1 .*(`encoding`|save the whole file)"):
+        READERS[reader](path)
+    assert READERS[reader](path, encoding)[0] == patient_id
+
+
+@pytest.mark.parametrize("reader", ["features", "ids", "labels"])
+def test_unused_text_needs_no_encoding(write_file, reader):
+    path = write_file(TEXT.replace("Zü", "Zu").replace("ok", "kosť").encode("cp1250"))
+
+    assert READERS[reader](path)[0] == "Zurich-1"
+
+
+@pytest.mark.parametrize("content", [TEXT.encode(), TEXT.encode("utf-16")])
+def test_encoding_does_not_apply_to_a_unicode_file(write_file, content):
+    assert READERS["features"](write_file(content), "cp1252") == PATIENT_IDS
+
+
+@pytest.mark.parametrize("encoding", ["ansi-like", "base64", 1252.0])
+def test_unknown_encoding_is_refused(write_file, encoding):
+    with pytest.raises(LatticeError, match="unknown `encoding`"):
+        READERS["features"](write_file(TEXT), encoding)
+
+
+def test_header_of_a_joined_export_is_no_id(write_file):
+    assert READERS["ids"](write_file("patient_id\nP1\nPATIENT_ID\nP2\n\x1a")) == ["P1", "P2"]
+    with pytest.raises(LatticeError, match="data row 2 ends with the column's name"):
+        READERS["ids"](write_file("patient_id\nP1\nP2patient_id\nP3\n"))
+
+
+def test_numbered_header_of_a_joined_export_is_no_row(write_file):
+    path = write_file("0,1,label\n0.5,1.5,nv\n0,1,label\n2.5,3.5,mel\n")
+
+    assert read_table(path).labels.tolist() == ["nv", "mel"]
+
+
+def test_scores_that_equal_their_numbered_header_are_rows(write_file):
+    columns = read_score_file(write_file("0,1\n0,1\n1,0\n"), row_count=2)
+
+    assert dict(columns)["0"].tolist() == ["0", "1"]

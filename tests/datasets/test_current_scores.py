@@ -157,7 +157,7 @@ def test_ambiguous_or_invalid_scores_are_refused(source, options, expected_text)
         (b"", "got 0 rows"),
         (FRAME.to_csv(header=False).encode(), "expected a header"),
         (FRAME.to_csv().replace("\n5,", "\n5,,").encode(), "row 7 has 5 fields"),
-        (b"a\n" * 1_000, "more rows than the 90"),
+        (b"score\n" + b"a\n" * 1_000, "more rows than the 90"),
         (b"\x93NUMPY\x01\x00", "or an NPY file"),
         (b"\x80\x04\x95", "expected a CSV file"),
     ],

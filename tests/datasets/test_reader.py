@@ -75,7 +75,7 @@ def test_csv_encoding_equals_clean_rows(tmp_path, encoding):
     path = tmp_path / "table.csv"
     path.write_bytes(CSV_TEXTS["label first"].encode(encoding))
 
-    assert_expected_rows(read_table(path))
+    assert_expected_rows(read_table(path, columns=ColumnNames(encoding="cp1252")))
 
 
 def test_valid_utf8_is_never_read_as_another_encoding(tmp_path):

@@ -217,7 +217,7 @@ def test_task_label_of_windows_1252_may_have_an_apostrophe(tmp_path):
     path = tmp_path / "table.csv"
     path.write_text("f0,f1,label\r\n0.5,1.5,Bowen\u2019s\r\n", "cp1252")
 
-    train, _, _ = read_task_datasets(path, path, lambda: None)
+    train, _, _ = read_task_datasets(path, path, lambda: None, encoding="cp1252")
 
     assert list(train.labels) == ["Bowen\u2019s"]
 
@@ -228,7 +228,7 @@ def test_group_of_windows_1252_may_have_typographic_punctuation(tmp_path, group)
     path.write_text(f"f0,f1,label,group\r\n0.5,1.5,nv,{group}\r\n", "cp1252")
 
     _, validation, _ = read_task_datasets(
-        path, path, lambda: SimpleNamespace(input_width=2, feature_names=())
+        path, path, lambda: SimpleNamespace(input_width=2, feature_names=()), encoding="cp1252"
     )
 
     assert list(validation.groups) == [group]
@@ -241,7 +241,7 @@ def test_group_of_mac_os_roman_is_refused_only_in_the_validation_set(tmp_path, g
     path = tmp_path / "table.csv"
     path.write_text(f"f0,f1,label,group\r\n0.5,1.5,nv,{group}\r\n", "mac_roman")
 
-    with pytest.raises(LatticeError, match=r"validation: .*Mac OS Roman"):
+    with pytest.raises(LatticeError, match=r"validation: .*`encoding`"):
         read_task_datasets(path, path, lambda: SimpleNamespace(input_width=2, feature_names=()))
 
 

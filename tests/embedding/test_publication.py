@@ -200,16 +200,16 @@ def test_probes_accept_the_encoder_and_reject_other_features(client):
     assert errors == pytest.approx([0, 0.1], abs=1e-5)
 
 
-def test_label_of_windows_1252_is_ambiguous_only_without_a_schema(client, directory):
+def test_label_of_windows_1252_needs_its_encoding(client):
     probes = json.loads(call_lattice("encoder", "download-probes", "probes", "--json").stdout)
     rows = "".join(f"{Path(probe['file']).name},Bowen\u2019s\r\n" for probe in probes)
     Path("labels.csv").write_bytes(f"file,label\r\n{rows}".encode("cp1252"))
     arguments = ("embed", "probes", "--labels", "labels.csv", "--output", "labelled.parquet")
 
-    refusal = call_lattice(*arguments, "--encoder-file", directory / "encoder.onnx", "--json")
-    process = call_lattice(*arguments)
+    refusal = call_lattice(*arguments, "--json")
+    process = call_lattice(*arguments, "--encoding", "cp1252")
 
-    assert "Mac OS Roman" in refusal.stderr
+    assert "encoding" in refusal.stderr
     assert process.returncode == 0
     assert set(pd.read_parquet("labelled.parquet").label) == {"Bowen\u2019s"}
 

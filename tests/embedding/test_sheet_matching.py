@@ -56,7 +56,9 @@ def test_column_of_pathology_numbers_has_no_paths(tmp_path, column, expected_cou
 def test_group_of_windows_1252_may_have_a_dash(tmp_path):
     (tmp_path / "labels.csv").write_text("file,label,group\na.png,nv,I\u2013II\n", "cp1252")
 
-    assert read_label_sheet(tmp_path / "labels.csv", ColumnNames(), None)[0].group == "I\u2013II"
+    columns = ColumnNames(encoding="cp1252")
+
+    assert read_label_sheet(tmp_path / "labels.csv", columns, None)[0].group == "I\u2013II"
 
 
 def test_path_may_be_longer_than_a_label(tmp_path):

@@ -18,6 +18,7 @@ from lattice_exchange.cli.connection import (
     store_connection_options,
 )
 from lattice_exchange.cli.file_options import (
+    EncodingOption,
     ExcludedColumnsOption,
     GroupColumnOption,
     KeyRingOption,
@@ -152,6 +153,7 @@ def create_task(
     label_column: LabelColumnOption = None,
     group_column: GroupColumnOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    encoding: EncodingOption = None,
     schema_version: SchemaVersionOption = FIRST_SCHEMA_VERSION,
     id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
@@ -182,6 +184,7 @@ def create_task(
             label_column=label_column,
             group_column=group_column,
             excluded_columns=excluded_columns or (),
+            encoding=encoding,
         )
     if id_only:
         print(task.task_id)

@@ -3,7 +3,6 @@
 import atexit
 import gc
 import sys
-from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -17,6 +16,7 @@ from lattice_exchange.cli.connection import (
     store_connection_options,
 )
 from lattice_exchange.cli.file_options import (
+    EncodingOption,
     GroupColumnOption,
     LabelColumnOption,
     SchemaVersionOption,
@@ -51,6 +51,7 @@ def embed_images(
     patient_column: Annotated[str | None, typer.Option(help="Each image's patient.")] = None,
     label_column: LabelColumnOption = None,
     group_column: GroupColumnOption = None,
+    encoding: EncodingOption = None,
     allow_partial: Annotated[
         bool, typer.Option("--allow-partial", help="Write the other records if some fail.")
     ] = False,
@@ -72,11 +73,11 @@ def embed_images(
             ErrorCode.INVALID_REQUEST, f"`output_file` must end in .parquet, got {output_file}"
         )
     atexit.register(gc.freeze)  # The final collection would traverse every imported module.
-    columns = ColumnNames(label_column, group_column, patient_column, record=record_column)
+    columns = ColumnNames(
+        label_column, group_column, patient_column, record=record_column, encoding=encoding
+    )
     if labels_file is None and (file_column or columns != ColumnNames()):
         raise LatticeError(ErrorCode.INVALID_REQUEST, "a column option requires `labels_file`")
-    if encoder_file is None:  # A schema exists, so `add` or the task validates the labels.
-        columns = replace(columns, validated_roles=("label",))
     rows = read_label_sheet(labels_file, columns, file_column) if labels_file else None
     directory = ImageDirectory(image_directory)
     if encoder_file is None:

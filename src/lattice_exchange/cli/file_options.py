@@ -11,6 +11,9 @@ ExcludedColumnsOption = Annotated[
     list[str] | None,
     typer.Option("--exclude-column", help="A numeric column that is not a feature. Repeat."),
 ]
+EncodingOption = Annotated[
+    str | None, typer.Option(help="That of CSV files which are not UTF-8, such as cp1252.")
+]
 LabelColumnOption = Annotated[str | None, typer.Option(help="Default: found by its usual names.")]
 GroupColumnOption = Annotated[
     str | None, typer.Option(help="The subgroups of a validation set, for gains by subgroup.")

@@ -7,6 +7,7 @@ import typer
 
 from lattice_exchange.cli.file_options import (
     ClassNamesOption,
+    EncodingOption,
     ExcludedColumnsOption,
     GroupColumnOption,
     LabelColumnOption,
@@ -99,6 +100,7 @@ def run_partition(
     ] = None,
     site_column: Annotated[str | None, typer.Option(help="Default: site, if present.")] = None,
     excluded_columns: ExcludedColumnsOption = None,
+    encoding: EncodingOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Split a feature file into a reference set, buyers and sellers."""
@@ -121,6 +123,7 @@ def run_partition(
         record=record_column or "record_id",
         optional_roles=() if record_column else ("record",),
         excluded=tuple(excluded_columns or ()),
+        encoding=encoding,
     )
     with show_progress("Partitioning"):
         manifest = partition_market(output_directory, read_table(path, columns=columns), spec)

@@ -15,6 +15,7 @@ from lattice_exchange.cli.connection import (
 )
 from lattice_exchange.cli.file_options import (
     ClassNamesOption,
+    EncodingOption,
     ExcludedColumnsOption,
     LabelColumnOption,
     SchemaVersionOption,
@@ -54,6 +55,7 @@ def publish_schema(
     ] = None,
     label_column: LabelColumnOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    encoding: EncodingOption = None,
     schema_version: SchemaVersionOption = FIRST_SCHEMA_VERSION,
     as_json: JsonOption = False,
 ) -> None:
@@ -70,6 +72,7 @@ def publish_schema(
             schema_version=schema_version,
             label_column=label_column,
             excluded_columns=excluded_columns or (),
+            encoding=encoding,
         )
     print_result(schema, as_json=as_json)
 

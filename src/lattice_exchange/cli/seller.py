@@ -11,7 +11,11 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
-from lattice_exchange.cli.file_options import ExcludedColumnsOption, SchemaVersionOption
+from lattice_exchange.cli.file_options import (
+    EncodingOption,
+    ExcludedColumnsOption,
+    SchemaVersionOption,
+)
 from lattice_exchange.cli.option_checks import require_exclusive_options
 from lattice_exchange.cli.output import (
     JsonOption,
@@ -168,6 +172,7 @@ def add_file(
     patient_column: PatientOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    encoding: EncodingOption = None,
     max_records_per_patient: PatientLimitOption = None,
     has_no_patients: WithoutPatientsOption = False,
     is_never_released: NeverReleasedOption = False,
@@ -183,7 +188,7 @@ def add_file(
     as_json: JsonOption = False,
 ) -> None:
     """Store a file's new records as a batch. `commit` lists them."""
-    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns, encoding)
     is_dry_run |= context.info_name == "check"
     with _open_clinic(config) as clinic:
         options = IngestionOptions(
@@ -193,7 +198,7 @@ def add_file(
             has_only_new_records=has_only_new_records,
             clips_extreme_rows=clips_extreme_rows,
             uses_feature_hashes=clinic.config.uses_feature_hashes,
-            similarity=SimilarityOptions(distinct_ids_file, conflicts_file),
+            similarity=SimilarityOptions(distinct_ids_file, conflicts_file, encoding),
         )
         with show_progress("Reading") as update_progress:
             source = SourceFile(file, columns, update_progress)
@@ -207,6 +212,7 @@ def link_listed_ids(
         Path,
         typer.Argument(help="A CSV file with the columns record_id or patient_id, and same_as."),
     ],
+    encoding: EncodingOption = None,
     distinct_ids_file: DistinctIdsOption = None,
     is_dry_run: DryRunOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
@@ -215,7 +221,11 @@ def link_listed_ids(
     """State that two IDs name one record, or one patient."""
     with _open_clinic(config) as clinic:
         report = link_ids(
-            clinic.state, file, distinct_ids_file=distinct_ids_file, is_dry_run=is_dry_run
+            clinic.state,
+            file,
+            distinct_ids_file=distinct_ids_file,
+            encoding=encoding,
+            is_dry_run=is_dry_run,
         )
         if not is_dry_run:
             _wait_for_update(clinic, UPDATE_TIMEOUT_SECONDS)
@@ -232,6 +242,7 @@ def correct_stored_records(
     patient_column: PatientOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    encoding: EncodingOption = None,
     distinct_ids_file: DistinctIdsOption = None,
     conflicts_file: ConflictsOption = None,
     is_dry_run: DryRunOption = False,
@@ -239,13 +250,13 @@ def correct_stored_records(
     as_json: JsonOption = False,
 ) -> None:
     """Give stored records the labels and patients of a file."""
-    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns, encoding)
     with _open_clinic(config) as clinic:
         with show_progress("Correcting") as update_progress:
             report = correct_records(
                 clinic.state,
                 SourceFile(file, columns, update_progress),
-                SimilarityOptions(distinct_ids_file, conflicts_file),
+                SimilarityOptions(distinct_ids_file, conflicts_file, encoding),
                 uses_feature_hashes=clinic.config.uses_feature_hashes,
                 is_dry_run=is_dry_run,
             )
@@ -270,6 +281,7 @@ def replace_stored_features(
     patient_column: PatientOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    encoding: EncodingOption = None,
     distinct_ids_file: DistinctIdsOption = None,
     conflicts_file: ConflictsOption = None,
     clips_extreme_rows: ExtremeRowsOption = False,
@@ -282,13 +294,13 @@ def replace_stored_features(
 
     Try --dry-run first: it shows what the new listing can afford.
     """
-    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns, encoding)
     with _open_clinic(config) as clinic:
         with show_progress("Replacing") as update_progress:
             report = replace_features(
                 clinic.state,
                 SourceFile(file, columns, update_progress),
-                SimilarityOptions(distinct_ids_file, conflicts_file),
+                SimilarityOptions(distinct_ids_file, conflicts_file, encoding),
                 FeatureOptions(
                     clips_extreme_rows,
                     are_erased_images_excluded,
@@ -312,6 +324,7 @@ def change_stored_schema(
     patient_column: PatientOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    encoding: EncodingOption = None,
     allows_partial: Annotated[
         bool, typer.Option("--allow-partial", help="Even if some cannot be listed again.")
     ] = False,
@@ -325,7 +338,7 @@ def change_stored_schema(
 
     The listing ends for ever. Try --dry-run first: it shows what the new one can afford.
     """
-    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns, encoding)
     with _open_clinic(config) as clinic, ExitStack() as stack:
         if is_node_running(clinic.state.directory):
             raise LatticeError(ErrorCode.INVALID_REQUEST, "stop the node before `change-schema`")
@@ -354,6 +367,7 @@ def assign_missing_ids(
     patient_column: PatientOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    encoding: EncodingOption = None,
     distinct_ids_file: DistinctIdsOption = None,
     conflicts_file: ConflictsOption = None,
     is_dry_run: DryRunOption = False,
@@ -361,8 +375,8 @@ def assign_missing_ids(
     as_json: JsonOption = False,
 ) -> None:
     """Give the records that have no IDs those of the rows with exactly their features."""
-    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
-    options = SimilarityOptions(distinct_ids_file, conflicts_file)
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns, encoding)
+    options = SimilarityOptions(distinct_ids_file, conflicts_file, encoding)
     with _open_clinic(config) as clinic:
         with show_progress("Reading") as update_progress:
             source = SourceFile(file, columns, update_progress)
@@ -476,6 +490,7 @@ def erase_selected_records(
     patient_column: PatientOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
+    encoding: EncodingOption = None,
     allows_unmatched: Annotated[
         bool,
         typer.Option(
@@ -504,7 +519,7 @@ def erase_selected_records(
         )
     if withdraws_evidence and not batch_ids:
         raise LatticeError(ErrorCode.INVALID_REQUEST, "--withdraw needs --batch")
-    columns = _name_columns(label_column, patient_column, record_column, excluded_columns)
+    columns = _name_columns(label_column, patient_column, record_column, excluded_columns, encoding)
     if columns != ColumnNames() and not files:
         raise LatticeError(ErrorCode.INVALID_REQUEST, "the options for columns need --records")
     with _open_clinic(config) as clinic:
@@ -541,9 +556,19 @@ def erase_selected_records(
 
 
 def _name_columns(
-    label: str | None, patient: str | None, record: str | None, excluded: list[str] | None
+    label: str | None,
+    patient: str | None,
+    record: str | None,
+    excluded: list[str] | None,
+    encoding: str | None,
 ) -> ColumnNames:
-    return ColumnNames(label=label, patient=patient, record=record, excluded=tuple(excluded or ()))
+    return ColumnNames(
+        label=label,
+        patient=patient,
+        record=record,
+        excluded=tuple(excluded or ()),
+        encoding=encoding,
+    )
 
 
 def _wait_for_erasure(clinic: Clinic, timeout_seconds: float) -> None:

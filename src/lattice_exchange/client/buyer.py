@@ -84,6 +84,7 @@ class Client(AccountHolderClient):
         label_column: str | None = None,
         group_column: str | None = None,
         excluded_columns: Iterable[str] = (),
+        encoding: str | None = None,
         label_groups: Mapping[Any, Any] | None = None,
         positive_label: str | int | None = None,
         specificity: float | None = None,
@@ -102,6 +103,7 @@ class Client(AccountHolderClient):
             label_column: The label column of a data frame or file, if it cannot be inferred.
             group_column: The subgroup column of the validation set.
             excluded_columns: Numeric columns that are not features, such as an age.
+            encoding: That of CSV files which are not UTF-8, such as `cp1252`.
             label_groups: The labels to predict, each with the schema's classes that it stands
                 for: `{"malignant": ["melanoma", "bcc"], "benign": "*"}`. `*` is all other classes.
             positive_label: The label to detect, for the metrics `sensitivity`, `partial_auroc`
@@ -124,6 +126,7 @@ class Client(AccountHolderClient):
                 label_column,
                 group_column,
                 excluded_columns,
+                encoding=encoding,
                 forbids_reordering=reads_columns_by_index(current_scores),
                 record_class_list=class_lists.__setitem__,
             )
@@ -151,8 +154,14 @@ class Client(AccountHolderClient):
             has_text_labels=spelling.has_text_labels,
             class_lists=class_lists,
             read_ids=partial(
-                read_validation_ids, validation, label_column, group_column, excluded_columns
+                read_validation_ids,
+                validation,
+                label_column,
+                group_column,
+                excluded_columns,
+                encoding,
             ),
+            encoding=encoding,
         )
         query = {"has_text_labels": "true"} if spelling.has_text_labels else {}
         if spelling.feature_name_pattern:

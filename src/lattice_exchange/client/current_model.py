@@ -43,6 +43,7 @@ def add_current_scores(
     has_text_labels: bool,
     class_lists: Mapping[str, ClassList] | None = None,
     read_ids: ValidationIdReader | None = None,
+    encoding: str | None = None,
 ) -> TaskRequest:
     """Return `request` with the result of `select_current_model` as its `current_scores`."""
     if source is None:
@@ -50,7 +51,11 @@ def add_current_scores(
     schema = get_schema()
     with classify_errors():
         encoder = CurrentScoreEncoder(
-            request, schema.class_names, has_text_labels=has_text_labels, class_lists=class_lists
+            request,
+            schema.class_names,
+            has_text_labels=has_text_labels,
+            class_lists=class_lists,
+            encoding=encoding,
         )
         if not _is_estimator(source):
             return replace(request, current_scores=encoder.encode_scores(source, read_ids))

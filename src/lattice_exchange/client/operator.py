@@ -62,6 +62,7 @@ class OperatorClient(BaseClient):
         max_dimension: int | None = None,
         label_column: str | None = None,
         excluded_columns: Iterable[str] = (),
+        encoding: str | None = None,
         encoder_file: str | Path | None = None,
         probe_directory: str | Path | None = None,
         schema_version: int = FIRST_SCHEMA_VERSION,
@@ -83,7 +84,11 @@ class OperatorClient(BaseClient):
                     ErrorCode.INVALID_REQUEST, "`probe_directory` requires `encoder_file`"
                 )
             dataset, feature_names = read_reference_dataset(
-                reference, excluded_columns, label_column, files.encoder.sha256 if files else None
+                reference,
+                excluded_columns,
+                label_column,
+                files.encoder.sha256 if files else None,
+                encoding,
             )
             if files and files.encoder.width != dataset.width:
                 raise LatticeError(

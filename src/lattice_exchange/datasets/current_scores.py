@@ -41,6 +41,7 @@ class CurrentScoreEncoder:
 
     Args:
         class_lists: Those of the tables "train" and "validation", if they have one.
+        encoding: That of a CSV file which is not Unicode.
     """
 
     def __init__(
@@ -50,7 +51,9 @@ class CurrentScoreEncoder:
         *,
         has_text_labels: bool,
         class_lists: Mapping[str, ClassList] | None = None,
+        encoding: str | None = None,
     ) -> None:
+        self._encoding = encoding
         self._metric, self._positive_label = request.metric, request.positive_label
         self._row_count = len(request.validation.labels)
         self._labels = ScoreLabels(
@@ -64,7 +67,9 @@ class CurrentScoreEncoder:
         with prefix_errors("current_scores"):
             if isinstance(source, str | os.PathLike):
                 path = Path(source).expanduser()
-                source = read_score_file(path, self._row_count, self._labels.is_label)
+                source = read_score_file(
+                    path, self._row_count, self._labels.is_label, self._encoding
+                )
                 if isinstance(source, list):
                     return self._encode_columns(source, read_ids, may_be_default=True)
             if read_ids is not None:

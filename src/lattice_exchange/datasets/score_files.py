@@ -25,7 +25,10 @@ _FORMAT_MESSAGE = "expected a CSV file, or an NPY file without Python objects"
 
 
 def read_score_file(
-    path: Path, row_count: int, is_label: Callable[[str], bool] = lambda _: False
+    path: Path,
+    row_count: int,
+    is_label: Callable[[str], bool] = lambda _: False,
+    encoding: str | None = None,
 ) -> NDArray[Any] | NamedColumns:
     """Return the array of an NPY file or the columns of a CSV file, of about `row_count` rows.
 
@@ -40,7 +43,7 @@ def read_score_file(
         if is_array:
             # A mapping checks the declared shape against the file's size before any allocation.
             return np.asarray(np.load(path, mmap_mode="r", allow_pickle=False))
-        return _read_csv(path, row_count, is_label)
+        return _read_csv(path, row_count, is_label, encoding)
     except OSError as error:
         raise build_file_error(f"cannot read {path}: {error.strerror}") from None
     except (ValueError, OverflowError):
@@ -52,11 +55,13 @@ def is_id_name(name: str) -> bool:
     return normalize_name(name).rpartition("_")[2] == "id"
 
 
-def _read_csv(path: Path, row_count: int, is_label: Callable[[str], bool]) -> NamedColumns:
+def _read_csv(
+    path: Path, row_count: int, is_label: Callable[[str], bool], encoding: str | None
+) -> NamedColumns:
     from lattice_exchange.datasets.sources.csv_files import CsvText
     from lattice_exchange.datasets.sources.csv_layout import build_sheet_layout, parse_rows
 
-    text = CsvText(path, "NPY or CSV text")
+    text = CsvText(path, encoding, "NPY or CSV text")
     lines = [line for line in text.sample.splitlines() if line.strip() and line[0] != "#"]
     # The sample can end inside its last line.
     delimiter = next((x for x in "\t;|" if lines and all(x in y for y in lines[-2:])), ",")
@@ -89,10 +94,9 @@ def _read_csv(path: Path, row_count: int, is_label: Callable[[str], bool]) -> Na
             f"expected a header and one row for each of the {row_count} validation rows, "
             f"got {actual_count + bool(rows)} rows in all"
         )
+    text.require_certain_encoding(names, "the name of column")
     for index, cells in columns.items():
-        # Any other text must be a label of the task, or is ignored.
-        is_validated = not is_id_name(names[index])
-        text.require_certain_encoding(cells, f"column {names[index]!r}", is_validated=is_validated)
+        text.require_certain_encoding(cells, f"column {names[index]!r} of data row")
     return [
         (names[index], np.strings.lstrip(np.array(cells, np.dtypes.StringDType())))
         for index, cells in columns.items()

@@ -3,6 +3,7 @@
 Import this module where it is used, because Arrow would add 40 MiB to every process of a node.
 """
 
+import itertools
 import re
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
@@ -81,7 +82,7 @@ class Sheet:
         option_columns: Mapping[str, str] | None = None,
     ) -> None:
         with _name_file_in_errors(path):
-            text = CsvText(path)
+            text = CsvText(path, columns.encoding)
             header = _find_header(text.sample, names, columns, option_columns or {})
             header = header or _find_spaced_header(
                 text.sample, names, columns, option_columns or {}
@@ -105,7 +106,7 @@ class Sheet:
             if not self.row_count:
                 raise build_file_error("it has no data rows")
         self._columns = {name: values[index] for name, index in indices.items()}
-        self._path, self._text, self._validated_roles = path, text, columns.validated_roles
+        self._path, self._text, self._ignored_roles = path, text, columns.ignored_roles
         self._header_cells = {name: cells[index] for name, index in indices.items()}
         self.other_names = [
             cells[index]
@@ -117,22 +118,18 @@ class Sheet:
         """Return whether the header has a column for `name`."""
         return name in self._columns
 
-    def get_cells(self, name: str) -> list[str]:
+    def get_cells(self, name: str, role: Role = "record") -> list[str]:
         """Return the trimmed cells of a column, which are empty if the sheet lacks it."""
+        if self.has_column(name) and role not in self._ignored_roles:
+            with _name_file_in_errors(self._path):
+                subject = f"column {self._header_cells[name]!r} of data row"
+                self._text.require_certain_encoding(self._columns[name], subject)
         return list(map(str.strip, self._columns.get(name, [""] * self.row_count)))
 
     def get_texts(self, name: str, default_role: Role = "record") -> NDArray[np.str_]:
-        """Return `get_cells` of a column with the encoding and length checks of its role."""
+        """Return `get_cells` of a column with the length check of its role."""
         role = _ROLES.get(name, default_role)
-        if self.has_column(name):
-            with _name_file_in_errors(self._path):
-                self._text.require_certain_encoding(
-                    self._columns[name],
-                    f"column {self._header_cells[name]!r}",
-                    is_validated=role in self._validated_roles,
-                    is_group=role == "group",
-                )
-        return convert_to_text(np.array(self.get_cells(name), object), role)
+        return convert_to_text(np.array(self.get_cells(name, role), object), role)
 
     def get_ids(self, name: str) -> NDArray[np.str_]:
         """Return a column of IDs, validated like a table's. A missing one is `MISSING_CATEGORY`."""
@@ -146,7 +143,7 @@ def is_sheet(path: Path, names: Collection[str], columns: ColumnNames, feature_c
     A single column is a sheet too. `Sheet` reports a missing or unknown header.
     """
     try:
-        sample = CsvText(path).sample
+        sample = CsvText(path, columns.encoding).sample
     except (OSError, LatticeError):
         return False
     skipped_indices, line_count = set[int](), 0
@@ -214,7 +211,9 @@ def _require_no_rows_above(
 ) -> None:
     """Refuse a row above `header` that may be data, as after sorting or concatenating sheets."""
     id_indices = [indices[0] for name, indices in header.indices.items() if name != "label"]
-    ids = {x for row in header.rows[1:] for i, x in enumerate(row) if x and i in id_indices}
+    # A joined export repeats its title directly above its header.
+    rows = [x for x, y in itertools.pairwise([*header.rows[1:], None]) if y != header.rows[0]]
+    ids = {x for row in rows for i, x in enumerate(row or ()) if x and i in id_indices}
     forms = {_classify_id(x) for x in ids} | {(True, False)}
     patterns, has_earlier_header = {re.sub(r"\d+", "0", x) for x in ids}, False
     data_rows = [cells for cells in header.rows[1:] if not cells[0].startswith("# ")]

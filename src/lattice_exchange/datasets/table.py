@@ -58,8 +58,8 @@ class ColumnNames:
 
     A named column must exist, unless its role is in `optional_roles`. `record` has no usual name.
     `excluded` names other numeric columns, such as an age. They must exist too, unless
-    `has_optional_exclusions` is set. The caller ignores the values of `validated_roles`, or accepts
-    only known ones, so their text encoding need not be certain.
+    `has_optional_exclusions` is set. `encoding` is that of a CSV file which is not Unicode. The
+    caller ignores the values of `ignored_roles`, so those can be read without it.
     """
 
     label: str | None = None
@@ -70,7 +70,8 @@ class ColumnNames:
     optional_roles: tuple[Role, ...] = ()
     excluded: tuple[str, ...] = ()
     has_optional_exclusions: bool = False
-    validated_roles: tuple[Role, ...] = ()
+    ignored_roles: tuple[Role, ...] = ()
+    encoding: str | None = None
 
     def list_required_roles(self) -> list[Role]:
         """Return the roles whose named column must exist."""

@@ -51,6 +51,7 @@ def read_task_datasets(
     excluded_columns: Iterable[str] = (),
     max_value_count: int = MAX_TASK_BYTES // 4,
     *,
+    encoding: str | None = None,
     forbids_reordering: bool = False,
     record_class_list: Callable[[str, ClassList], None] | None = None,
 ) -> tuple[Dataset, Dataset, TaskSpelling]:
@@ -116,12 +117,14 @@ def read_task_datasets(
         )
 
     columns = _build_column_names(label_column, group_column, excluded_columns)
-    # A label must name a class of the schema, and a task has no patients or sites.
+    # A task has no patients or sites.
     columns = replace(
-        columns, has_optional_exclusions=True, validated_roles=("label", "patient", "site")
+        columns, has_optional_exclusions=True, ignored_roles=("patient", "site"), encoding=encoding
     )
     with prefix_errors("train"):
-        train_columns = replace(columns, optional_roles=("group",), validated_roles=ROLES)
+        train_columns = replace(
+            columns, optional_roles=("group",), ignored_roles=(*columns.ignored_roles, "group")
+        )
         train_dataset = read_dataset(train, train_columns, "train")
     with prefix_errors("validation"):
         validation_dataset = read_dataset(validation, columns, "validation")
@@ -140,6 +143,7 @@ def read_validation_ids(
     label_column: str | None,
     group_column: str | None,
     excluded_columns: Iterable[str],
+    encoding: str | None,
     name: str,
 ) -> list[str]:
     """Return the normalized IDs in the column `name`, or none if `validation` has no valid ones."""
@@ -147,7 +151,8 @@ def read_validation_ids(
         _build_column_names(label_column, group_column, excluded_columns),
         record=name,
         has_optional_exclusions=True,
-        validated_roles=ROLES,
+        ignored_roles=ROLES,
+        encoding=encoding,
     )
     if has_separate_labels(validation):
         columns = replace(columns, label=None)
@@ -200,11 +205,12 @@ def read_reference_dataset(
     excluded_columns: Iterable[str] = (),
     label_column: str | None = None,
     encoder_sha256: str | None = None,
+    encoding: str | None = None,
 ) -> tuple[Dataset, tuple[str, ...]]:
     """Return a market's reference set, and the names of its features if it has any."""
     with prefix_errors("reference"):
         columns = _build_column_names(label_column, None, excluded_columns)
-        table = read_table(reference, columns=columns)
+        table = read_table(reference, columns=replace(columns, encoding=encoding))
         require_encoder(table.encoder_hashes, encoder_sha256)
         return encode_dataset(table.features, table.labels), table.feature_names
 

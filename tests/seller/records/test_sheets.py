@@ -37,7 +37,7 @@ def add_records(state):
 
 @pytest.mark.parametrize("name", SHEETS)
 def test_sheet_corrects_and_erases_in_every_spelling(state, tmp_path, name):
-    source = SourceFile(tmp_path / "sheet.csv")
+    source = SourceFile(tmp_path / "sheet.csv", ColumnNames(encoding="cp1252"))
     source.path.write_bytes(SHEETS[name])
 
     assert correct_records(state, source, SimilarityOptions()).relabelled_count == 1

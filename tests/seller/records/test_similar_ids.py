@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.records import identifiers
 from lattice_exchange.seller.records.changes.corrections import correct_records
@@ -27,6 +28,7 @@ from tests.seller.harness import (
     write_sheet,
 )
 
+WINDOWS_1252 = ColumnNames(encoding="cp1252")
 SPELLINGS = ["P-1\u200b", "\ufeffP-1", "P\xad-1", "P-1\ufe0f", "P-1\x7f", '="P-1"', "'P-1"]
 
 
@@ -212,8 +214,10 @@ def test_label_of_windows_1252_is_accepted_if_it_names_a_class(tmp_path):
     with closing(
         create_state(tmp_path / "data", replace(SCHEMA, class_names=class_names))
     ) as state:
-        added = ingest_file(state, SourceFile(path), IngestionOptions())
-        corrected = correct_records(state, SourceFile(sheet_path), SimilarityOptions())
+        added = ingest_file(state, SourceFile(path, WINDOWS_1252), IngestionOptions())
+        corrected = correct_records(
+            state, SourceFile(sheet_path, WINDOWS_1252), SimilarityOptions()
+        )
 
     assert (added.record_count, corrected.known_count) == (3, 1)
 
@@ -255,11 +259,12 @@ def test_plain_id_resembles_an_invisibly_different_one_of_an_earlier_release(
 
 
 def add_csv_row(state, index, patient_id, encoding):
+    """Declare Windows-1252 for any code page, which earlier releases assumed."""
     header = ["record_id", "patient_id", "label", *(f"f{i}" for i in range(FEATURES.shape[1]))]
     rows = header, [index, patient_id, 0, *FEATURES[index]]
     path = state.directory.parent / "export.csv"
     path.write_text("".join(",".join(map(str, x)) + "\r\n" for x in rows), encoding)
-    return ingest_file(state, SourceFile(path), IngestionOptions())
+    return ingest_file(state, SourceFile(path, WINDOWS_1252), IngestionOptions())
 
 
 GARBLED_IDS = [("Kučera", "cp1250"), ("\u0418-17", "cp1251"), ("Şen", "cp1254"), ("Bērs", "cp1257")]

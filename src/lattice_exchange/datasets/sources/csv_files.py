@@ -33,8 +33,9 @@ from lattice_exchange.datasets.sources.csv_layout import (
     is_prose,
     spans_rows,
 )
-from lattice_exchange.datasets.sources.western_text import has_western_spelling
+from lattice_exchange.datasets.sources.joined_exports import JoinedExportFilter
 from lattice_exchange.datasets.table import ColumnNames, RawBlock, build_file_error
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _GZIP_SIGNATURE = b"\x1f\x8b"
 _ENCODINGS_BY_MARK = {
@@ -49,19 +50,17 @@ _NO_VALUE_PATTERN = r"^(|NA|#N/A|#[A-Z/0]+[!?])$"
 # With this many rows and features, no record is that close to the sum of the others by chance.
 _MIN_TOTALS_SIZE = 6
 _MAX_TOTALS_ERROR = 0.02
-# Accented letters in Mac OS Roman, and mostly punctuation in Windows-1252.
-_MAC_LETTER = rb"[\x80-\x9f\xa7\xae\xaf\xbe\xbf]"
-_MAC_WORD_PATTERN = re.compile(rb"[A-Za-z]%b|%b[A-Za-z]" % (_MAC_LETTER, _MAC_LETTER))
-# The dashes of "I-II" and the apostrophes of "O'Brien" and "Women's", in typographic form.
-# In Mac OS Roman, other possessives can be words with an acute i, such as "París" and "Potosí".
-_PUNCTUATION_PATTERN = re.compile(
-    rb"[\x92\x96\x97](?=[A-Z0-9])|(?i:\b(?:(?:men|women|children)\x92s|veterans\x92))(?!\w)"
+# It maps each byte to one character, so a file's ASCII text can be read without its encoding.
+_UNDECLARED_ENCODING = "latin-1"
+_ENCODING_ADVICE = (
+    "save the file as UTF-8, or name its encoding in `encoding`, such as cp1252 for Excel in "
+    "Western Europe and America"
 )
 
 
 def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
     """Yield the rows below the header, which is the first row that names a label column."""
-    text = CsvText(path, "NPZ, NPY, Parquet or CSV text")
+    text = CsvText(path, columns.encoding, "NPZ, NPY, Parquet or CSV text")
     layout = find_layout(text.sample, columns)
     converter = BatchConverter(layout.names, columns, layout.decimal_separator)
     # Blocks are measured after transcoding to UTF-8.
@@ -76,13 +75,10 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
             for index in converter.list_metadata_indices():
                 _require_closed_quotes(rows, index, layout, block.features.shape[1], row_count)
             for role, values in block.categories.items():
-                text.require_certain_encoding(
-                    values,
-                    role,
-                    row_count,
-                    is_validated=role in columns.validated_roles,
-                    is_group=role == "group",
-                )
+                if role not in columns.ignored_roles:
+                    text.require_certain_encoding(values, f"the {role} of data row", row_count)
+            if not row_count:
+                text.require_certain_encoding(block.usage.feature_sources, "the name of feature")
             row_count += rows.num_rows
             yield block
             totals.add_rows(block.features)
@@ -92,25 +88,31 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
 class CsvText:
     """The text of a feature file, a sheet or a score file, which may be compressed.
 
+    Args:
+        encoding: That of a file which is neither UTF-8 nor starts with a byte-order mark. Without
+            it, the caller must pass each text that it uses to `require_certain_encoding`.
+
     Attributes:
         sample: The start of the text, from which the caller derives the `Layout`.
     """
 
-    def __init__(self, path: Path, expected_formats: str = "CSV text") -> None:
+    def __init__(
+        self, path: Path, encoding: str | None, expected_formats: str = "CSV text"
+    ) -> None:
         self._path = path
         self.size_bytes = _measure_text(path)
-        self.encoding, self.sample = _read_sample(path)
+        self._declared_encoding = None if encoding is None else _look_up_encoding(encoding)
+        self.encoding, self.sample = _read_sample(path, self._declared_encoding)
         if "\0" in self.sample:
             raise build_file_error(
                 f"the file is not {expected_formats}: it has a NUL byte; save it as CSV"
             )
-        self._has_mac_line_ends = "\r" in self.sample and "\r\n" not in self.sample
 
     def read_batches(
         self, layout: Layout, text_indices: Collection[int]
     ) -> Iterator[pa.RecordBatch]:
         """Yield the data rows as text. The cells of `text_indices` may have padded quotes."""
-        batches = _parse_batches(self._path, self.encoding, layout)
+        batches = _parse_batches(self._path, self.encoding, layout, self.sample)
         if not layout.starts_with_free_text:
             batches = _refuse_ambiguous_comments(batches)
         for batch in batches:
@@ -142,40 +144,26 @@ class CsvText:
         return columns
 
     def require_certain_encoding(
-        self,
-        values: Iterable[str],
-        noun: str,
-        first_row_index: int = 0,
-        *,
-        is_validated: bool = False,
-        is_group: bool = False,
+        self, values: Iterable[str], subject: str, first_index: int = 0
     ) -> None:
-        """Refuse a label or an ID that Windows-1252 may have decoded to other characters.
+        """Refuse a text that may have been decoded to other characters.
 
         Args:
-            is_validated: The role of `values` is in `ColumnNames.validated_roles`.
-            is_group: Accept usual punctuation. Either decoding puts the same rows in each group.
+            subject: Names a text in the message, if its number follows.
         """
-        for index, value in enumerate(values if self.encoding == "cp1252" else ()):
+        for number, value in enumerate(() if "utf" in self.encoding else values, first_index + 1):
             if value.isascii():
                 continue
-            subject = f"the {noun} of data row {first_row_index + index + 1}"
-            if _is_utf8([content := value.encode("cp1252")]):
+            content = value.encode(self.encoding, "replace")
+            if len(content) == len(value) and _is_utf8([content]):
                 raise build_file_error(
-                    f"{subject} is UTF-8, but other text in the file is not: save the whole file "
-                    "as UTF-8"
+                    f"{subject} {number} is UTF-8, but other text in the file is not: save the "
+                    "whole file as UTF-8"
                 )
-            if is_group:
-                content = _PUNCTUATION_PATTERN.sub(b" ", content)
-            if not is_validated and (self._has_mac_line_ends or _MAC_WORD_PATTERN.search(content)):
+            if self._declared_encoding is None:
                 raise build_file_error(
-                    f"the encoding of {subject} could be Windows-1252 or Mac OS Roman: save the "
-                    "file as UTF-8"
-                )
-            if not is_validated and not has_western_spelling(value):
-                raise build_file_error(
-                    f"the encoding of {subject} could be Windows-1252 or another code page, such "
-                    "as Windows-1250 or Windows-1251: save the file as UTF-8"
+                    f"{subject} {number} is not ASCII, and the file is not UTF-8: "
+                    f"{_ENCODING_ADVICE}"
                 )
 
 
@@ -302,18 +290,22 @@ def _require_closed_comments(batch: pa.RecordBatch, layout: Layout) -> None:
             raise build_file_error(_OPEN_COMMENT_MESSAGE)
 
 
-def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.RecordBatch]:
+def _parse_batches(
+    path: Path, encoding: str, layout: Layout, sample: str
+) -> Iterator[pa.RecordBatch]:
     """Yield the non-empty data rows of each block, with every field as text."""
     field_names = [str(index) for index in range(len(layout.names))]
     problems, comment_cells = [], set[str]()
 
     completed_rows = _CompletedRows(layout.header_line_count)
+    joined_exports = JoinedExportFilter(sample, layout)
 
     def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
         if _is_comment(row.text, layout) and _hides_rows(row.text, layout):
             problems.append(_OPEN_COMMENT_MESSAGE)
             return "error"
-        if _is_comment(row.text, layout) or not row.text.strip(DELIMITERS + '"'):
+        is_empty = not row.text.strip(DELIMITERS + '"')
+        if is_empty or _is_comment(row.text, layout) or joined_exports.is_leading_line(row.text):
             completed_rows.skip_row()
             return "skip"
         if not layout.number_count and (cells := complete_sheet_row(row.text, layout)):
@@ -351,7 +343,7 @@ def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.Rec
                     _require_distinct_comments(batch, comment_cells)
                 if layout.starts_with_date or layout.starts_with_free_text:
                     _refuse_comments_among_dates(batch, layout)
-                yield _remove_rows_without_data(batch, layout)
+                yield joined_exports.remove_rows(_remove_rows_without_data(batch, layout))
     except (pa.ArrowException, UnicodeError):
         # Arrow's own message quotes the row.
         problems.append(
@@ -379,13 +371,25 @@ def _measure_text(path: Path) -> int:
     return text_bytes
 
 
-def _read_sample(path: Path) -> tuple[str, str]:
+def _look_up_encoding(name: str) -> str:
+    try:
+        "".encode(name)  # Unlike `codecs.lookup`, it refuses a codec such as base64.
+        return codecs.lookup(name).name
+    except (LookupError, TypeError, ValueError):
+        message = f"unknown `encoding` {name!r}: use a name such as cp1252, cp1250 or mac_roman"
+        raise LatticeError(ErrorCode.INVALID_REQUEST, message) from None
+
+
+def _read_sample(path: Path, declared_encoding: str | None) -> tuple[str, str]:
     """Return the encoding of the whole file, and the text at its start."""
     with _open_stream(path) as stream:
         content = stream.read(MAX_LINE_BYTES)
         marked = (name for mark, name in _ENCODINGS_BY_MARK.items() if content.startswith(mark))
         blocks = itertools.chain([content], iter(lambda: stream.read(MAX_LINE_BYTES), b""))
-        encoding = next(marked, None) or ("utf8" if _is_utf8(blocks) else "cp1252")
+        encoding = next(marked, None)
+        if encoding is None:  # UTF-16 without a mark can be valid UTF-8, with NUL characters.
+            is_utf8 = b"\0" not in content and _is_utf8(blocks)
+            encoding = "utf8" if is_utf8 else declared_encoding or _UNDECLARED_ENCODING
     # The sample can end inside a character. The parser refuses invalid text in any data row.
     sample = content.decode(encoding, "replace").removeprefix("\N{BYTE ORDER MARK}")
     return encoding, sample

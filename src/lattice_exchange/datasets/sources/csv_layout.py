@@ -67,7 +67,8 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
         if 2 * max(number_counts, default=0) < max_number_count:
             continue  # An earlier delimiter separates the features, and this one only splits text.
         for index, names in enumerate(rows[:_MAX_HEADER_ROW_COUNT]):
-            data_rows = rows[index + 1 :]
+            # Joined exports repeat their header.
+            data_rows = [cells for cells in rows[index + 1 :] if cells[1:] != names[1:]]
             is_numeric = 2 * number_counts[index] > max_number_count
             if is_numeric and not _is_numbered_header(names, data_rows, columns):
                 if names[0].startswith("#"):

@@ -422,6 +422,7 @@ async def _add_current_scores(
         class_names,
         has_text_labels=uploads.spelling.has_text_labels,
         class_lists=uploads.class_lists,
+        encoding=str(page.form.get("encoding", "")).strip() or None,
     )
     async with admit_buyer_request(page.call) as buyer_id:
         scores = await page.call.services.workers.run_upload_job(

@@ -15,7 +15,7 @@ from lattice_exchange.protocol.api import Dataset, SchemaInfo
 from lattice_exchange.protocol.api_quotes import CurrentScores, TaskSpelling
 from lattice_exchange.protocol.chunks import MAX_INLINE_BYTES
 
-COLUMN_FIELD_NAMES = ("label_column", "group_column", "excluded_columns")
+COLUMN_FIELD_NAMES = ("label_column", "group_column", "excluded_columns", "encoding")
 
 
 class ParsedUploads(NamedTuple):
@@ -39,7 +39,7 @@ def parse_uploads(
     """
     train_file, validation_file = upload_files
     class_lists: dict[str, ClassList] = {}
-    label_column, group_column, excluded_columns = _parse_column_fields(column_fields)
+    label_column, group_column, excluded_columns, encoding = _parse_column_fields(column_fields)
     *datasets, spelling = read_task_datasets(
         train_file,
         validation_file,
@@ -47,6 +47,7 @@ def parse_uploads(
         label_column=label_column,
         group_column=group_column,
         excluded_columns=excluded_columns,
+        encoding=encoding,
         max_value_count=max_feature_bytes // 4,
         record_class_list=class_lists.__setitem__,
     )
@@ -68,11 +69,13 @@ def parse_current_scores(
     return encoder.encode_scores(Path(file), read_ids)
 
 
-def _parse_column_fields(column_fields: dict[str, str]) -> tuple[str | None, str | None, list[str]]:
-    """Return the label and group columns, if the form names them, and the excluded columns."""
+def _parse_column_fields(
+    column_fields: dict[str, str],
+) -> tuple[str | None, str | None, list[str], str | None]:
+    """Return the label, group and excluded columns and the encoding, as the form names them."""
     names = map(str.strip, column_fields["excluded_columns"].split(","))
     label, group = (column_fields[x].strip() or None for x in ("label_column", "group_column"))
-    return label, group, list(filter(None, names))
+    return label, group, list(filter(None, names)), column_fields["encoding"].strip() or None
 
 
 def count_dataset_bytes(dataset: Dataset) -> int:

@@ -45,7 +45,7 @@ _FORMER_SPELLINGS = (
 # The variants of an ID take time in the square of its length. This covers a SHA-256 digest.
 _MAX_VARIED_LENGTH = 64
 _MAX_MIXED_MARK_LENGTH = 16
-# A CSV file that is not UTF-8 is decoded as Windows-1252, although it may have one of these.
+# A stored ID may have been read as Windows-1252 from a file with one of these.
 _OTHER_CODE_PAGES = (
     "cp874",
     "cp1250",

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
+from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
@@ -53,10 +54,12 @@ class SimilarityOptions:
     Attributes:
         distinct_ids_file: A sheet of new IDs that name no other ID's record or patient.
         conflicts_file: Receives the refused IDs, as a sheet for `link_ids` or `distinct_ids_file`.
+        encoding: That of `distinct_ids_file`, if it is not Unicode.
     """
 
     distinct_ids_file: Path | None = None
     conflicts_file: Path | None = None
+    encoding: str | None = None
 
     def read_distinct_ids(self, role: IdRole, hash_key: bytes) -> Keys:
         """Return the exact hashes of the IDs of `role` in `distinct_ids_file`."""
@@ -64,7 +67,8 @@ class SimilarityOptions:
             return np.empty(0, np.uint64)
         from lattice_exchange.datasets.sheets import Sheet
 
-        ids = hash_ids(Sheet(self.distinct_ids_file, ID_ROLES).get_ids(role), hash_key)
+        sheet = Sheet(self.distinct_ids_file, ID_ROLES, ColumnNames(encoding=self.encoding))
+        ids = hash_ids(sheet.get_ids(role), hash_key)
         return np.extract(ids["exact"], ids["exact"])
 
 

@@ -52,8 +52,8 @@ RECORD_ID_COLUMN = "record_id"
 # Repeated and erased records are skipped, so a file may exceed a table's limit.
 MAX_FILE_ROW_COUNT = 4 * MAX_ROW_COUNT
 _WRITE_BLOCK_ROW_COUNT = 65_536
-# A label must name a class of the schema, and a clinic stores no group or site.
-_VALIDATED_ROLES: tuple[Role, ...] = ("label", "group", "site")
+# A clinic stores no group or site.
+_IGNORED_ROLES: tuple[Role, ...] = ("group", "site")
 
 
 @dataclass(frozen=True)
@@ -70,7 +70,7 @@ class SourceFile:
 
     def read_blocks(self, schema: Schema) -> Iterator[Table]:
         """Yield the file's blocks, with their features in the order of `schema`."""
-        columns = replace(self.columns, validated_roles=_VALIDATED_ROLES)
+        columns = replace(self.columns, ignored_roles=_IGNORED_ROLES)
         if columns.record is None and normalize_name(columns.patient or "") != RECORD_ID_COLUMN:
             columns = replace(columns, record=RECORD_ID_COLUMN, optional_roles=("record",))
         for block in stream_table(
@@ -92,7 +92,7 @@ class SourceFile:
         names = (*ID_ROLES, "label")
         if not is_sheet(self.path, names, self.columns, schema.input_width):
             return None
-        sheet = Sheet(self.path, names, replace(self.columns, validated_roles=_VALIDATED_ROLES))
+        sheet = Sheet(self.path, names, replace(self.columns, ignored_roles=_IGNORED_ROLES))
         if sheet.other_names:  # A column such as "new_label" or "withdrawn" may change the meaning.
             raise build_file_error(
                 f"{self.path} has no features, and its columns {format_names(sheet.other_names)} "

@@ -5,6 +5,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.seller.records.identifiers import find_keys, find_known_keys, hash_visible_ids
 from lattice_exchange.seller.records.keys import (
@@ -40,12 +41,14 @@ def link_ids(
     path: Path,
     *,
     distinct_ids_file: Path | None = None,
+    encoding: str | None = None,
     is_dry_run: bool = False,
 ) -> LinkReport:
     """Make the `record_id` or `patient_id` of each row of a sheet a synonym of its `same_as`.
 
     Args:
         distinct_ids_file: See `SimilarityOptions`.
+        encoding: That of the files, if they are not Unicode.
 
     Raises:
         LatticeError: The sheet is invalid, may misspell a known ID, or has a link that would
@@ -53,7 +56,9 @@ def link_ids(
     """
     from lattice_exchange.datasets.sheets import Sheet
 
-    sheet, hash_key = Sheet(path, (*ID_ROLES, "same_as")), state.get_settings().fingerprint_key
+    sheet = Sheet(path, (*ID_ROLES, "same_as"), ColumnNames(encoding=encoding))
+    hash_key = state.get_settings().fingerprint_key
+    options = SimilarityOptions(distinct_ids_file, encoding=encoding)
     with open_store_for_writing(state) as store:
         index = store.map_index()
         ids = {role: hash_visible_ids(sheet.get_ids(role), hash_key, index) for role in ID_ROLES}
@@ -66,7 +71,7 @@ def link_ids(
         change = PatientChange(store, index)
         is_unknown = np.zeros(sheet.row_count, bool)
         for role in ID_ROLES:
-            distinct_ids = SimilarityOptions(distinct_ids_file).read_distinct_ids(role, hash_key)
+            distinct_ids = options.read_distinct_ids(role, hash_key)
             is_unknown |= _link_role(index, role, ids[role], targets, distinct_ids)
         warnings = change.merge_budgets()
         if is_unknown.any():
