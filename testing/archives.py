@@ -5,13 +5,13 @@ import json
 import subprocess
 from contextlib import closing, contextmanager
 
-from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
-from lattice_exchange.ledger.recovery import archiver
-from lattice_exchange.ledger.recovery.restore import restore_store
-from lattice_exchange.ledger.verification import verify_saved_store, verify_store
+from lattice_exchange.recovery import archiver
+from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.snapshot import read_snapshot
+from lattice_exchange.recovery.ledger_verification import verify_saved_store, verify_store
+from lattice_exchange.recovery.restore import restore_store
+from lattice_exchange.recovery.stored_references import ReferenceChecker
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
-from lattice_exchange.store.archive.locations import open_objects
-from lattice_exchange.store.archive.snapshot import read_snapshot
 from lattice_exchange.store.replication.installation import install_package
 
 SEAWEEDFS_VERSION = "4.18"

@@ -20,8 +20,8 @@ import psutil
 
 from benchmarks.archive.preload import LINE_COUNT, TASK_BYTES, build_sold_documents, preload_store
 from benchmarks.ledger.workload import PaymentClient
-from lattice_exchange.ledger.recovery.history import find_archive_progress
 from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.recovery.history import find_archive_progress
 from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.base import Put, Store
 from lattice_exchange.store.blobs import put_blob

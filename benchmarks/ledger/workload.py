@@ -17,7 +17,7 @@ from lattice_exchange.ledger.types import (
     PaymentStatus,
     build_buyer_account_id,
 )
-from lattice_exchange.ledger.verification import verify_store
+from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import StoreConfig, open_store
 

@@ -38,16 +38,15 @@ from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.protocol.key_ring import KeyRing
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.store import base, blobs
-from lattice_exchange.store.archive import markers
+from lattice_exchange.store import archive_markers, base, blobs
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 # None marks a document whose value is empty or a chunk, and `bytes` one that is a random ID.
 DOCUMENT_TYPES = {
-    "archive/*/*": markers.ArchiveMarker,
-    "archive/nodes-archive": markers.NodesArchive,
-    "archiver/node-location": markers.NodeLocation,
-    "archiver/progress": markers.ArchiveProgress,
+    "archive/*/*": archive_markers.ArchiveMarker,
+    "archive/nodes-archive": archive_markers.NodesArchive,
+    "archiver/node-location": archive_markers.NodeLocation,
+    "archiver/progress": archive_markers.ArchiveProgress,
     "archiver/recent-recovery": None,
     "archiver/recovery-id": bytes,
     "audit/cleared-failures/*": reports._ClearedFailures,

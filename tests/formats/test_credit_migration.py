@@ -5,9 +5,9 @@ from collections import Counter
 import pytest
 
 from lattice_exchange.ledger.reader import LedgerReader
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.migrations.store import credit
 from lattice_exchange.migrations.store.runner import migrate_store
+from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.cli import run_lattice
 from testing.stores import anyio_backend

@@ -58,10 +58,10 @@ RAW_DECODER_COUNTS = {
     "seller.records.segment_store": 1,
     "seller.state.database": 4,
     # An archive's commit: this file.
-    "store.archive.runs": 2,
+    "recovery.archive.runs": 2,
     # A signed document and a delivered model: `test_unknown_versions.py`.
     "cli.buyer": 1,
-    "exchange.recovery.receipt_import": 1,
+    "recovery.receipt_import": 1,
     "models.export": 1,
     # Class names and frequencies in the metadata of a user's file, which other tools write.
     "datasets.sources.arrow_sources": 1,

@@ -22,7 +22,6 @@ from lattice_exchange.client import (
 )
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.ledger.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.migrations.seller import conversion, format_1_documents
 from lattice_exchange.migrations.seller.directory import migrate_data_directory
@@ -34,6 +33,7 @@ from lattice_exchange.protocol.gateway.seller_messages import Checkpoint, Heartb
 from lattice_exchange.protocol.gateway.training_messages import MixtureAnswer
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.text.explanations import describe_no_sale
+from lattice_exchange.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.seller.state import documents
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.segment_files import SegmentFiles

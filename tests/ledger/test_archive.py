@@ -11,24 +11,24 @@ from contextlib import asynccontextmanager, nullcontext, suppress
 import msgspec
 import pytest
 
-from lattice_exchange.ledger.recovery import archiver, loading
-from lattice_exchange.ledger.recovery.history import compare_with_archive, find_archive_progress
-from lattice_exchange.ledger.recovery.restore import complete_store, restore_store
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.ledger.verification import verify_saved_store, verify_store
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store import sqlite_changes
-from lattice_exchange.store.administration import connect_store
-from lattice_exchange.store.archive import capture, runs, writer
-from lattice_exchange.store.archive.commits import (
+from lattice_exchange.recovery import archiver, loading
+from lattice_exchange.recovery.archive import capture, runs, writer
+from lattice_exchange.recovery.archive.commits import (
     CommitConflictError,
     build_commit_name,
     describe_gaps,
 )
-from lattice_exchange.store.archive.locations import open_objects
-from lattice_exchange.store.archive.markers import MARKER_PREFIX
-from lattice_exchange.store.archive.objects import DamagedArchiveError, DirectoryObjects
-from lattice_exchange.store.archive.snapshot import load_snapshot
+from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.objects import DamagedArchiveError, DirectoryObjects
+from lattice_exchange.recovery.archive.snapshot import load_snapshot
+from lattice_exchange.recovery.history import compare_with_archive, find_archive_progress
+from lattice_exchange.recovery.ledger_verification import verify_saved_store, verify_store
+from lattice_exchange.recovery.restore import complete_store, restore_store
+from lattice_exchange.store import sqlite_changes
+from lattice_exchange.store.administration import connect_store
+from lattice_exchange.store.archive_markers import MARKER_PREFIX
 from lattice_exchange.store.base import MAX_VALUE_BYTES, Put, StoreError
 from lattice_exchange.store.blobs import CHUNK_BYTES, find_intact_blob, get_blob, put_blob
 from lattice_exchange.store.config import open_store

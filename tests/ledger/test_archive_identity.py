@@ -11,15 +11,15 @@ from obstore.store import MemoryStore
 from prometheus_client import CollectorRegistry
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
-from lattice_exchange.ledger.recovery import archiver
-from lattice_exchange.ledger.recovery.history import find_archive_progress
-from lattice_exchange.ledger.recovery.identity import read_saved_identity, read_store_identity
 from lattice_exchange.objects import bucket
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.archive import writer
-from lattice_exchange.store.archive.locations import open_objects
-from lattice_exchange.store.archive.markers import NODES_ARCHIVE_KEY
-from lattice_exchange.store.archive.objects import DamagedArchiveError
+from lattice_exchange.recovery import archiver
+from lattice_exchange.recovery.archive import writer
+from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.objects import DamagedArchiveError
+from lattice_exchange.recovery.history import find_archive_progress
+from lattice_exchange.recovery.identity import read_saved_identity, read_store_identity
+from lattice_exchange.store.archive_markers import NODES_ARCHIVE_KEY
 from testing.archives import open_backup, restore_backup, write_backup
 from tests.ledger import test_service
 from tests.ledger.test_archive import follow_store, record_deposits

@@ -10,11 +10,11 @@ import pytest
 from typer.testing import CliRunner
 
 from lattice_exchange.cli import ledger as ledger_cli
-from lattice_exchange.ledger.recovery import archiver, daemon
-from lattice_exchange.ledger.recovery.history import compare_with_archive, find_archive_progress
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.archive.commits import build_commit_name
-from lattice_exchange.store.archive.writer import ArchiveWriter
+from lattice_exchange.recovery import archiver, daemon
+from lattice_exchange.recovery.archive.commits import build_commit_name
+from lattice_exchange.recovery.archive.writer import ArchiveWriter
+from lattice_exchange.recovery.history import compare_with_archive, find_archive_progress
 from testing.archives import open_backup, write_backup
 from tests.ledger.test_archive import record_deposits, select_data, write_config
 

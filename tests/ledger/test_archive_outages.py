@@ -12,14 +12,14 @@ from prometheus_client import CollectorRegistry
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.settlement.confirmations import Confirmations
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
-from lattice_exchange.ledger.recovery import archiver, daemon
-from lattice_exchange.ledger.recovery.restore_marker import require_finished_restore
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.archive.commits import CommitConflictError
-from lattice_exchange.store.archive.locations import open_objects
-from lattice_exchange.store.archive.markers import PROGRESS_KEY, ArchiveProgress
-from lattice_exchange.store.archive.snapshot import find_saved_document
+from lattice_exchange.recovery import archiver, daemon
+from lattice_exchange.recovery.archive.commits import CommitConflictError
+from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.snapshot import find_saved_document
+from lattice_exchange.recovery.ledger_verification import verify_store
+from lattice_exchange.recovery.restore_marker import require_finished_restore
+from lattice_exchange.store.archive_markers import PROGRESS_KEY, ArchiveProgress
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, restore_backup, write_backup

@@ -9,10 +9,10 @@ from contextlib import closing, suppress
 import pytest
 from structlog.testing import capture_logs
 
-from lattice_exchange.ledger.recovery import archiver
-from lattice_exchange.store.archive.commits import build_commit_name
-from lattice_exchange.store.archive.locations import open_objects
-from lattice_exchange.store.archive.objects import DamagedArchiveError
+from lattice_exchange.recovery import archiver
+from lattice_exchange.recovery.archive.commits import build_commit_name
+from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.objects import DamagedArchiveError
 from testing.archives import open_backup, restore_backup, write_backup
 from testing.waiting import wait_until
 from tests.ledger import test_archive

@@ -11,9 +11,9 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.journal_replay import verify_documents
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import PaymentLine
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import restore_backup, write_backup

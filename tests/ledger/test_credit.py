@@ -7,8 +7,8 @@ import pytest
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.types import BuyerActivity, BuyerCredit, PaymentLine
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.base import RowChanges
 from tests.ledger import test_service
 from tests.ledger.test_service import AUDITED_IDS, LINES, PAYMENT_ID, RawChanges, hold_payment

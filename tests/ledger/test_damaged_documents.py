@@ -13,9 +13,9 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAudi
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.api_quotes import ModelSpec, Task
+from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.base import LeaseLostError, Put, RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.leases import LeaseManager

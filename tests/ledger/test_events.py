@@ -14,10 +14,10 @@ from lattice_exchange.exchange.audits.audit_log import write_with_report
 from lattice_exchange.exchange.settlement.event_feed import EventFeed
 from lattice_exchange.ledger import journal_tail, keys
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_operator import AuditReport, AuditReview
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.base import RowChanges
 from testing.archives import restore_backup, write_backup
 from tests.ledger.test_service import (

@@ -20,8 +20,8 @@ from lattice_exchange.migrations.store import runner
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.api_payments import PaymentLine, Receipt
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.store.archive.commits import build_commit_name
-from lattice_exchange.store.archive.locations import open_objects
+from lattice_exchange.recovery.archive.commits import build_commit_name
+from lattice_exchange.recovery.archive.locations import open_objects
 from lattice_exchange.store.config import SqliteConfig
 from tests.ledger import test_restore_completeness
 from tests.ledger.test_archive import follow_store

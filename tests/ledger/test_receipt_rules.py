@@ -6,7 +6,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from lattice_exchange.exchange.recovery.receipt_import import ReceiptImporter, find_lost_receipts
 from lattice_exchange.exchange.settlement.event_feed import EventFeed
 from lattice_exchange.ledger.committer import Committer
 from lattice_exchange.ledger.payment_rules import HoldPayment
@@ -18,9 +17,10 @@ from lattice_exchange.ledger.types import (
     PaymentStatus,
     derive_payment_id,
 )
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.recovery.ledger_verification import verify_store
+from lattice_exchange.recovery.receipt_import import ReceiptImporter, find_lost_receipts
 from tests.ledger import test_service
 from tests.ledger.test_service import (
     AUDITED_IDS,

@@ -13,12 +13,12 @@ from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.cli import replica as replica_cli
 from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.exchange.tasks.task_store import TaskStore
-from lattice_exchange.ledger.recovery import archiver
 from lattice_exchange.migrations.store import runner
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.archive import writer
-from lattice_exchange.store.archive.commits import build_commit_name
-from lattice_exchange.store.archive.locations import open_objects
+from lattice_exchange.recovery import archiver
+from lattice_exchange.recovery.archive import writer
+from lattice_exchange.recovery.archive.commits import build_commit_name
+from lattice_exchange.recovery.archive.locations import open_objects
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, write_backup
 from tests.exchange.node.test_task_store import REQUEST, build_task

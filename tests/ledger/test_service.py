@@ -7,7 +7,6 @@ import msgspec
 import pytest
 
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.recovery.restore import restore_store
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import (
     Account,
@@ -16,8 +15,9 @@ from lattice_exchange.ledger.types import (
     PaymentStatus,
     derive_payment_id,
 )
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.recovery.ledger_verification import verify_store
+from lattice_exchange.recovery.restore import restore_store
 from lattice_exchange.store.base import RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.leases import LeaseManager

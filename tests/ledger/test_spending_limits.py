@@ -6,13 +6,13 @@ import itertools
 import msgspec
 import pytest
 
-from lattice_exchange.exchange.recovery.receipt_import import ReceiptImporter
 from lattice_exchange.exchange.settlement.issued_documents import build_receipt
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.spending_rules import get_monthly_spending
 from lattice_exchange.ledger.types import PaymentLine, WithdrawalWindow
-from lattice_exchange.ledger.verification import verify_store
+from lattice_exchange.recovery.ledger_verification import verify_store
+from lattice_exchange.recovery.receipt_import import ReceiptImporter
 from lattice_exchange.store.base import RowChanges
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import restore_backup, write_backup

@@ -4,10 +4,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from lattice_exchange.exchange.recovery import startup_import
-from lattice_exchange.exchange.recovery.node_import import ConfirmedWrites
-from lattice_exchange.ledger.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.migrations.node_copies import startup_import
+from lattice_exchange.migrations.node_copies.node_import import ConfirmedWrites
+from lattice_exchange.recovery.restore_marker import RECOVERY_ID_KEY
 from testing.archives import restore_backup, write_backup
 from tests.ledger import test_restore_completeness
 from tests.ledger.test_archive import BUYER, write_config

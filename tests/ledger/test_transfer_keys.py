@@ -6,10 +6,10 @@ import pytest
 
 from lattice_exchange.ledger.account_rules import TransferFunds
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.migrations.store import transfer_spellings
 from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.config import SqliteConfig
 
 pytestmark = pytest.mark.anyio

@@ -14,8 +14,8 @@ from lattice_exchange.migrations.store import buyer_stores
 from lattice_exchange.migrations.store.runner import MIGRATIONS, migrate_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.archive.commits import StoreCommit, write_commit
-from lattice_exchange.store.archive.runs import create_row
+from lattice_exchange.recovery.archive.commits import StoreCommit, write_commit
+from lattice_exchange.recovery.archive.runs import create_row
 from lattice_exchange.store.base import Put
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.sqlite import SqliteStore

@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.settlement.purchases import Purchase
 from lattice_exchange.ledger import keys, payment_rules
 from lattice_exchange.ledger.idempotency import Outcome
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.seller_messages import PossessionChallenge
+from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.base import RowChanges
 from tests.exchange.market import purchase_harness
 from tests.exchange.market.harness import BUYER_ID, run_with_market

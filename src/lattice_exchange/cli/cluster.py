@@ -20,7 +20,7 @@ from lattice_exchange.simulation.cluster import (
 )
 from lattice_exchange.simulation.cluster.options import DEFAULT_DEPOSIT_CENTS, LOCAL_TASKS_PER_DAY
 from lattice_exchange.simulation.cluster.state import STATE_FILE_NAME, read_own_state
-from lattice_exchange.store.archive.locations import resolve_location
+from lattice_exchange.store.archive_locations import resolve_location
 
 app = typer.Typer()
 

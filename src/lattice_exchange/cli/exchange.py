@@ -21,7 +21,7 @@ from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.migrations.key_directory import convert_key_directory
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.archive.locations import resolve_location
+from lattice_exchange.store.archive_locations import resolve_location
 from lattice_exchange.store.config import SqliteConfig, StoreConfig, load_store_config
 from lattice_exchange.store.settings import MongoConfig
 

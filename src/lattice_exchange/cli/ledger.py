@@ -14,11 +14,12 @@ from lattice_exchange.cli.file_options import KeyRingOption
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.config import find_node_config, load_config
 from lattice_exchange.exchange.parties.revocation_copy import restore_revocations
-from lattice_exchange.exchange.recovery.market_verification import (
-    verify_market,
-    verify_saved_market,
-)
-from lattice_exchange.exchange.recovery.node_import import (
+from lattice_exchange.exchange.settlement.transfer_copies import count_lost_transfers
+from lattice_exchange.exchange.signing.key_files import KeyFiles
+from lattice_exchange.exchange.signing.verifier import DocumentVerifier
+from lattice_exchange.ledger.journal_replay import VerificationReport
+from lattice_exchange.migrations.backup_file import BackupFile
+from lattice_exchange.migrations.node_copies.node_import import (
     ConfirmedWrites,
     describe_lost_writes,
     import_writes,
@@ -26,48 +27,48 @@ from lattice_exchange.exchange.recovery.node_import import (
     read_own_writes,
     select_unarchived_writes,
 )
-from lattice_exchange.exchange.recovery.receipt_import import ImportResult
-from lattice_exchange.exchange.settlement.archive_end import describe_lost_archive_end
-from lattice_exchange.exchange.settlement.transfer_copies import count_lost_transfers
-from lattice_exchange.exchange.signing.key_files import KeyFiles
-from lattice_exchange.exchange.signing.verifier import DocumentVerifier
-from lattice_exchange.ledger.journal_replay import VerificationReport
-from lattice_exchange.ledger.recovery.archiver import write_backup
-from lattice_exchange.ledger.recovery.daemon import run_archiver
-from lattice_exchange.ledger.recovery.history import (
-    compare_with_archive,
-    read_saved_head,
-)
-from lattice_exchange.ledger.recovery.restore import restore_store
-from lattice_exchange.ledger.recovery.restore_marker import (
-    UNFINISHED_RESTORE_KEY,
-    request_node_imports,
-)
-from lattice_exchange.ledger.recovery.retention import postpone_purges
-from lattice_exchange.ledger.recovery.sources import select_newest_copy
-from lattice_exchange.ledger.verification import (
-    add_problems,
-    verify_saved_store,
-)
-from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.migrations.saved_buyer_stores import add_buyer_stores, describe_missing_stores
 from lattice_exchange.migrations.store.buyer_stores import require_merged_stores
 from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.text.formatting import format_time
-from lattice_exchange.store.administration import connect_store
-from lattice_exchange.store.archive.locations import load_archive_location, open_objects
-from lattice_exchange.store.archive.scrub import Damage, scrub_snapshot
-from lattice_exchange.store.archive.snapshot import (
+from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.scrub import Damage, scrub_snapshot
+from lattice_exchange.recovery.archive.snapshot import (
     SavedStore,
     Snapshot,
     read_snapshot,
 )
-from lattice_exchange.store.archive.verification import (
+from lattice_exchange.recovery.archive.verification import (
     describe_archive_damage,
     describe_skipped_commit,
 )
+from lattice_exchange.recovery.archive_end import describe_lost_archive_end
+from lattice_exchange.recovery.archiver import write_backup
+from lattice_exchange.recovery.daemon import run_archiver
+from lattice_exchange.recovery.history import (
+    compare_with_archive,
+    read_saved_head,
+)
+from lattice_exchange.recovery.ledger_verification import (
+    add_problems,
+    verify_saved_store,
+)
+from lattice_exchange.recovery.market_verification import (
+    verify_market,
+    verify_saved_market,
+)
+from lattice_exchange.recovery.receipt_import import ImportResult
+from lattice_exchange.recovery.restore import restore_store
+from lattice_exchange.recovery.restore_marker import (
+    UNFINISHED_RESTORE_KEY,
+    request_node_imports,
+)
+from lattice_exchange.recovery.retention import postpone_purges
+from lattice_exchange.recovery.sources import select_newest_copy
+from lattice_exchange.store.administration import connect_store
+from lattice_exchange.store.archive_locations import load_archive_location
 from lattice_exchange.store.base import DamagedStoreError, Store
 from lattice_exchange.store.config import load_store_config
 

@@ -10,14 +10,14 @@ import typer
 
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.tasks.task_store import repair_task_history
-from lattice_exchange.ledger.recovery.history import find_archive_progress
-from lattice_exchange.ledger.recovery.restore import complete_store
-from lattice_exchange.ledger.recovery.restore_marker import request_node_imports
-from lattice_exchange.ledger.recovery.retention import postpone_purges
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.snapshot import Snapshot, read_snapshot
+from lattice_exchange.recovery.history import find_archive_progress
+from lattice_exchange.recovery.restore import complete_store
+from lattice_exchange.recovery.restore_marker import request_node_imports
+from lattice_exchange.recovery.retention import postpone_purges
 from lattice_exchange.store.administration import connect_store
-from lattice_exchange.store.archive.locations import open_objects
-from lattice_exchange.store.archive.snapshot import Snapshot, read_snapshot
 from lattice_exchange.store.replication import provisioning
 from lattice_exchange.store.replication.config import (
     ReplicaConfig,

@@ -9,8 +9,8 @@ from collections.abc import Callable
 import structlog
 from prometheus_client import CollectorRegistry, Gauge
 
-from lattice_exchange.store.archive.locations import is_same_location
-from lattice_exchange.store.archive.markers import (
+from lattice_exchange.store.archive_locations import is_same_location
+from lattice_exchange.store.archive_markers import (
     NODE_LOCATION_KEY,
     PROGRESS_KEY,
     ArchiveProgress,

@@ -9,7 +9,7 @@ import msgspec
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol.api import MAX_TASK_BYTES, Identifier
 from lattice_exchange.protocol.config_files import read_config_file
-from lattice_exchange.store.archive.locations import resolve_location
+from lattice_exchange.store.archive_locations import resolve_location
 from lattice_exchange.store.config import StoreConfig, resolve_store_path
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]

@@ -18,9 +18,9 @@ from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.console.router import build_console_router, handle_error
 from lattice_exchange.exchange.http.app import create_app
 from lattice_exchange.exchange.http.server import ApiServer
-from lattice_exchange.exchange.recovery.startup_import import StartupImport
 from lattice_exchange.exchange.shortage_logging import summarize_shortage
 from lattice_exchange.exchange.wiring.lifecycle import open_node, run_market_services
+from lattice_exchange.migrations.node_copies.startup_import import StartupImport
 from lattice_exchange.migrations.store.runner import (
     complete_upgrade,
     wait_for_store,

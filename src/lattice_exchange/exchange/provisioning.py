@@ -19,7 +19,7 @@ from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.network.certificates import get_tls_files
 from lattice_exchange.protocol.network.tls import TlsFiles
-from lattice_exchange.store.archive.locations import load_archive_location
+from lattice_exchange.store.archive_locations import load_archive_location
 from lattice_exchange.store.config import StoreConfig
 from lattice_exchange.store.settings import MongoConfig
 

@@ -15,8 +15,8 @@ from lattice_exchange.migrations.store.buyer_stores import (
     list_assigned_names,
 )
 from lattice_exchange.objects.names import compute_digest
-from lattice_exchange.store.archive.commits import STORE_NAME
-from lattice_exchange.store.archive.snapshot import (
+from lattice_exchange.recovery.archive.commits import STORE_NAME
+from lattice_exchange.recovery.archive.snapshot import (
     SavedStore,
     Snapshot,
     find_saved_document,

@@ -11,9 +11,9 @@ from lattice_exchange.exchange.http import access_routes, operator_routes
 from lattice_exchange.exchange.parties.approvals import APPROVAL_LIFETIME_SECONDS
 from lattice_exchange.exchange.parties.directory import LOG_PREFIX, LogEntry, hash_request
 from lattice_exchange.ledger.types import build_buyer_account_id
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SettingsUpdate, TransferRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
+from lattice_exchange.recovery.ledger_verification import verify_store
 from tests.exchange.market.access_harness import (
     call_route,
     create_key,

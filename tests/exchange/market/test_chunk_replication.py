@@ -10,7 +10,6 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from lattice_exchange.exchange.errors import RateLimitError
-from lattice_exchange.exchange.settlement.stored_references import ReferenceChecker
 from lattice_exchange.exchange.tasks import (
     chunk_cache,
     chunk_holders,
@@ -25,6 +24,7 @@ from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.chunks import hash_chunk
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
+from lattice_exchange.recovery.stored_references import ReferenceChecker
 from tests.exchange.market.harness import BUYER_ID, run_with_market, wait_until
 from tests.exchange.node.test_task_store import build_task
 

@@ -12,7 +12,7 @@ from lattice_exchange.exchange import archive_monitor
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.settlement.confirmations import report_unknown_outcome
 from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.store.archive.markers import PROGRESS_KEY, ArchiveProgress
+from lattice_exchange.store.archive_markers import PROGRESS_KEY, ArchiveProgress
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.stores import anyio_backend

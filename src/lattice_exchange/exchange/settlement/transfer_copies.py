@@ -11,7 +11,6 @@ from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.archive.snapshot import SavedStore, find_saved_document
 from lattice_exchange.store.base import Store, StoreError
 
 
@@ -23,7 +22,7 @@ class TransferCopies:
 
     async def save_transfer(self, entry: JournalEntry) -> None:
         """Keep `entry`, or raise `OSError`."""
-        name = hashlib.sha256(_build_outcome_key(entry).encode()).hexdigest()[:32]
+        name = hashlib.sha256(build_outcome_key(entry).encode()).hexdigest()[:32]
         await asyncio.to_thread(self._files.write_copy, name, entry, entry.timestamp)
 
 
@@ -45,15 +44,9 @@ async def has_transfer(store: Store, account_id: str, idempotency_key: str) -> b
     return outcome is not None and outcome.transfer is not None
 
 
-def is_transfer_saved(saved: SavedStore, entry: JournalEntry) -> bool:
-    """Return whether the ledger in `saved` has the transfer of `entry`. It blocks."""
-    document = find_saved_document(saved, _build_outcome_key(entry))
-    return document is not None and document.decode(Outcome).transfer is not None
-
-
 async def count_lost_transfers(store: Store, entries: Iterable[JournalEntry]) -> int:
     """Count the transfers that `store` lacks. Several of `entries` can be copies of one."""
-    return len(set(map(_build_outcome_key, await find_lost_transfers(store, entries))))
+    return len(set(map(build_outcome_key, await find_lost_transfers(store, entries))))
 
 
 async def find_lost_transfers(store: Store, entries: Iterable[JournalEntry]) -> list[JournalEntry]:
@@ -99,5 +92,6 @@ async def _apply_transfer(ledger: Ledger, entry: JournalEntry) -> str | None:
     return None
 
 
-def _build_outcome_key(entry: JournalEntry) -> str:
+def build_outcome_key(entry: JournalEntry) -> str:
+    """Return the ledger's key of the outcome of a transfer."""
     return keys.build_transfer_outcome_key(entry.postings[0].account_id, entry.reference)

@@ -17,10 +17,10 @@ from lattice_exchange.exchange.cluster_version import (
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.node_registry import NodeRegistry, require_stopped_nodes
 from lattice_exchange.ledger.reader import LedgerReader
-from lattice_exchange.ledger.recovery.restore_marker import require_finished_restore
 from lattice_exchange.migrations.store.migration import Migration
 from lattice_exchange.migrations.store.registry import MIGRATIONS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.recovery.restore_marker import require_finished_restore
 from lattice_exchange.store.base import DamagedStoreError, Fence, Store
 from lattice_exchange.store.leases import LeaseManager
 

@@ -33,7 +33,7 @@ from lattice_exchange.simulation.cluster.state import (
     read_own_state,
 )
 from lattice_exchange.simulation.market_directory import MarketDirectory
-from lattice_exchange.store.archive.locations import load_archive_location
+from lattice_exchange.store.archive_locations import load_archive_location
 from lattice_exchange.store.config import SqliteConfig, StoreConfig
 from lattice_exchange.store.replication.config import ReplicaEndpoint
 from lattice_exchange.store.replication.provisioning import provision_replica_set

@@ -23,7 +23,7 @@ ROLE_MODULES: dict[ProcessRole, str] = {
     "exchange": "lattice_exchange.exchange",
     "replica": "lattice_exchange.store.replication",
     "seller": "lattice_exchange.seller",
-    "archiver": "lattice_exchange.ledger.recovery",
+    "archiver": "lattice_exchange.recovery",
 }
 SHUTDOWN_TIMEOUT_SECONDS = 15.0
 POLL_INTERVAL_SECONDS = 0.05

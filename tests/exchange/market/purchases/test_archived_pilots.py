@@ -4,7 +4,7 @@ import asyncio
 import math
 
 from lattice_exchange.protocol.gateway.training_messages import CloseTraining, OpenTraining
-from lattice_exchange.store.archive.markers import PROGRESS_KEY, ArchiveProgress
+from lattice_exchange.store.archive_markers import PROGRESS_KEY, ArchiveProgress
 from tests.exchange.market.harness import run_with_market, wait_until
 from tests.exchange.market.purchases import test_audit_verdicts
 from tests.exchange.market.purchases.test_audit_verdicts import add_piloted_seller

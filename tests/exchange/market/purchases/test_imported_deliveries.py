@@ -9,16 +9,16 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from lattice_exchange.exchange.recovery import node_import
 from lattice_exchange.exchange.settlement import purchases
 from lattice_exchange.exchange.settlement.archive_end import ArchiveEndRecorder
 from lattice_exchange.exchange.settlement.issued_documents import build_receipt
 from lattice_exchange.exchange.settlement.purchase_copies import read_final_purchase
-from lattice_exchange.ledger.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
+from lattice_exchange.migrations.node_copies import node_import
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.archive.commits import build_commit_name
+from lattice_exchange.recovery.archive.commits import build_commit_name
+from lattice_exchange.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.store.base import DamagedStoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, write_backup

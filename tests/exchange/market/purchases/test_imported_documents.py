@@ -13,12 +13,12 @@ from lattice_exchange.exchange.signing.ring_store import RingStore
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import build_seller_account_id
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_payments import Provenance
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.key_ring import Endorsement
 from lattice_exchange.protocol.signatures import encode_payload, hash_payload
+from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.base import StoreError
 from testing.archives import write_backup
 from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, run_with_market, wait_until

@@ -14,11 +14,11 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
-from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate, Quota
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.signatures import decode_document
+from lattice_exchange.recovery.ledger_verification import verify_store
 from testing.cli import run_lattice
 from testing.faults.checker.credits import has_correct_price
 from tests.exchange.market import purchase_harness

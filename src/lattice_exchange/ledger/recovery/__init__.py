@@ -1,1 +1,0 @@
-"""Archiving of the stores, and their recovery from an archive."""

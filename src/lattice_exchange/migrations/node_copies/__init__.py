@@ -1,0 +1,1 @@
+"""Imports the `receipts/` directories of exchange nodes."""

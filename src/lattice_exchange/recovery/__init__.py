@@ -1,0 +1,1 @@
+"""Archives, backups, restores and verifications of a whole market."""
