@@ -19,6 +19,7 @@ REPLICATED_PATHS = (
     "system/test_deployment.py",
     "system/test_monitoring.py",
     "system/test_restore_drill.py",
+    "system/test_tracing.py",
 )
 MAX_WORKER_COUNT_FOR_ONE_REPLICA_SET = 2
 CLUSTER_PATHS = (

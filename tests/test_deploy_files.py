@@ -147,6 +147,46 @@ def test_current_values_override_those_of_a_node_without_a_majority(
     check_alert_counts(tmp_path, name, values_by_series, {"9m": 0, "19m": 1, "29m": 1, "31m": 0})
 
 
+QUOTE_LABELS = 'method="POST", route="/v1/quotes", status='
+USER_ALERTS = {
+    "LatticeRequestsFailing": {
+        f'http_request_seconds_count{{{QUOTE_LABELS}"200"': "0+100x400",
+        f'http_request_seconds_count{{{QUOTE_LABELS}"503"': "0+1x99 100+9x199 1900+0x100",
+    },
+    "LatticeQuotesSlow": {
+        f'http_request_seconds_count{{{QUOTE_LABELS}"200"': "0+100x400",
+        f'http_request_seconds_bucket{{le="30.0", {QUOTE_LABELS}"200"': (
+            "0+100x99 10000+95x199 29000+100x100"
+        ),
+    },
+    "LatticeSellersOffline": {
+        'listed_sellers{state="offline"': "20x99 120x199 20x100",
+        'listed_sellers{state="ready"': "380x99 280x199 380x100",
+    },
+    # It starts with a backlog that shrinks.
+    "LatticePilotsStuck": {'listed_sellers{state="awaiting_pilots"': "33-1x30 3x268 0x100"},
+    "LatticeDeliveryLate": {
+        'oldest_open_payment_age_seconds{state="undelivered"': "60x99 60+60x199 0x100"
+    },
+}
+
+
+@pytest.mark.parametrize("name", USER_ALERTS)
+def test_alert_fires_only_while_users_are_affected(tmp_path, name):
+    check_alert_counts(tmp_path, name, USER_ALERTS[name], {"99m": 0, "299m": 1, "330m": 0})
+
+
+def test_promtool_accepts_each_query_of_the_dashboard(tmp_path):
+    panels = json.loads((DEPLOY_DIRECTORY / "grafana/lattice.json").read_text())["panels"]
+    queries = [x["expr"].replace("$__rate_interval", "1m") for y in panels for x in y["targets"]]
+    rules = [{"record": f"query_{index}", "expr": query} for index, query in enumerate(queries)]
+    (path := tmp_path / "rules.yml").write_text(
+        json.dumps({"groups": [{"name": "dashboard", "rules": rules}]})
+    )
+
+    assert f"SUCCESS: {len(queries)} rules" in run_program("promtool", "check", "rules", path)[1]
+
+
 def test_accelerated_rules_have_short_thresholds_of_time(tmp_path):
     (tmp_path / "ca.pem").touch()
     state = SimpleNamespace(api_urls=[], ca_file=tmp_path / "ca.pem")

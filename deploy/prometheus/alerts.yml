@@ -127,3 +127,52 @@ groups:
           severity: warning
         annotations:
           summary: "A certificate of {{ $labels.instance }} or its store expires in {{ $value | humanize }} days."
+
+      - alert: LatticeRequestsFailing
+        expr: |
+          sum by (job) (rate(lattice_http_request_seconds_count{route=~"/v1/.*", status=~"5.."}[5m]))
+            / sum by (job) (rate(lattice_http_request_seconds_count{route=~"/v1/.*"}[5m])) > 0.02
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the API's requests fail."
+
+      - alert: LatticeQuotesSlow
+        expr: |
+          1 - sum by (job) (rate(lattice_http_request_seconds_bucket{method="POST", route="/v1/quotes", status="200", le=~"30(.0)?"}[10m]))
+            / sum by (job) (rate(lattice_http_request_seconds_count{method="POST", route="/v1/quotes", status="200"}[10m])) > 0.01
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the quotes take over 30 s."
+
+      - alert: LatticeSellersOffline
+        expr: |
+          min by (job) (lattice_listed_sellers{state="offline"}
+            / ignoring (state) sum without (state) (lattice_listed_sellers)) > 0.2
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the listed sellers are offline."
+
+      - alert: LatticePilotsStuck
+        # The count has not fallen for two hours.
+        expr: |
+          min by (job) (lattice_listed_sellers{state="awaiting_pilots"}
+            and resets(lattice_listed_sellers{state="awaiting_pilots"}[5m]) == 0) > 0
+        for: 2h
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} sellers await their pilots, and none has finished in two hours."
+
+      - alert: LatticeDeliveryLate
+        expr: max by (job) (lattice_oldest_open_payment_age_seconds{state="undelivered"}) > 1800
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A buyer has waited {{ $value | humanizeDuration }} for a model that it paid for."

@@ -17,6 +17,7 @@ from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
 from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
+from lattice_exchange.exchange.traces.recorder import TraceRecorder
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Identity
 from lattice_exchange.protocol.api_operator import Party, Quota
@@ -51,6 +52,7 @@ class StreamingNode:
         services = SimpleNamespace(
             config=SimpleNamespace(request_timeout_seconds=3_600),
             metrics=metrics,
+            traces=TraceRecorder("node", directory / "requests", metrics, 1.0),
             workers=WorkerPool(1, 5.0, metrics),
             directory=self,
             valuations=self,

@@ -27,8 +27,15 @@ from testing.waiting import wait_until
 IS_ACCELERATED = True
 CERTIFICATE_LIFETIME_DAYS = 20
 PENDING_VALUATION_COUNT = 8
-# It depends on this machine's disk, so `tests/test_deploy_files.py` gives it a series instead.
-DISK_ALERT = "LatticeStoreSpaceLow"
+# These depend on this machine's disk or speed, so `tests/test_deploy_files.py` gives them series.
+SERIES_ALERTS = {
+    "LatticeDeliveryLate",
+    "LatticePilotsStuck",
+    "LatticeQuotesSlow",
+    "LatticeRequestsFailing",
+    "LatticeSellersOffline",
+    "LatticeStoreSpaceLow",
+}
 TIMEOUT_SECONDS = 300 if IS_ACCELERATED else 1_200
 
 
@@ -65,7 +72,9 @@ def get_firing_alerts(cluster, operator, tmp_path_factory):
     key = operator.create_api_key("prometheus", ["monitor"], expires_at=time.time() + 86_400)
     write_configuration(directory, cluster.state, key.api_key, is_accelerated=IS_ACCELERATED)
     with run_prometheus(directory) as get_firing_alerts:
-        yield lambda: {name: x for name, x in get_firing_alerts().items() if name != DISK_ALERT}
+        yield lambda: {
+            name: x for name, x in get_firing_alerts().items() if name not in SERIES_ALERTS
+        }
 
 
 @contextmanager
@@ -187,7 +196,7 @@ def test_each_alert_fires_and_ends_and_a_follower_misses_no_event(
         thread.join(TIMEOUT_SECONDS)
 
     assert received == references
-    assert sorted([*fired_alerts, DISK_ALERT]) == sorted(list_alert_names())
+    assert sorted([*fired_alerts, *SERIES_ALERTS]) == sorted(list_alert_names())
     assert (
         round(float(fired_alerts["LatticeCertificateExpiring"]["value"]))
         == CERTIFICATE_LIFETIME_DAYS

@@ -21,6 +21,7 @@ from lattice_exchange.cli.file_options import (
     SchemaVersionOption,
 )
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
+from lattice_exchange.cli.trace_output import print_traces
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.protocol.api_operator import PartyStatus, SettingsUpdate
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
@@ -330,6 +331,21 @@ def revoke_key(
             key_id, root_key_file, force=force
         )
     print_result(keys, as_json=as_json)
+
+
+@app.command("trace")
+def show_traces(
+    context: typer.Context,
+    request_id: Annotated[str | None, typer.Argument(help="Or a trace ID.")] = None,
+    limit: Annotated[int, typer.Option(min=1, max=100)] = 20,
+    as_json: JsonOption = False,
+) -> None:
+    """Show where a request's time went. Without an ID, list the latest slow requests."""
+    result = connect_client(context, OperatorClient).find_traces(request_id, limit=limit)
+    if as_json:
+        print_result(result, as_json=True)
+    else:
+        print_traces(result, has_spans=request_id is not None)
 
 
 @app.command("status")

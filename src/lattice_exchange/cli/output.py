@@ -73,11 +73,13 @@ def print_table(column_names: Sequence[str], rows: Iterable[Sequence[object]]) -
 
 
 def print_error(error: LatticeError, *, as_json: bool) -> None:
-    """Print the code and message of `error` to stderr."""
+    """Print the code, message and request ID of `error` to stderr."""
+    fields, text = {"code": error.code, "message": error.message}, f"error: {error}"
+    if error.request_id is not None:
+        fields["request_id"] = error.request_id
+        text += f" (request {error.request_id})"
     if as_json:
-        text = msgspec.json.encode({"code": error.code, "message": error.message}).decode()
-    else:
-        text = f"error: {error}"
+        text = msgspec.json.encode(fields).decode()
     try:
         print(text, file=sys.stderr)
     except OSError:  # The exit status must still tell a refusal from an unknown outcome.

@@ -94,4 +94,6 @@ def classify_errors() -> Iterator[None]:
     try:
         yield
     except LatticeError as error:
-        raise build_error(error.code, error.message) from None
+        classified = build_error(error.code, error.message)
+        classified.request_id = error.request_id
+        raise classified from None

@@ -44,6 +44,7 @@ from lattice_exchange.protocol.api_operator import (
 from lattice_exchange.protocol.api_payments import Account, Payment, StatementEntry
 from lattice_exchange.protocol.api_routes import ResponseT, Route
 from lattice_exchange.protocol.api_signing import NodeKey
+from lattice_exchange.protocol.api_traces import TraceList
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, encode_schema_version
 from lattice_exchange.protocol.signatures import DocumentSigner
@@ -243,6 +244,13 @@ class OperatorClient(BaseClient):
     def get_cluster_status(self) -> ClusterStatus:
         """Return the state of every node, replica and seller."""
         return self._transport.call_route(api_routes.GET_CLUSTER_STATUS)
+
+    def find_traces(self, request_id: str | None = None, *, limit: int = 20) -> TraceList:
+        """Return the traces with a request ID or a trace ID, or else the latest slow ones."""
+        query: dict[str, str | float] = {"limit": limit}
+        if request_id is not None:
+            query["request_id"] = request_id
+        return self._transport.call_route(api_routes.LIST_TRACES, query=query)
 
     def finalize_upgrade(
         self, *, ignore_offline_nodes: bool = False, timeout_seconds: float = DEFAULT_WAIT_SECONDS

@@ -52,6 +52,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
             768 features. The others are fetched from other nodes, or built, when they are needed.
         max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
         request_timeout_seconds: Deadline of a synchronous quote or ranking.
+        slow_request_seconds: The trace of a request that takes this long is kept on disk.
+        trace_endpoint: The OTLP/HTTP URL of a collector, such as `http://HOST:4318/v1/traces`.
         max_connection_count: Open API connections, above which idle ones are closed.
         max_upload_bytes: Limits one request's body.
         max_task_bytes: Limits the features of a task as float32, and its files in the console.
@@ -87,6 +89,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     profile_cache_bytes: PositiveInt = 2_400_000_000
     max_queue_seconds: PositiveFloat = 2.5
     request_timeout_seconds: PositiveFloat = 120.0
+    slow_request_seconds: PositiveFloat = 1.0
+    trace_endpoint: Annotated[str, msgspec.Meta(pattern=r"\Ahttps?://\S+\Z")] | None = None
     max_connection_count: PositiveInt = 8_192
     max_upload_bytes: PositiveInt = 256 * 2**20
     max_task_bytes: Annotated[int, msgspec.Meta(ge=1, le=MAX_TASK_BYTES)] = MAX_TASK_BYTES

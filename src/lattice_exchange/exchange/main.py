@@ -11,6 +11,7 @@ from pathlib import Path
 import structlog
 import uvloop
 from filelock import FileLock, Timeout
+from structlog.typing import EventDict
 
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.cluster_version import MigrationProgress, require_supported_version
@@ -29,6 +30,7 @@ from lattice_exchange.migrations.store.runner import (
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.store.base import Store
+from lattice_exchange.tracing.spans import get_request_id
 
 _UPGRADE_INTERVAL_SECONDS = 1.0
 _IMPORT_INTERVAL_SECONDS = 5.0
@@ -108,12 +110,19 @@ def _configure_logging(node_id: str) -> None:
             structlog.processors.add_log_level,
             structlog.processors.TimeStamper(fmt="iso"),
             lambda _logger, _method, event: {**event, "node_id": node_id},
+            _add_request_id,
             summarize_shortage,
             structlog.processors.format_exc_info,
             structlog.processors.JSONRenderer(),
         ],
         wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
         logger_factory=lambda *_: logger,
+    )
+
+
+def _add_request_id(_logger: object, _method: str, event: EventDict) -> EventDict:
+    return (
+        event if (request_id := get_request_id()) is None else {**event, "request_id": request_id}
     )
 
 

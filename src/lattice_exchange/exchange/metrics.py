@@ -1,17 +1,41 @@
 """Prometheus metrics of one exchange node. No label identifies a party."""
 
-from contextlib import AbstractContextManager
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 
 from prometheus_client import (
     CollectorRegistry,
     Counter,
     Gauge,
     Histogram,
+    Metric,
     ProcessCollector,
-    Summary,
 )
+from prometheus_client.core import CounterMetricFamily
+from prometheus_client.registry import Collector
+
+from lattice_exchange.protocol.api_traces import TraceSpan
 
 _LATENCY_BUCKETS_SECONDS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 120)
+_LOOP_SAMPLE_INTERVAL_SECONDS = 0.25
+
+
+class _SpanSeconds(Collector):
+    """Sums in a dictionary, because a labelled `Counter` would take a lock for each span."""
+
+    def __init__(self) -> None:
+        self.seconds = defaultdict[tuple[str, str, str], float](float)
+
+    def collect(self) -> Iterator[Metric]:
+        description = "Time that requests waited for a span, and for none of its children."
+        family = CounterMetricFamily(
+            "lattice_span_seconds", description, labels=["route", "span", "kind"]
+        )
+        for labels, seconds in self.seconds.items():
+            family.add_metric(labels, seconds)
+        yield family
 
 
 class NodeMetrics:
@@ -29,10 +53,14 @@ class NodeMetrics:
         self.queue_seconds = self._create_histogram(
             "worker_queue_seconds", "Time that a job waited for a worker.", ["function"]
         )
-        self.quote_stage_seconds = Summary(
-            "lattice_quote_stage_seconds",
-            "Time in each stage of a quote.",
-            ["stage"],
+        self.loop_delay_seconds = self._create_histogram(
+            "event_loop_delay_seconds", "How late the node's event loop runs a timer.", []
+        )
+        self._span_seconds = _SpanSeconds()
+        self.registry.register(self._span_seconds)
+        self.unwritten_log_lines = Counter(
+            "lattice_unwritten_log_lines",
+            "Lines of the request logs that the disk has refused.",
             registry=self.registry,
         )
         self.quotes = Counter(
@@ -62,9 +90,19 @@ class NodeMetrics:
         self.queue_seconds.labels(function_name).observe(queue_seconds)
         self.job_seconds.labels(function_name).observe(run_seconds)
 
-    def time_quote_stage(self, stage: str) -> AbstractContextManager[object]:
-        """Record the duration of the context under `stage`."""
-        return self.quote_stage_seconds.labels(stage).time()
+    def record_spans(self, route: str, spans: Iterable[TraceSpan]) -> None:
+        """Add the critical path of one request for `route`."""
+        seconds = self._span_seconds.seconds
+        for span in spans:
+            name = span.name if span.depth else "request"
+            seconds[route, name, span.kind] += span.critical_seconds
+
+    async def measure_loop_delay(self) -> None:
+        """Sample `loop_delay_seconds` until cancelled."""
+        while True:
+            due_at = time.monotonic() + _LOOP_SAMPLE_INTERVAL_SECONDS
+            await asyncio.sleep(_LOOP_SAMPLE_INTERVAL_SECONDS)
+            self.loop_delay_seconds.observe(max(time.monotonic() - due_at, 0.0))
 
     def _create_histogram(self, name: str, description: str, label_names: list[str]) -> Histogram:
         return Histogram(

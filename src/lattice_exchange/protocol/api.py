@@ -70,6 +70,7 @@ class ErrorResponse(msgspec.Struct, frozen=True, omit_defaults=True):
     seller_id: str | None = None
     payment_id: str | None = None
     attempt_id: str | None = None
+    request_id: str | None = None
 
 
 class Page(msgspec.Struct, Generic[ItemT], frozen=True):

@@ -16,6 +16,7 @@ from lattice_exchange.protocol import (
     api_payments,
     api_quotes,
     api_signing,
+    api_traces,
 )
 from lattice_exchange.protocol.api import KeyScope, Page, Role
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -284,6 +285,8 @@ LIST_ACTIONS = Route(
     "GET", "/v1/operator/actions", OPERATOR_READ, Page[api_operator.OperatorAction]
 )
 GET_CLUSTER_STATUS = Route("GET", "/v1/operator/status", OPERATOR_READ, api_operator.ClusterStatus)
+# The query parameters of LIST_TRACES are `request_id` and `limit`.
+LIST_TRACES = Route("GET", "/v1/operator/traces", OPERATOR_READ, api_traces.TraceList)
 
 LIST_NODE_KEYS = Route("GET", "/v1/operator/node-keys", OPERATOR_READ, Page[api_signing.NodeKey])
 # These two concern the node that answers.

@@ -87,7 +87,10 @@ class LatticeError(Exception):
     Attributes:
         seller_id: The seller that caused the refusal of a payment, if one did.
         payment_id: For `quote_outdated`, the undelivered payment that caused it, if one did.
+        request_id: With it, the operator finds the request's trace. None if nothing was sent.
     """
+
+    request_id: str | None = None
 
     def __init__(
         self,

@@ -12,10 +12,18 @@ RequestId = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
 
 
 class StreamRequest(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    """Requests a quote for the `QuoteRequest` in `body`. Without one, it cancels `request_id`."""
+    """Requests a quote for the `QuoteRequest` in `body`. Without one, it cancels `request_id`.
+
+    Attributes:
+        request_id: Numbers the requests of this stream.
+        x_request_id: The header `X-Request-ID`.
+        traceparent: The header of that name.
+    """
 
     request_id: RequestId
     body: msgspec.Raw = msgspec.Raw()
+    x_request_id: str = ""
+    traceparent: str = ""
 
 
 class StreamResponse(msgspec.Struct, frozen=True):
@@ -27,3 +35,4 @@ class StreamResponse(msgspec.Struct, frozen=True):
     queue_seconds: float
     retry_after: str = ""
     task_node: str = ""
+    x_request_id: str = ""

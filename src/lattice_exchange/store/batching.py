@@ -4,15 +4,30 @@ import asyncio
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
+from lattice_exchange.tracing.spans import (
+    Span,
+    SpanScope,
+    create_shared_span,
+    end_span,
+    get_current_span,
+    start_wait,
+)
 
 RequestT = TypeVar("RequestT")
 ResultT = TypeVar("ResultT")
 
 _MAX_QUEUE_SIZE = 10_000
+
+
+class _Item(NamedTuple, Generic[RequestT, ResultT]):
+    request: RequestT
+    future: asyncio.Future[ResultT]
+    parent_span: Span | None
+    queue_span: Span | None
 
 
 class Batcher(Generic[RequestT, ResultT]):
@@ -36,7 +51,7 @@ class Batcher(Generic[RequestT, ResultT]):
         self._max_batch_size = max_batch_size
         self._max_queue_size = max_queue_size
         self._min_interval_seconds = min_interval_seconds
-        self._queue: deque[tuple[RequestT, asyncio.Future[ResultT]]] = deque()
+        self._queue: deque[_Item[RequestT, ResultT]] = deque()
         self._max_batch_count = max_batch_count
         self._drain_tasks: list[asyncio.Task[None]] = []
 
@@ -47,7 +62,7 @@ class Batcher(Generic[RequestT, ResultT]):
                 ErrorCode.UNAVAILABLE, f"{self._max_queue_size} requests are waiting for the store"
             )
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
-        self._queue.append((request, future))
+        self._queue.append(_Item(request, future, get_current_span(), start_wait("store.queue")))
         self._drain_tasks = [task for task in self._drain_tasks if not task.done()]
         if len(self._drain_tasks) < self._max_batch_count:
             self._drain_tasks.append(asyncio.create_task(self._drain_queue()))
@@ -56,7 +71,7 @@ class Batcher(Generic[RequestT, ResultT]):
     async def close(self) -> None:
         """Cancel every request that has no result yet."""
         while self._queue:
-            self._queue.popleft()[1].cancel()
+            self._queue.popleft().future.cancel()
         for task in self._drain_tasks:
             task.cancel()
         await asyncio.gather(*self._drain_tasks, return_exceptions=True)
@@ -66,28 +81,36 @@ class Batcher(Generic[RequestT, ResultT]):
             next_start_time = time.monotonic() + self._min_interval_seconds
             batch_size = min(len(self._queue), self._max_batch_size)
             items = [self._queue.popleft() for _ in range(batch_size)]
-            if batch := [(request, future) for request, future in items if not future.done()]:
+            if batch := [item for item in items if not item.future.done()]:
                 await self._process_batch(batch)
             # Callers that submit again at once can then join the next batch.
             await asyncio.sleep(max(next_start_time - time.monotonic(), 0))
 
-    async def _process_batch(self, batch: list[tuple[RequestT, asyncio.Future[ResultT]]]) -> None:
+    async def _process_batch(self, batch: list[_Item[RequestT, ResultT]]) -> None:
+        span = None
+        for item in batch:
+            if item.parent_span is not None:
+                end_span(item.queue_span)
+                span = span or create_shared_span("store.batch", request_count=len(batch))
+                item.parent_span.add_child(span)
         try:
-            results = await self._process([request for request, _ in batch])
-            for (_, future), result in zip(batch, results, strict=True):
-                if not future.done():
-                    future.set_result(result)
+            with SpanScope(span):
+                results = await self._process([item.request for item in batch])
+            for item, result in zip(batch, results, strict=True):
+                if not item.future.done():
+                    item.future.set_result(result)
         except Exception as error:
             # The waiting requests fail too, or an outage would cost them two timeouts each.
             if isinstance(error, StoreError):
                 batch.extend(self._queue)
                 self._queue.clear()
-            for _, future in batch:
-                if not future.done():
-                    future.set_exception(error)
+            for item in batch:
+                if not item.future.done():
+                    item.future.set_exception(error)
         finally:
-            for _, future in batch:
-                future.cancel()
+            for item in batch:
+                end_span(item.queue_span)
+                item.future.cancel()
 
 
 class OverlappingBatcher(Batcher[RequestT, ResultT]):
@@ -111,7 +134,7 @@ class OverlappingBatcher(Batcher[RequestT, ResultT]):
             task.cancel()
         await asyncio.gather(*self._batch_tasks, return_exceptions=True)
 
-    async def _process_batch(self, batch: list[tuple[RequestT, asyncio.Future[ResultT]]]) -> None:
+    async def _process_batch(self, batch: list[_Item[RequestT, ResultT]]) -> None:
         task = asyncio.create_task(super()._process_batch(batch))
         self._batch_tasks.add(task)
         task.add_done_callback(self._batch_tasks.discard)

@@ -47,6 +47,7 @@ from lattice_exchange.store.sqlite_changes import (
     select_last_position,
 )
 from lattice_exchange.store.sqlite_salvage import is_corruption, rebuild_documents
+from lattice_exchange.tracing.spans import start_span
 
 T = TypeVar("T")
 
@@ -94,7 +95,10 @@ class _ConnectionThread:
     async def run_operation(self, operation: Callable[[sqlite3.Connection], T]) -> T:
         deadline = time.monotonic() + self._timeout_seconds
         loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(self._executor, self._retry_if_busy, operation, deadline)
+        with start_span("store.embedded", "remote"):
+            return await loop.run_in_executor(
+                self._executor, self._retry_if_busy, operation, deadline
+            )
 
     async def run_exclusively(self, operation: Callable[[sqlite3.Connection], T]) -> T:
         def run_in_transaction(connection: sqlite3.Connection) -> T:

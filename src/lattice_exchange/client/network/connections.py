@@ -37,6 +37,7 @@ from lattice_exchange.protocol.api import (
     TIMEOUT_HEADER,
 )
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS
+from lattice_exchange.protocol.api_traces import REQUEST_ID_HEADER, TRACE_PARENT_HEADER
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.network.proxies import find_proxy_url
 from lattice_exchange.protocol.quote_stream import MAX_STREAMED_BODY_BYTES, QUOTE_STREAM_PATH
@@ -214,7 +215,9 @@ class ConnectionPool:
                 connect, IDLE_TIMEOUT_SECONDS, self.is_overload_suspected
             )
         try:
-            response = await self._streams[api_url].request_quote(request.content)
+            response = await self._streams[api_url].request_quote(
+                request.content, request.request_id, request.trace_parent
+            )
         except (aiohttp.WSServerHandshakeError, _UpgradeDroppedError):
             self._stream_retry_times[api_url] = get_loop_time() + _STREAM_RETRY_SECONDS
             return None
@@ -275,6 +278,10 @@ class ConnectionPool:
         report_progress: Callable[[], None],
     ) -> Response | Failure:
         headers = {"Authorization": self._authorization, TIMEOUT_HEADER: f"{timeout_seconds:.3f}"}
+        if request.request_id:
+            headers[REQUEST_ID_HEADER] = request.request_id
+        if request.trace_parent:
+            headers[TRACE_PARENT_HEADER] = request.trace_parent
         if attempt_id is not None:
             headers[ATTEMPT_HEADER] = attempt_id
         body: bytes | io.BytesIO | None = request.content

@@ -110,7 +110,11 @@ class Dispatcher:
         self.monitor.check_degraded_nodes()
         max_seconds = min(max_seconds, self.timeout_seconds + self.retry_seconds)
         latency = self._get_latency_estimator(request)
-        return await _Call(self, request, latency, max_seconds).run()
+        try:
+            return await _Call(self, request, latency, max_seconds).run()
+        except LatticeError as error:
+            error.request_id = request.request_id or None
+            raise
 
     def select_node(self, nodes: Sequence[Node], request: Request) -> Node | None:
         """Return the best of `nodes` for `request`, or None without nodes."""

@@ -1,6 +1,8 @@
 """Encodes a call as an HTTP request, and decodes its response or failure."""
 
 import math
+import secrets
+import sys
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
@@ -84,6 +86,8 @@ class Request:
         target: The percent-encoded path and query.
         task_id: The task whose node should serve the call.
         wait_seconds: How long the node may deliberately delay its response.
+        request_id: Sent with each attempt, and reported by the call's error.
+        trace_parent: Names the caller's current OpenTelemetry span, if it has one.
     """
 
     route: Route[Any]
@@ -91,6 +95,8 @@ class Request:
     content: bytes | None = None
     task_id: str | None = None
     wait_seconds: float = 0.0
+    request_id: str = field(default="", compare=False)
+    trace_parent: str = field(default="", compare=False)
     upload_progress: UploadProgress = field(default_factory=UploadProgress, compare=False)
 
 
@@ -172,7 +178,18 @@ def encode_request(
     wait_seconds = query.get("wait_seconds")
     if not isinstance(wait_seconds, int | float):
         wait_seconds = 0.0
-    return Request(route, target, content, task_id, wait_seconds)
+    request_id = secrets.token_hex(16)
+    return Request(route, target, content, task_id, wait_seconds, request_id, _get_trace_parent())
+
+
+def _get_trace_parent() -> str:
+    """Only a program that has imported OpenTelemetry can have a span, so the SDK never does."""
+    if (trace := sys.modules.get("opentelemetry.trace")) is None:
+        return ""
+    context = trace.get_current_span().get_span_context()
+    if not context.is_valid:
+        return ""
+    return f"00-{context.trace_id:032x}-{context.span_id:016x}-{context.trace_flags:02x}"
 
 
 def decode_response(route: Route[ResponseT], content: bytes) -> ResponseT:

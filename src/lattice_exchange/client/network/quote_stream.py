@@ -49,10 +49,12 @@ class QuoteStream:
         self._received_count = 0
         self._task: asyncio.Task[None] | None = None
 
-    async def request_quote(self, body: bytes) -> StreamResponse:
+    async def request_quote(
+        self, body: bytes, x_request_id: str = "", trace_parent: str = ""
+    ) -> StreamResponse:
         """Return the node's response, or raise what aiohttp has raised."""
         request_id = next(self._request_ids)
-        request = StreamRequest(request_id, msgspec.Raw(body))
+        request = StreamRequest(request_id, msgspec.Raw(body), x_request_id, trace_parent)
         response: asyncio.Future[StreamResponse] = asyncio.get_running_loop().create_future()
         self._pending[request_id] = request, response
         self._send_queue.put_nowait(request)

@@ -9,6 +9,8 @@ import random
 import time
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from lattice_exchange.exchange.audits.challenges import Challenger
 from lattice_exchange.exchange.audits.locks import AUDIT_FAILED_REASON
 from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
@@ -26,6 +28,15 @@ from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.gateway.seller_messages import RefusalCode
+from lattice_exchange.tracing.spans import (
+    Span,
+    SpanScope,
+    attach_remote_span,
+    attach_span,
+    create_shared_span,
+    get_request_id,
+    start_span,
+)
 
 SCHEDULE_INTERVAL_SECONDS = 1.0
 SEED_POLL_INTERVAL_SECONDS = 2.0
@@ -47,6 +58,7 @@ class _Progress:
     covered_sequence: int = 0
     covering_audit_id: str = ""
     is_waiting_for_seller: bool = False
+    span: Span | None = None
 
 
 @dataclass(kw_only=True)
@@ -81,7 +93,8 @@ class PossessionAuditor:
                 deadline = time.monotonic() + self.config.audit_timeout_seconds
             elif verdict.outcome != "unresponsive" or is_last_attempt:
                 return verdict
-            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            with start_span("audit.retry_delay", "queue", seller_id=request.seller_id):
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
     async def audit_locally(self, request: AuditRequest) -> AuditVerdict:
         """Start or join the audit of a seller connected to this node, and briefly wait for it."""
@@ -89,7 +102,9 @@ class PossessionAuditor:
         progress.requested_sequence = max(progress.requested_sequence, request.hold_sequence)
         while progress.covered_sequence < request.hold_sequence:
             audit = self._start_audit(request.seller_id, progress, "payment")
-            await asyncio.wait([audit], timeout=_VERDICT_WAIT_SECONDS)
+            with start_span("audit.wait", seller_id=request.seller_id):
+                attach_span(progress.span)
+                await asyncio.wait([audit], timeout=_VERDICT_WAIT_SECONDS)
             if not audit.done():
                 return AuditVerdict(
                     "unresponsive" if progress.is_waiting_for_seller else "verifying"
@@ -132,7 +147,13 @@ class PossessionAuditor:
             return await self.audit_locally(request)
         try:
             timeout_seconds = 2.5 * _VERDICT_WAIT_SECONDS
-            return await self.router.request_peer(remote, request, AuditVerdict, timeout_seconds)
+            request = replace(request, request_id=get_request_id())
+            with start_span("node.call", "remote", method="audit", url=remote.gateway_url):
+                verdict = await self.router.request_peer(
+                    remote, request, AuditVerdict, timeout_seconds
+                )
+                attach_remote_span(verdict.span)
+            return verdict
         except SellerUnresponsiveError:
             return AuditVerdict("unresponsive")
 
@@ -143,9 +164,14 @@ class PossessionAuditor:
     def _start_audit(
         self, seller_id: str, progress: _Progress, kind: str
     ) -> asyncio.Task[AuditOutcome]:
-        return self._audits.start_task(
-            (seller_id, progress.commitment_id), self._run_audit, seller_id, progress, kind
-        )
+        async def run_in_span() -> AuditOutcome:
+            with SpanScope(progress.span):
+                return await self._run_audit(seller_id, progress, kind)
+
+        key = seller_id, progress.commitment_id
+        if (task := self._audits.get_task(key)) is None or task.done():
+            progress.span = create_shared_span("audit.run")  # Several payments may wait for it.
+        return self._audits.start_task(key, run_in_span)
 
     async def _run_audit(self, seller_id: str, progress: _Progress, kind: str) -> AuditOutcome:
         listing = await self.ledger.get_listing(seller_id)
@@ -174,7 +200,8 @@ class PossessionAuditor:
             return "failed"
         progress.is_waiting_for_seller = True
         try:
-            answer = await self.challenger.request_proof(session, audit)
+            with start_span("clinic.proof", "remote", seller_id=session.seller_id):
+                answer = await self.challenger.request_proof(session, audit)
         except SellerUnresponsiveError as error:
             self.challenger.record_silence(session, audit, error)
             return "replaced" if error.cause == RefusalCode.SUPERSEDED else "unresponsive"

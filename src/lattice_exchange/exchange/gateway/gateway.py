@@ -20,6 +20,7 @@ from typing import Any, Protocol, cast
 
 import structlog
 from cryptography import x509
+from msgspec.structs import replace
 from websockets.asyncio.server import ServerConnection, serve
 from websockets.exceptions import ConnectionClosed
 from websockets.http11 import Request, Response
@@ -61,6 +62,7 @@ from lattice_exchange.protocol.network.authority_succession import (
 )
 from lattice_exchange.protocol.network.tls import TlsFiles, create_server_context
 from lattice_exchange.store.base import Store
+from lattice_exchange.tracing.spans import serve_remote_request
 
 _MONITOR_INTERVAL_SECONDS = 0.5
 
@@ -123,7 +125,7 @@ class Gateway:
     seller_ca_file: Path
     credentials: Credentials
     handle_request: Callable[[SellerSession, Message], Awaitable[Message]]
-    audit_locally: Callable[[relay_messages.AuditRequest], Awaitable[Message]]
+    audit_locally: Callable[[relay_messages.AuditRequest], Awaitable[relay_messages.AuditVerdict]]
 
     def __post_init__(self) -> None:
         self._connections: dict[SellerSession, GatewayConnection] = {}
@@ -469,7 +471,9 @@ class Gateway:
     async def _handle_peer_request(self, request: Message) -> Message:
         match request:
             case relay_messages.AuditRequest():
-                return await self.audit_locally(request)
+                with serve_remote_request(request.request_id, self.presence.node_id) as span:
+                    verdict = await self.audit_locally(request)
+                return replace(verdict, span=span)
             case relay_messages.TransferRequest() if (
                 request.service in self.router.transfer_handlers
             ):

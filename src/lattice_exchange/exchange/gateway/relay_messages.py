@@ -16,6 +16,7 @@ from lattice_exchange.protocol.gateway.training_messages import (
     OpenTraining,
     TrainingRound,
 )
+from lattice_exchange.tracing.spans import Span
 
 MAX_CONCURRENT_RELAYS = 10_000
 
@@ -35,11 +36,13 @@ class AuditRequest(Message, frozen=True):
     """Audit a commitment with a seed drawn after the hold at `hold_sequence` of the journal.
 
     Reply: `AuditVerdict`, within a few seconds. Repeating the request joins the same audit.
+    With the `request_id` of a traced request, the verdict has a `span`. No seller gets either.
     """
 
     seller_id: str
     commitment_id: str
     hold_sequence: int
+    request_id: str | None = None
 
 
 class AuditVerdict(Message, frozen=True):
@@ -47,6 +50,7 @@ class AuditVerdict(Message, frozen=True):
 
     outcome: AuditOutcome
     passed_audit_id: str = ""
+    span: Span | None = None
 
 
 class TransferRequest(Message, frozen=True):

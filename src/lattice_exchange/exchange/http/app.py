@@ -25,6 +25,7 @@ from lattice_exchange.exchange.http import (
     scrapes,
     seller_routes,
     signing_routes,
+    tracing,
     upgrade_routes,
 )
 from lattice_exchange.exchange.http.deadlines import cancel_abandoned_valuations
@@ -34,7 +35,6 @@ from lattice_exchange.exchange.http.middleware import (
     RESPONSE_HEADERS_KEY,
     UploadBudget,
     add_response_headers,
-    record_latency,
     refuse_stalled_bodies,
     release_large_headers,
 )
@@ -63,6 +63,7 @@ ENDPOINTS: list[Endpoint] = [
     *payment_routes.ENDPOINTS,
     *seller_routes.ENDPOINTS,
     *signing_routes.ENDPOINTS,
+    *tracing.ENDPOINTS,
     *upgrade_routes.ENDPOINTS,
 ]
 
@@ -113,7 +114,7 @@ def create_app(
     guarded_app = shed_excess_valuations(
         cancel_abandoned_valuations(refuse_stalled_bodies(routed_app)), services.admission
     )
-    return serve_quote_streams(record_latency(guarded_app, services.metrics), services)
+    return serve_quote_streams(tracing.trace_requests(guarded_app, services), services)
 
 
 def _build_handler(

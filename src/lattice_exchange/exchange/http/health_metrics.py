@@ -1,12 +1,13 @@
 """The gauges of the stores' and the market's health, which each scrape reads from the store."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 
 from prometheus_client import CollectorRegistry, Gauge
 
 from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api import MAX_PAGE_SIZE
@@ -66,15 +67,29 @@ async def _add_space_gauge(registry: CollectorRegistry, store: Store) -> None:
 async def _add_market_gauges(registry: CollectorRegistry, services: ApiServices) -> None:
     with suppress(StoreError, TimeoutError):
         async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
+            catalogue = await services.ledger.get_catalogue()
             held = await services.ledger.list_held_payments()
             undelivered = await services.ledger.list_undelivered_payments()
             failures = await reports.list_failed_reports(services.store, None, MAX_PAGE_SIZE)
+        _add_seller_gauge(registry, services.presence, catalogue.listings)
         _add_payment_gauges(registry, {"held": held, "undelivered": undelivered}, services.clock())
         Gauge(
             "lattice_unreviewed_failed_audits",
             f"Those of the latest {MAX_PAGE_SIZE} failed audits that have no review.",
             registry=registry,
         ).set(sum(not report.review_count for report in failures.items))
+
+
+def _add_seller_gauge(
+    registry: CollectorRegistry, presence: PresenceView, seller_ids: Iterable[str]
+) -> None:
+    gauge = Gauge("lattice_listed_sellers", "The market's.", ["state"], registry=registry)
+    offline, awaiting, ready = map(gauge.labels, ("offline", "awaiting_pilots", "ready"))
+    for seller in map(presence.sellers.get, seller_ids):
+        if seller is None or not seller.is_responsive:
+            offline.inc()
+        else:
+            (awaiting if seller.has_pilots_due else ready).inc()
 
 
 def _add_payment_gauges(

@@ -13,6 +13,7 @@ from lattice_exchange.exchange.http.responses import send_error_response
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.protocol.api import QUEUE_DELAY_HEADER
 from lattice_exchange.protocol.api_routes import RANK_SELLERS
+from lattice_exchange.tracing.spans import set_request_attributes
 
 _QUEUE_DELAY_HEADER = QUEUE_DELAY_HEADER.lower().encode()
 
@@ -37,6 +38,7 @@ def shed_excess_valuations(app: ASGIApp, admission: ValuationAdmission) -> ASGIA
                 await app(scope, receive, send_message)
         except RateLimitError as error:
             scope["path_template"] = scope["path"]
+            set_request_attributes(party_id=buyer_id)
             await send_error_response(error, send_message)
 
     return handle_request

@@ -1,4 +1,4 @@
-"""ASGI middleware: latency metrics, and bounds on the time and memory that request bodies take."""
+"""ASGI middleware: response headers, and bounds on the time and memory that request bodies take."""
 
 import asyncio
 import gc
@@ -13,7 +13,6 @@ from litestar.types import ASGIApp, Empty, Message, Receive, ReceiveMessage, Sco
 from litestar.utils.scope.state import ScopeState
 
 from lattice_exchange.exchange.errors import RateLimitError
-from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.protocol.api import MIN_UPLOAD_BYTES_PER_SECOND, UPLOAD_CHUNK_BYTES, Identity
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -27,27 +26,6 @@ _UNCOLLECTED_UPLOAD_SHARE = 1 / 4
 _COLLECTION_DELAY_SECONDS = 0.1
 _MAX_CACHED_HEADER_BYTES = 512
 _HEADER_CACHES = (parse_cookie_string, parse_query_string, create_query_default_dict)
-
-
-def record_latency(app: ASGIApp, metrics: NodeMetrics) -> ASGIApp:
-    """Record each response under its route's template, which keeps the label set finite."""
-
-    async def handle_request(scope: Scope, receive: Receive, send: Send) -> None:
-        started_at = time.monotonic()
-
-        async def send_message(message: Message) -> None:
-            if message["type"] == "http.response.start":
-                is_routed = "path_template" in scope
-                metrics.request_seconds.labels(
-                    scope.get("method") if is_routed else "",
-                    scope["path_template"] if is_routed else "",
-                    message["status"],
-                ).observe(time.monotonic() - started_at)
-            await send(message)
-
-        await app(scope, receive, send_message)
-
-    return handle_request
 
 
 def add_response_headers(app: ASGIApp) -> ASGIApp:

@@ -1,7 +1,6 @@
 """Serves `POST /v1/quotes` over a WebSocket. Each request is admitted and authenticated alone."""
 
 import asyncio
-import time
 from contextlib import suppress
 from http import HTTPStatus
 
@@ -17,6 +16,7 @@ from lattice_exchange.exchange.http.requests import authorize_key, decode_json_b
 from lattice_exchange.exchange.http.responses import (
     build_error_headers,
     convert_handler_error,
+    describe_error,
 )
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.protocol.api import TASK_NODE_HEADER, ErrorResponse
@@ -25,6 +25,7 @@ from lattice_exchange.protocol.api_routes import CREATE_QUOTE
 from lattice_exchange.protocol.errors import get_http_status
 from lattice_exchange.protocol.quote_stream import QUOTE_STREAM_PATH, StreamRequest, StreamResponse
 from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.tracing.spans import set_request_attributes
 
 # With this many unsent responses, the node stops reading a stream.
 _MAX_REQUEST_COUNT = 1_024
@@ -87,19 +88,20 @@ class _QuoteStream:
         task.add_done_callback(lambda _: tasks.pop(request.request_id))
 
     async def _answer_request(self, request: StreamRequest) -> None:
-        started_at, status, retry_after = time.monotonic(), HTTPStatus.OK, ""
+        status, retry_after = HTTPStatus.OK, ""
         body: SignedDocument | ErrorResponse
         headers: dict[str, str] = {}
-        try:
-            body = await self._create_quote(request, headers)
-        except Exception as exception:
-            error = convert_handler_error(exception, QUOTE_STREAM_PATH)
-            body = ErrorResponse(error.code, error.message, error.seller_id, error.payment_id)
-            status = get_http_status(error.code)
-            retry_after = build_error_headers(error).get("Retry-After", "")
-        self._services.metrics.request_seconds.labels(
-            CREATE_QUOTE.method, CREATE_QUOTE.path, status.value
-        ).observe(time.monotonic() - started_at)
+        traces = self._services.traces
+        with traces.trace_request(request.x_request_id, request.traceparent) as outcome:
+            outcome.method, outcome.path_template = CREATE_QUOTE.method, CREATE_QUOTE.path
+            set_request_attributes(party_id=self._buyer_id)
+            try:
+                body = await self._create_quote(request, headers)
+            except Exception as exception:
+                error = convert_handler_error(exception, QUOTE_STREAM_PATH)
+                body, status = describe_error(error), get_http_status(error.code)
+                retry_after = build_error_headers(error).get("Retry-After", "")
+            outcome.status = status
         response = StreamResponse(
             request.request_id,
             status.value,
@@ -107,6 +109,7 @@ class _QuoteStream:
             self._admission.estimate_queue_seconds(self._buyer_id),
             retry_after,
             headers.get(TASK_NODE_HEADER, ""),
+            outcome.request_id,
         )
         text = msgspec.json.encode(response).decode()
         with suppress(OSError):  # The client has disconnected.

@@ -22,6 +22,7 @@ from lattice_exchange.protocol.api_routes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.validation_errors import convert_validation_error
+from lattice_exchange.tracing.spans import set_request_attributes, start_span
 
 BodyT = TypeVar("BodyT")
 
@@ -58,7 +59,8 @@ class TypedRequest(Request[Any, Any, Any]):
     async def _read_authorized_body(self) -> bytes:
         """A key can be replaced, suspended or revoked while the body is in transit."""
         get_limit = self.state.get("get_max_body_bytes")
-        body = await (self.body() if get_limit is None else self._read_body(await get_limit()))
+        with start_span("client.body", "remote"):
+            body = await (self.body() if get_limit is None else self._read_body(await get_limit()))
         if (authorize_caller := self.state.get("authorize_caller")) is not None:
             await authorize_caller()
         return body
@@ -151,6 +153,8 @@ async def authorize_request(
 
 async def authorize_key(api_key: str, directory: Directory, access: Access) -> Identity:
     """Return the owner of `api_key`, or raise unless it has `access`."""
-    identity = await directory.authenticate_key(api_key)
+    with start_span("authentication"):
+        identity = await directory.authenticate_key(api_key)
+    set_request_attributes(party_id=identity.party_id)
     access.require_identity(identity)
     return identity

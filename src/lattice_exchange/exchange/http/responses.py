@@ -13,6 +13,7 @@ from litestar.types import Send
 from lattice_exchange.exchange.errors import RateLimitError, UnconfirmedSellerError
 from lattice_exchange.protocol.api import ATTEMPT_HEADER, ErrorResponse
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, get_http_status
+from lattice_exchange.tracing.spans import get_request_id, set_request_attributes
 
 # Litestar reports a client that hangs up during its request as a server error, with this text.
 _DISCONNECTED_DETAIL = "client disconnected prematurely"
@@ -32,15 +33,23 @@ def build_error_response(
     if request.scope.get("method") != "GET":
         attempt_id = request.headers.get(ATTEMPT_HEADER, "")[:_MAX_ATTEMPT_ID_LENGTH]
     return Response(
-        ErrorResponse(error.code, error.message, error.seller_id, error.payment_id, attempt_id),
+        describe_error(error, attempt_id),
         status_code=get_http_status(error.code),
         headers=build_error_headers(error),
     )
 
 
+def describe_error(error: LatticeError, attempt_id: str | None = None) -> ErrorResponse:
+    """Return the body with which the current request fails, and note its code in the trace."""
+    set_request_attributes(error=str(error.code))
+    return ErrorResponse(
+        error.code, error.message, error.seller_id, error.payment_id, attempt_id, get_request_id()
+    )
+
+
 async def send_error_response(error: LatticeError, send: Send) -> None:
     """Answer with `error` from middleware that runs outside the Litestar application."""
-    body = msgspec.json.encode(ErrorResponse(error.code, error.message))
+    body = msgspec.json.encode(describe_error(error))
     headers = {"Content-Type": "application/json", "Content-Length": str(len(body))}
     headers |= build_error_headers(error)
     await send(

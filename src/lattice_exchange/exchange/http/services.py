@@ -6,6 +6,7 @@ from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.cluster_version import ClusterVersion
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
@@ -15,6 +16,7 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.parties.revocation_copy import RevocationCopy
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.placement.owners import TaskOwners
+from lattice_exchange.exchange.placement.peers import Peers
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
@@ -31,6 +33,7 @@ from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.tasks.chunk_repair import ChunkRepairer
 from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.exchange.traces.recorder import TraceRecorder
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.store.base import MarketClock, Store
@@ -52,6 +55,9 @@ class ApiServices:
     signer: NodeSigner
     derivation_secret: DerivationSecret
     metrics: NodeMetrics
+    traces: TraceRecorder
+    peers: Peers
+    presence: PresenceView
     directory: Directory
     revocation_copy: RevocationCopy
     withdrawals: WithdrawalService

@@ -27,6 +27,13 @@ from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.placement.decaying_delay import DecayingDelay
 from lattice_exchange.exchange.workers.worker_pool import NodeLoad
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
+from lattice_exchange.tracing.spans import (
+    Span,
+    attach_remote_span,
+    get_request_id,
+    serve_remote_request,
+    start_span,
+)
 
 RequestT = TypeVar("RequestT")
 ReplyT = TypeVar("ReplyT")
@@ -79,6 +86,9 @@ class _Failure(msgspec.Struct, frozen=True):
         return LatticeError(self.code, self.message)
 
 
+# The ID of the traced request, if any, and the method's request.
+_CALL_TYPE = tuple[str | None, msgspec.Raw]
+_REPLY_TYPE = tuple[_Failure | None, msgspec.Raw, Span | None]
 _REPORT_LOAD = PeerMethod("report_load", type(None), NodeLoad)
 _PING_NODE = PeerMethod("ping_node", type(None), type(None))
 _CANCEL_CALL = PeerMethod("cancel_call", bytes, type(None))
@@ -189,16 +199,18 @@ class Peers:
 
         async def serve_call(call_id: bytes, content: bytes) -> bytes:
             self._served_calls[call_id] = asyncio.current_task()
+            request_id, request = msgspec.msgpack.decode(content, type=_CALL_TYPE)
+            failure, reply = None, None
             try:
-                reply = await handler(msgspec.msgpack.decode(content, type=method.request_type))
-                return msgspec.msgpack.encode((None, reply))
+                with serve_remote_request(request_id, self._presence.node_id) as span:
+                    reply = await handler(msgspec.msgpack.decode(request, type=method.request_type))
             except LatticeError as error:
                 delay = error.retry_after_seconds if isinstance(error, RateLimitError) else None
                 is_unconfirmed = isinstance(error, UnconfirmedSellerError)
                 failure = _Failure(error.code, error.message, delay, is_unconfirmed)
-                return msgspec.msgpack.encode((failure, None))
             finally:
                 del self._served_calls[call_id]
+            return msgspec.msgpack.encode((failure, reply, span))
 
         self._local_handlers[method.name] = handler
         self._transfers.register_handler(f"{self._code_version}/{method.name}", serve_call)
@@ -228,6 +240,18 @@ class Peers:
             if error.code is ErrorCode.UNAVAILABLE:
                 await self.probe_node(url)
             raise
+
+    async def query_node(
+        self,
+        url: str,
+        method: PeerMethod[RequestT, ReplyT],
+        request: RequestT,
+        timeout_seconds: float,
+    ) -> ReplyT:
+        """Like `call_node`, with a timeout instead of probes, for a node that need not be ready."""
+        if url == self.own_url:
+            return await self.call_node(url, method, request)
+        return await self._send_call(url, method, request, timeout_seconds)
 
     async def watch_call(self, url: str, call: asyncio.Task[ReplyT], failed_urls: Set[str]) -> None:
         """Return when `call` has ended, or raise `unavailable` once `url` is in `failed_urls`.
@@ -270,16 +294,17 @@ class Peers:
         call_id: bytes | None = None,
     ) -> ReplyT:
         self._call_counter.labels(method.name).inc()
-        content = await self._transfers.call_peer(
-            url,
-            f"{self._code_version}/{method.name}",
-            call_id or uuid.uuid4().bytes,
-            msgspec.msgpack.encode(request),
-            timeout_seconds=timeout_seconds,
-            is_bulk=method.is_bulk,
-        )
-        envelope_type = tuple[_Failure | None, msgspec.Raw]
-        failure, reply = msgspec.msgpack.decode(content or b"", type=envelope_type)
+        with start_span("node.call", "remote", method=method.name, url=url) as call_span:
+            content = await self._transfers.call_peer(
+                url,
+                f"{self._code_version}/{method.name}",
+                call_id or uuid.uuid4().bytes,
+                msgspec.msgpack.encode((call_span and get_request_id(), request)),
+                timeout_seconds=timeout_seconds,
+                is_bulk=method.is_bulk,
+            )
+            failure, reply, span = msgspec.msgpack.decode(content or b"", type=_REPLY_TYPE)
+            attach_remote_span(span)
         if failure is not None:
             raise failure.build_error()
         self._replied_at[url] = get_loop_time()

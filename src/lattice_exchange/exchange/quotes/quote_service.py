@@ -41,6 +41,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import MarketClock, StoreError
+from lattice_exchange.tracing.spans import start_span
 from lattice_exchange.valuation.pricing.requirements import Requirements
 from lattice_exchange.valuation.pricing.screening import MAX_EXHAUSTIVE_COUNT
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
@@ -97,10 +98,10 @@ class QuoteService:
         See `ValuationRequest` for `is_exact_mix`.
         """
         validate_quote_request(request)
-        with self.metrics.time_quote_stage("task"):
+        with start_span("quote.task"):
             cached = await self.tasks.load_task(buyer_id, request.task_id)
         validate_estimate(request, cached.task)
-        with self.metrics.time_quote_stage("selection"):
+        with start_span("quote.selection"):
             selection, credit = await asyncio.gather(
                 self.selector.select_sellers(
                     buyer_id,
@@ -159,7 +160,7 @@ class QuoteService:
         if draft.purchased_score is not None and draft.purchased_score > quote.current_score:
             quote = replace(quote, improvement=quote.compare_score(draft.purchased_score))
         signed = self.signer.sign_document(quote)
-        with self.metrics.time_quote_stage("storage"):
+        with start_span("quote.storage"):
             await require_requesting_key(self.directory)
             await self.quote_store.save_quote(quote, signed)
             try:  # A write without a primary has no condition, and the node may have paused.
@@ -208,7 +209,7 @@ class QuoteService:
     ) -> Valuation:
         if not selection.available_ids or (request.require_all and selection.omitted):
             raise selection.build_refusal(require_all=request.require_all)
-        with self.metrics.time_quote_stage("valuation"):
+        with start_span("quote.valuation"):
             if request.has_requirements:
                 valuation, _ = await self._search_targets(
                     cached, request, selection, credits, tariff, is_exact_mix=is_exact_mix

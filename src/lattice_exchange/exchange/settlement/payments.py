@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from prometheus_client import Counter, Summary
+from prometheus_client import Counter
 
 from lattice_exchange.exchange.audits.locks import AUDIT_FAILED_REASON, delist_if_locked
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
@@ -46,6 +46,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.protocol.text.explanations import describe_no_sale
 from lattice_exchange.store.base import Fence, Store
+from lattice_exchange.tracing.spans import extend_request, start_span
 
 _POLL_INTERVAL_SECONDS = 0.2
 _VOID_REASONS = {
@@ -89,12 +90,6 @@ class PaymentService:
             "lattice_settlements",
             "Payments that this node drove to their end, by void reason or `settled`.",
             ["outcome"],
-            registry=self.metrics.registry,
-        )
-        self._stage_seconds = Summary(
-            "lattice_settlement_stage_seconds",
-            "Time in each stage of a settlement.",
-            ["stage"],
             registry=self.metrics.registry,
         )
 
@@ -288,7 +283,8 @@ class PaymentService:
 
     async def _run_settlement(self, payment: Payment) -> Payment:
         try:
-            payment = await self._settle_payment(payment)
+            with extend_request("settlement"):
+                payment = await self._settle_payment(payment)
         except Exception as error:
             self.shortage_count += is_shortage(error)
             is_missing = isinstance(error, LatticeError) and error.code is ErrorCode.NOT_FOUND
@@ -306,7 +302,7 @@ class PaymentService:
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self.ledger, payment.payment_id
         audit_ids: dict[str, str] = {}
-        with self._stage_seconds.labels("possession_audit").time():
+        with start_span("settlement.possession_audit"):
             async with start_subtask(self._audit_possession(payment, audit_ids)) as audit:
                 purchase = await self.deliveries.reserve_job(payment_id)
                 audit_cause = await audit
@@ -321,7 +317,7 @@ class PaymentService:
             return await self.void_payment(payment_id, *cause)
 
         quote = purchase.decode_quote()
-        with self._stage_seconds.labels("retention").time():
+        with start_span("settlement.retention"):
             await asyncio.gather(
                 self.retain_quote(purchase.signed_quote),
                 self.signer.endorse_document(purchase.signed_quote, Quote),
@@ -332,7 +328,7 @@ class PaymentService:
 
         # The ledger voids the payment if a commitment was replaced, or a policy excludes it.
         commitment_ids = [line.commitment_id for line in payment.lines]
-        with self._stage_seconds.labels("payout").time():
+        with start_span("settlement.payout"):
             payment = await ledger.settle_payment(
                 payment_id, commitment_ids, _list_pilot_seller_ids(quote)
             )
@@ -374,7 +370,7 @@ class PaymentService:
             return cause
         if objection := await self.ledger.find_objection(payment, _list_pilot_seller_ids(quote)):
             return _VoidCause(*objection)
-        with self._stage_seconds.labels("outcome_audit").time():
+        with start_span("settlement.outcome_audit"):
             failure = await auditor.audit_lines(payment, quote, lines)
         return None if failure is None else _VoidCause(*failure)
 

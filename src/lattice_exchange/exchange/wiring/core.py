@@ -33,6 +33,7 @@ from lattice_exchange.exchange.settlement.archive_end import ArchiveEndRecorder
 from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.signing.ring_store import RING_PREFIX
+from lattice_exchange.exchange.traces import recorder
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, compute_code_fingerprint
 from lattice_exchange.exchange.workers.worker_pool import NodeLoad, WorkerPool
 from lattice_exchange.ledger.service import Ledger
@@ -67,6 +68,13 @@ class CoreServices(ABC):
         self.signer = NodeSigner(store, KeyFiles.locate_files(config))
         self.derivation_secret = load_derivation_secret(config)
         self.metrics = NodeMetrics()
+        self.traces = recorder.TraceRecorder(
+            config.node_id,
+            Path(config.data_directory) / "requests",
+            self.metrics,
+            config.slow_request_seconds,
+            config.trace_endpoint,
+        )
         archive_wait_seconds = config.archive_wait_seconds if config.archive else 0.0
         self.archive = archive_monitor.ArchiveMonitor(
             store, archive_wait_seconds, self.metrics.registry, config.archive
@@ -116,6 +124,8 @@ class CoreServices(ABC):
                 ArchiveEndRecorder(self.archive, self.config.data_directory).save_end,
                 archive_monitor.REFRESH_INTERVAL_SECONDS,
             ),
+            run_periodically(self.traces.flush_traces, recorder.FLUSH_INTERVAL_SECONDS),
+            self.metrics.measure_loop_delay(),
             run_periodically(
                 self.nodes.log_certificate_warning, node_registry.CERTIFICATE_CHECK_INTERVAL_SECONDS
             ),

@@ -29,6 +29,7 @@ async def open_node(
         store = await stack.enter_async_context(_connect_store(config.store))
         progress = await migrate_store(store)
         node = ExchangeNode(config, store)
+        stack.push_async_callback(node.traces.close)
         stack.push_async_callback(node.ledger.close)
         node.cluster_version.progress = progress
         node.signer.require_valid_key()

@@ -6,6 +6,8 @@ from collections import Counter, deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
+from lattice_exchange.tracing.spans import start_span
+
 # The additional slots for buyers with no running job, as a share of the ordinary ones.
 _EXTRA_SLOT_SHARE = 0.5
 
@@ -30,7 +32,9 @@ class FairSlots:
         self._waiters.setdefault(buyer_id, deque()).append(is_granted)
         self._grant_slots()
         try:
-            await is_granted.wait()
+            if not is_granted.is_set():
+                with start_span("slot.queue", "queue"):
+                    await is_granted.wait()
             yield
         finally:
             if is_granted.is_set():

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import (
     AbstractAsyncContextManager,
+    AsyncExitStack,
     ExitStack,
     aclosing,
     asynccontextmanager,
@@ -48,6 +49,14 @@ from lattice_exchange.exchange.workers.worker_process import (
     WorkerUnusableError,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.tracing.spans import (
+    Span,
+    end_span,
+    get_current_span,
+    start_child_span,
+    start_span,
+    start_wait,
+)
 
 ArgumentsT = TypeVarTuple("ArgumentsT")
 ResultT = TypeVar("ResultT")
@@ -102,6 +111,8 @@ class _Call:
     function: Callable[..., Any]
     arguments: tuple[Any, ...]
     outcome: asyncio.Future[Any]
+    queue_span: Span | None
+    parent_span: Span | None
     exit_count: int = 0
 
 
@@ -364,9 +375,12 @@ class WorkerPool:
         queued_at, exit_count = time.monotonic(), 0
         while True:
             try:
-                async with acquire_worker() as worker:
+                async with AsyncExitStack() as stack:
+                    with start_span("worker.queue", "queue"):
+                        worker = await stack.enter_async_context(acquire_worker())
                     started_at = time.monotonic()
-                    outcome = await worker.call_function(function, arguments)
+                    with start_span("worker.run", function=function.__name__):
+                        outcome = await worker.call_function(function, arguments)
                 break
             except WorkerExitedError as error:
                 exit_count += 1
@@ -392,7 +406,8 @@ class WorkerPool:
         wait: RequestWait | None = None,
     ) -> Any:
         self.require_workers()
-        call = _Call(function, arguments, asyncio.get_running_loop().create_future())
+        outcome, queue_span = asyncio.get_running_loop().create_future(), start_wait("worker.queue")
+        call = _Call(function, arguments, outcome, queue_span, get_current_span())
         job = Job(call, flow_id, time.monotonic(), kind, affinity_key, wait=wait or RequestWait())
         if affinity_key is not None:
             job.cost_key = f"{function.__name__}/{affinity_key}"
@@ -403,6 +418,7 @@ class WorkerPool:
             return _unwrap_outcome(await call.outcome)
         finally:
             timer.cancel()
+            end_span(queue_span)
             self._scheduler.remove_job(job)
 
     def _shed_job(self, job: Job[_Call]) -> None:
@@ -486,7 +502,12 @@ class WorkerPool:
             call, started_at, outcome = job.payload, time.monotonic(), None
             try:
                 if not call.outcome.done():  # The caller of an interrupted job may have left.
-                    outcome = await worker.call_function(call.function, call.arguments)
+                    end_span(call.queue_span)
+                    name = call.function.__name__
+                    with start_child_span(
+                        call.parent_span, "worker.run", function=name, worker_index=worker_index
+                    ):
+                        outcome = await worker.call_function(call.function, call.arguments)
             except WorkerUnusableError:
                 self._requeue_job(job)
                 return None

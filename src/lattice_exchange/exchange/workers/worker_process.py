@@ -10,6 +10,7 @@ import pickle
 import re
 import socket
 import struct
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -23,9 +24,12 @@ from lattice_exchange.exchange.shortage_logging import describe_shortage, log_ch
 from lattice_exchange.exchange.workers.cache_files import verify_mappings
 from lattice_exchange.exchange.workers.stall_watchdog import StallWatchdog
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.tracing.spans import set_span_attributes
 
 _DEFAULT_TIMEOUT_SECONDS = 600.0
 _LENGTH_PREFIX = struct.Struct("<Q")
+# The length of the response, and the CPU seconds of the call.
+_RESPONSE_PREFIX = struct.Struct("<Qd")
 _READ_BUFFER_BYTES = 2**22
 _VMSTAT_PATH = Path("/proc/vmstat")
 
@@ -96,8 +100,9 @@ class WorkerProcess:
         try:
             async with asyncio.timeout(self.timeout_seconds):
                 self._writer.writelines([_LENGTH_PREFIX.pack(len(request)), request])
-                prefix = await self._reader.readexactly(_LENGTH_PREFIX.size)
-                response = await self._reader.readexactly(*_LENGTH_PREFIX.unpack(prefix))
+                prefix = await self._reader.readexactly(_RESPONSE_PREFIX.size)
+                byte_count, cpu_seconds = _RESPONSE_PREFIX.unpack(prefix)
+                response = await self._reader.readexactly(byte_count)
         except TimeoutError as error:
             error_type = WorkerStarvedError if watchdog.is_starved else WorkerTimeoutError
             raise error_type(self.timeout_seconds) from error
@@ -112,6 +117,7 @@ class WorkerProcess:
             raise WorkerExitedError from error
         finally:
             watchdog.close()
+        set_span_attributes(cpu_seconds=round(cpu_seconds, 6))
         if not response:
             raise WorkerUnusableError
         if isinstance(outcome := pickle.loads(response), MemoryError):
@@ -156,8 +162,10 @@ def serve_calls(connection: socket.socket) -> None:
     """Answer the node's calls until it closes `connection`. An empty response reports damage."""
     with suppress(ConnectionError), connection.makefile("rb") as stream:
         while prefix := stream.read(_LENGTH_PREFIX.size):
+            started_at = time.process_time()
             response = _execute_verified_request(stream.read(*_LENGTH_PREFIX.unpack(prefix)))
-            connection.sendall(_LENGTH_PREFIX.pack(len(response)) + response)
+            cpu_seconds = time.process_time() - started_at
+            connection.sendall(_RESPONSE_PREFIX.pack(len(response), cpu_seconds) + response)
 
 
 def _execute_verified_request(request: bytes) -> bytes:

@@ -29,6 +29,7 @@ from lattice_exchange.store.mongodb_store.client import (
 )
 from lattice_exchange.store.mongodb_store.replica_health import HealthReport, ProbeHistory
 from lattice_exchange.store.settings import MongoConfig
+from lattice_exchange.tracing.spans import start_span
 
 T = TypeVar("T")
 
@@ -83,6 +84,7 @@ class ReplicaLink:
 
     def __init__(self, address: str, config: MongoConfig) -> None:
         self._timeout_seconds = config.timeout_seconds
+        self._address = address
         self._counter = _ConnectionCounter()
         self._client = create_direct_client(
             address, config.tls, self._counter, maxPoolSize=_MAX_CONNECTION_COUNT
@@ -118,7 +120,8 @@ class ReplicaLink:
                 self._call_start_times.remove(start_time)
 
         try:
-            return await run_driver_call(track_call(), self._timeout_seconds)
+            with start_span("store.replica", "remote", address=self._address):
+                return await run_driver_call(track_call(), self._timeout_seconds)
         except PyMongoError as error:
             raise convert_driver_error(error, ErrorCode.UNAVAILABLE) from error
 

@@ -75,6 +75,7 @@ from lattice_exchange.store.mongodb_store.transactions import (
 )
 from lattice_exchange.store.purge_clock import PurgeClock
 from lattice_exchange.store.settings import MongoConfig
+from lattice_exchange.tracing.spans import start_span
 
 T = TypeVar("T")
 
@@ -330,10 +331,19 @@ class MongoStore(Store):
                     await self._check_format()
                 return await operation
 
+        name = "store.read" if failure_code is ErrorCode.UNAVAILABLE else "store.write"
         try:
-            return await run_driver_call(run_after_format_check(), self._timeout_seconds)
+            with start_span(name, "remote") as span:
+                if span is not None:
+                    span.attributes["address"] = self._get_primary_address()
+                return await run_driver_call(run_after_format_check(), self._timeout_seconds)
         except PyMongoError as error:
             raise convert_driver_error(error, failure_code) from error
+
+    def _get_primary_address(self) -> str:
+        """Return the address of the primary that the driver knows of, or "" during an election."""
+        servers = self._client.topology_description.server_descriptions()
+        return next((f"{host}:{port}" for (host, port), x in servers.items() if x.is_writable), "")
 
     async def _require_format(self) -> None:
         if not self._is_format_checked:

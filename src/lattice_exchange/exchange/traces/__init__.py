@@ -1,0 +1,1 @@
+"""Keeps, exports and finds the traces of a node's requests."""
