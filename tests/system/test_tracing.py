@@ -133,9 +133,11 @@ def test_trace_names_a_paused_worker_of_another_node(cluster, operator, task):
     assert {"node_id": owner.id} in [x.attributes for x in trace.spans if x.name == "node.serve"]
     assert (trace.request.route, trace.request.party_id) == ("POST /v1/quotes", "b0000")
     assert trace in operator.find_traces(limit=100).traces
-    arguments = "operator", "--state", cluster.state_directory, "trace"
-    assert f"s in {span.name}" in run_lattice(*arguments, trace.request.request_id)
-    assert trace.request.request_id in run_lattice(*arguments)
+    state = cluster.state
+    arguments = "operator", "--api-url", state.api_urls[0], "--ca-file", state.ca_file
+    arguments += "--api-key", state.operator_api_key, "trace"
+    assert f"s in {span.name}" in run_lattice(*arguments, trace.request.request_id).stdout
+    assert trace.request.request_id in run_lattice(*arguments).stdout
 
 
 @pytest.mark.parametrize("is_forwarded", [False, True])

@@ -88,18 +88,18 @@ async def test_a_task_that_outlives_its_request_records_nothing():
     assert request.root.children == []
 
 
-async def test_an_extended_request_finishes_after_its_background_work():
+async def test_a_held_request_finishes_after_its_background_work():
     finished, is_released = [], asyncio.Event()
 
     async def settle_payment():
-        with spans.extend_request("settlement"):
+        with start_span("settlement"):
             await is_released.wait()
             with start_span("payout"):
                 pass
 
     with enter_request(request := create_request(finish=lambda: finished.append(True))):
         task = asyncio.create_task(settle_payment())
-        await asyncio.sleep(0)
+        task.add_done_callback(spans.hold_request())
     assert not finished
     is_released.set()
     await task

@@ -183,18 +183,12 @@ def serve_remote_request(request_id: str | None, node_id: str) -> Iterator[Span 
         yield root
 
 
-@contextmanager
-def extend_request(name: str) -> Iterator[None]:
-    """Record a span that may outlast the current request's response, and end the trace after it."""
+def hold_request() -> Callable[[object], None]:
+    """Keep the current trace open after the response, until the returned callback is called."""
     if (request := _current_request.get()) is None or not request.holder_count:
-        yield
-        return
+        return lambda _: None
     request.holder_count += 1
-    try:
-        with start_child_span(request.root, name):
-            yield
-    finally:
-        _release_request(request)
+    return lambda _: _release_request(request)
 
 
 def _release_request(request: RequestScope) -> None:

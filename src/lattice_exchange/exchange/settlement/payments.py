@@ -46,7 +46,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.protocol.text.explanations import describe_no_sale
 from lattice_exchange.store.base import Fence, Store
-from lattice_exchange.tracing.spans import extend_request, start_span
+from lattice_exchange.tracing.spans import hold_request, start_span
 
 _POLL_INTERVAL_SECONDS = 0.2
 _VOID_REASONS = {
@@ -156,7 +156,8 @@ class PaymentService:
 
     def start_settlement(self, payment: Payment) -> None:
         """Drive the held `payment` in the background, unless this node already does."""
-        self._settlements.start_task(payment.payment_id, self._run_settlement, payment)
+        task = self._settlements.start_task(payment.payment_id, self._run_settlement, payment)
+        task.add_done_callback(hold_request())
 
     async def wait_until_final(self, payment: Payment, wait_seconds: float) -> Payment:
         """Return `payment` once it is settled or voided, or as it stands after `wait_seconds`."""
@@ -283,7 +284,7 @@ class PaymentService:
 
     async def _run_settlement(self, payment: Payment) -> Payment:
         try:
-            with extend_request("settlement"):
+            with start_span("settlement"):
                 payment = await self._settle_payment(payment)
         except Exception as error:
             self.shortage_count += is_shortage(error)
