@@ -60,7 +60,7 @@ class ReplicaNetwork:
         """Relay connections until `stop`."""
         with contextlib.ExitStack() as stack:
             for index, endpoint in enumerate(self.replica_set.endpoints):
-                for port in (endpoint.database_port, endpoint.supervisor_port):
+                for port in endpoint.list_ports():
                     accept = partial(self._accept_connection, index, port)
                     stack.callback((await asyncio.start_server(accept, LOOPBACK_HOST, port)).close)
             while not self._is_stopped:  # noqa: ASYNC110

@@ -23,6 +23,7 @@ from lattice_exchange.store.mongodb_store.client import (
     SPOOL_COLLECTION_NAME,
     build_client_options,
 )
+from lattice_exchange.store.replication import object_server
 from lattice_exchange.store.replication.config import ReplicaEndpoint, load_replica_config
 from lattice_exchange.store.replication.messages import Phase, SupervisorStatus
 from lattice_exchange.store.replication.provisioning import (
@@ -40,7 +41,10 @@ _FREEZE_SECONDS = 3600
 
 def create_loopback_endpoints(count: int) -> list[ReplicaEndpoint]:
     """Return endpoints on free ports."""
-    return [ReplicaEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port()) for _ in range(count)]
+    return [
+        ReplicaEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port(), reserve_port())
+        for _ in range(count)
+    ]
 
 
 class ReplicaSet:
@@ -65,8 +69,9 @@ class ReplicaSet:
             yield self
         finally:
             self.kill_all()
-            for path in [*self.directory.glob("*/data/db*"), *self.directory.glob("saved-disk-*")]:
-                shutil.rmtree(path)
+            for pattern in ("*/data/db*", "*/data/objects", "saved-disk-*"):
+                for path in list(self.directory.glob(pattern)):
+                    shutil.rmtree(path)
 
     def start_replicas(self, *indexes: int, arguments: Sequence[str] = ()) -> None:
         """Start supervisors. The configuration file follows the interpreter's `arguments`."""
@@ -78,7 +83,7 @@ class ReplicaSet:
 
     def kill_replicas(self, *indexes: int) -> None:
         """Send SIGKILL to the supervisors, and wait until their servers have died with them."""
-        servers = [server for index in indexes for server in self.list_servers(index)]
+        servers = [server for index in indexes for server in self._list_children(index)]
         processes = [self._processes.pop(index) for index in indexes]
         for process in processes:
             process.kill()
@@ -91,16 +96,20 @@ class ReplicaSet:
 
     def pause_replicas(self, index: int) -> None:
         psutil.Process(self._processes[index].pid).suspend()
-        for server in self.list_servers(index):
+        for server in self._list_children(index):
             server.suspend()
 
     def resume_replicas(self, index: int) -> None:
-        for server in self.list_servers(index):
+        for server in self._list_children(index):
             server.resume()
         psutil.Process(self._processes[index].pid).resume()
 
     def list_servers(self, index: int) -> list[psutil.Process]:
-        return psutil.Process(self._processes[index].pid).children()
+        """Return the replica's `mongod`, if it is running."""
+        return [child for child in self._list_children(index) if not is_object_server(child)]
+
+    def list_object_servers(self, index: int) -> list[psutil.Process]:
+        return [child for child in self._list_children(index) if is_object_server(child)]
 
     def index_process_ids(self) -> dict[int, int]:
         """Return the replica index of each running supervisor and server, by process ID."""
@@ -334,6 +343,9 @@ class ReplicaSet:
         expected_count = self.count_keepalive_entries() + count
         wait_until(lambda: self.count_keepalive_entries() >= expected_count, "the log advances")
 
+    def _list_children(self, index: int) -> list[psutil.Process]:
+        return psutil.Process(self._processes[index].pid).children()
+
     def _connect_directly(self, index: int) -> MongoClient:
         config = load_replica_config(self.files.replica_config_files[index])
         address = config.endpoint.database_address
@@ -350,6 +362,12 @@ def run_replica_set(
 ) -> contextlib.AbstractContextManager[ReplicaSet]:
     """Return a context that runs a new set."""
     return ReplicaSet(directory, **settings).run()
+
+
+def is_object_server(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return object_server.__name__ in process.cmdline()
+    return False
 
 
 def _is_alive(process: psutil.Process) -> bool:

@@ -31,6 +31,7 @@ CLUSTER_PATHS = (
     "formats/test_changed_seller.py",
     "formats/test_cluster.py",
     "migrations/test_open_purchases.py",
+    "objects/test_server_faults.py",
     "store/",
     "system/",
 )
@@ -52,7 +53,7 @@ def get_tier(item):
     path = get_relative_path(item)
     if path.startswith(CLUSTER_PATHS) or CLUSTER_FIXTURES & set(item.fixturenames):
         return "cluster"
-    if any(server in item.name.partition("[")[2] for server in ("mongodb", "bucket")):
+    if any(server in item.name.partition("[")[2] for server in ("mongodb", "bucket", "servers")):
         return "cluster"
     return "statistical" if path.startswith(STATISTICAL_PATHS) else "unit"
 

@@ -15,7 +15,7 @@ from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION
 from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.simulation.cluster import LocalCluster, processes
-from lattice_exchange.simulation.cluster.ports import reserve_port
+from lattice_exchange.simulation.cluster.ports import PORT_RANGE, reserve_port, try_reserve_port
 from lattice_exchange.simulation.cluster.state import read_state, write_state
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.replication.config import load_replica_config
@@ -23,6 +23,7 @@ from lattice_exchange.store.replication.provisioning import (
     initialize_replica_set,
     provision_replica_set,
 )
+from lattice_exchange.store.settings import compute_object_port
 from testing.cli import run_lattice_json
 from tests.formats.fixture import (
     BUYER_ID,
@@ -61,6 +62,14 @@ def select_sqlite_store(cluster, paths):
     write_state(paths.state, state)
 
 
+def reserve_port_pair():
+    """Return a port whose default object port is reserved too, because old files name none."""
+    while True:
+        object_port = compute_object_port(port := reserve_port())
+        if object_port in PORT_RANGE and try_reserve_port(object_port):
+            return port
+
+
 def load_replicas(cluster, paths):
     (paths.state / "replicas" / "initialized").unlink()
     for replica in cluster.state.list_processes("replica"):
@@ -71,7 +80,7 @@ def load_replicas(cluster, paths):
 
 @pytest.fixture(params=[select_sqlite_store, load_replicas], ids=["sqlite", "mongodb"])
 def cluster(request, paths, expectations):
-    paths.replace_in_configs({str(port): str(reserve_port()) for port in expectations.ports})
+    paths.replace_in_configs({str(port): str(reserve_port_pair()) for port in expectations.ports})
     renew_certificates(paths)
     cluster = LocalCluster(paths.market, paths.state)
     cluster.state = read_state(paths.state)

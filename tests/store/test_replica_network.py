@@ -50,7 +50,7 @@ async def send_beside_same_port_pair(port):
 @pytest.mark.anyio
 async def test_link_is_rejected_if_another_connection_has_the_same_ports():
     port = reserve_port()
-    endpoint = SimpleNamespace(database_port=port, supervisor_port=reserve_port())
+    endpoint = SimpleNamespace(list_ports=lambda: [port])
     network = ReplicaNetwork(
         SimpleNamespace(endpoints=[endpoint], index_process_ids=lambda: {os.getpid(): 1})
     )

@@ -10,6 +10,8 @@ import typer
 
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.tasks.task_store import repair_task_history
+from lattice_exchange.objects.messages import ServerStatus
+from lattice_exchange.objects.replicated import ReplicatedObjectStore
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.recovery.archive.locations import open_objects
 from lattice_exchange.recovery.archive.snapshot import Snapshot, read_snapshot
@@ -25,11 +27,14 @@ from lattice_exchange.store.replication.config import (
     load_replica_config,
 )
 from lattice_exchange.store.replication.installation import locate_mongod
+from lattice_exchange.store.replication.messages import SupervisorStatus
 from lattice_exchange.store.replication.supervisor import run_supervisor
 from lattice_exchange.store.replication.transport import SupervisorClient
 from lattice_exchange.store.settings import MongoConfig
 
 DEFAULT_DATABASE_PORT = 27017
+
+_ENDPOINT_SYNTAX = "HOST[:PORT[:SUPERVISOR_PORT[:OBJECT_PORT]]]"
 
 app = typer.Typer()
 
@@ -42,7 +47,7 @@ def provision_replicas(
     addresses: Annotated[
         list[str],
         typer.Argument(
-            help="Three of HOST[:PORT[:SUPERVISOR_PORT]]. The defaults are 27017 and PORT + 1."
+            help=f"Three of {_ENDPOINT_SYNTAX}. The defaults are 27017, PORT + 1 and PORT + 1000."
         ),
     ],
     directory: Annotated[Path, typer.Option(help="Receives the keys and configurations.")],
@@ -82,7 +87,7 @@ def initialize_replicas(
 def print_status(config_file: ConfigOption, as_json: JsonOption = False) -> None:
     """Show what each supervisor is doing. Exits with 1 if the nodes have no usable primary."""
     config = load_replica_config(config_file)
-    statuses = asyncio.run(SupervisorClient(config).collect_statuses())
+    statuses, object_statuses = asyncio.run(_collect_statuses(config))
     verdicts = [status.client_verdict for status in statuses.values()]
     rows = [
         {
@@ -91,6 +96,8 @@ def print_status(config_file: ConfigOption, as_json: JsonOption = False) -> None
             "phase": status.phase if (status := statuses.get(index)) else "unreachable",
             "is_primary": status is not None and status.is_primary,
             "is_suspected": any(item.is_suspected(endpoint.database_address) for item in verdicts),
+            "object_spare_bytes": (objects := object_statuses[index]) and objects.spare_bytes,
+            "damaged_object_count": objects and objects.damaged_count,
             "last_error": status and status.last_error,
         }
         for index, endpoint in enumerate(config.endpoints)
@@ -122,6 +129,18 @@ def force_recovery(
     asyncio.run(provisioning.force_recovery(config, timeout_seconds))
     print(asyncio.run(_complete_from_archive(config, snapshot)), file=sys.stderr)
     print_status(config_file, as_json)
+
+
+async def _collect_statuses(
+    config: ReplicaConfig,
+) -> tuple[dict[int, SupervisorStatus], list[ServerStatus | None]]:
+    objects = ReplicatedObjectStore([x.object_address for x in config.endpoints], config.tls)
+    try:
+        return await asyncio.gather(
+            SupervisorClient(config).collect_statuses(), objects.collect_statuses()
+        )
+    finally:
+        await objects.close()
 
 
 async def _complete_from_archive(config: ReplicaConfig, snapshot: Snapshot | None) -> str:
@@ -158,8 +177,9 @@ def _parse_endpoint(address: str) -> ReplicaEndpoint:
     host, *port_texts = address.split(":")
     try:
         ports = [*map(int, port_texts)] or [DEFAULT_DATABASE_PORT]
-        database_port, supervisor_port = ports if len(ports) > 1 else (ports[0], ports[0] + 1)
-        fields = {"host": host, "database_port": database_port, "supervisor_port": supervisor_port}
+        ports += [ports[0] + 1] * (len(ports) == 1)
+        names = ("database_port", "supervisor_port", "object_port")[: len(ports)]
+        fields = {"host": host, **dict(zip(names, ports, strict=True))}
         return msgspec.convert(fields, ReplicaEndpoint)
     except ValueError as error:
-        raise typer.BadParameter(f"{address!r} is not HOST[:PORT[:SUPERVISOR_PORT]]") from error
+        raise typer.BadParameter(f"{address!r} is not {_ENDPOINT_SYNTAX}") from error

@@ -101,8 +101,8 @@ class ObjectStore(Protocol):
         """Delete the object `path` and all objects under `path/`, also on a full disk.
 
         Returns:
-            Whether every disk has removed its copies. Otherwise the deletion is durable and no
-            read succeeds, but a copy may remain until `repair_objects` or another call removes it.
+            Whether every disk has removed its copies. Otherwise two disks have the tombstone and
+            reads fail, but the third may keep a copy: repeat the call until it returns True.
         """
 
     async def measure_spare_bytes(self) -> int | None:

@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from lattice_exchange.objects.backend import ObjectBackend
-from lattice_exchange.objects.names import is_enclosed
+from lattice_exchange.objects.names import is_enclosed, is_valid_name
 from lattice_exchange.protocol.files import sync_path
 
 # Files are written here first. Each starts with its object's name, so that removal includes it.
@@ -62,14 +62,19 @@ class DirectoryBackend(ObjectBackend):
         with suppress(*_ABSENCE_ERRORS):
             self._sync_path(target.parent)
 
-    def remove_staged_files(self, path: str = "") -> None:
+    def remove_staged_files(
+        self, path: str = "", min_age_seconds: float = _ABANDONMENT_SECONDS
+    ) -> None:
         """Remove the unfinished files of `path` and under it, and those that a crash has left."""
         for child in self.list_children(_STAGING_NAME):
             file, name = self._staging_directory / child, child.partition("+")[0].replace("~", "/")
             with suppress(FileNotFoundError):
-                age_seconds = time.time() - file.stat().st_mtime
-                if is_enclosed(name, {path}) or age_seconds > _ABANDONMENT_SECONDS:
+                if (
+                    is_enclosed(name, {path})
+                    or time.time() - file.stat().st_mtime > min_age_seconds
+                ):
                     file.unlink()
+                    self._sync_path(self._staging_directory)
 
     def list_children(self, directory_name: str) -> list[str]:
         with suppress(FileNotFoundError):
@@ -77,22 +82,29 @@ class DirectoryBackend(ObjectBackend):
         return []
 
     def list_names(self, prefix: str) -> list[str]:
+        return list(self.iterate_names(prefix))
+
+    def iterate_names(self, prefix: str, after: str = "") -> Iterator[str]:
+        """Yield the names that start with `prefix` and sort after `after`, in ascending order."""
         directory_name, separator, stem = prefix.rpartition("/")
-        return list(self._iterate_names(directory_name + separator, stem))
+        children: list[str] = []
+        with suppress(*_ABSENCE_ERRORS), os.scandir(self._directory / directory_name) as entries:
+            children = sorted(
+                directory_name + separator + entry.name + "/" * entry.is_dir()
+                for entry in entries
+                if entry.name.startswith(stem) and is_valid_name(entry.name)
+            )
+        for child in children:
+            if not child.endswith("/"):
+                if child > after:
+                    yield child
+            elif child > after or after.startswith(child):
+                yield from self.iterate_names(child, after)
 
     def measure_disk(self) -> tuple[int, int]:
         directory = self._directory if self._directory.exists() else self._directory.parent
         usage = shutil.disk_usage(directory)
         return usage.total, usage.free
-
-    def _iterate_names(self, directory_prefix: str, stem: str) -> Iterator[str]:
-        with suppress(*_ABSENCE_ERRORS), os.scandir(self._directory / directory_prefix) as entries:
-            for entry in entries:
-                if entry.name.startswith(stem) and not entry.name.startswith("."):
-                    if entry.is_dir():
-                        yield from self._iterate_names(f"{directory_prefix}{entry.name}/", "")
-                    else:
-                        yield directory_prefix + entry.name
 
     def _write_file(self, name: str, content: bytes, publish: Callable[[str, Path], None]) -> bool:
         path = self._directory / name

@@ -8,7 +8,7 @@ without any key.
 
 import hashlib
 import re
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 from lattice_exchange.objects.base import MAX_OBJECT_BYTES
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -60,6 +60,11 @@ def list_enclosing_paths(name: str) -> list[str]:
 def is_enclosed(name: str, paths: Container[str]) -> bool:
     """Return whether `name` is one of `paths`, or is under one."""
     return any(path in paths for path in list_enclosing_paths(name))
+
+
+def select_enclosing_paths(names: Iterable[str], paths: Container[str]) -> set[str]:
+    """Return those of `paths` that include one of `names`."""
+    return {path for name in names for path in list_enclosing_paths(name) if path in paths}
 
 
 def encode_content(name: str, content: bytes) -> bytes:

@@ -7,7 +7,7 @@ from pathlib import Path
 from lattice_exchange.objects.backend import ObjectBackend, require_conditional_writes
 from lattice_exchange.objects.base import ObjectStore, RepairReport
 from lattice_exchange.objects.directory import DirectoryBackend
-from lattice_exchange.objects.names import encode_content, is_enclosed
+from lattice_exchange.objects.names import encode_content, is_enclosed, select_enclosing_paths
 from lattice_exchange.objects.volume import Volume
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -57,19 +57,16 @@ class SingleObjectStore(ObjectStore):
         self, live_names: set[str], deleted_paths: set[str], prefix: str
     ) -> RepairReport:
         stored_names = set(self._volume.list_names(prefix))
-        unexpected_names = sorted(stored_names - live_names)
-        deleted_names = {
-            name
-            for name in unexpected_names
-            if is_enclosed(name, deleted_paths) or self._volume.find_tombstone(name)
-        }
-        for name in deleted_names:
-            self._volume.delete_objects(name)
-        missing_names = sorted(live_names - stored_names)
+        doubtful_names = stored_names ^ live_names
+        deleted_paths |= set(filter(None, map(self._volume.find_tombstone, doubtful_names)))
+        stragglers = [name for name in stored_names if is_enclosed(name, deleted_paths)]
+        for path in select_enclosing_paths(stragglers, deleted_paths):
+            self._volume.delete_objects(path)
+        names = sorted(name for name in doubtful_names if not is_enclosed(name, deleted_paths))
         return RepairReport(
-            removed_count=len(deleted_names),
-            lost_names=tuple(x for x in missing_names if not self._volume.find_tombstone(x)),
-            unknown_names=tuple(x for x in unexpected_names if x not in deleted_names),
+            removed_count=len(stragglers),
+            lost_names=tuple(name for name in names if name in live_names),
+            unknown_names=tuple(name for name in names if name in stored_names),
         )
 
 

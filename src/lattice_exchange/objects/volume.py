@@ -30,7 +30,9 @@ from lattice_exchange.objects.names import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-_LIVE_PREFIX = "live/"
+LIVE_PREFIX = "live/"
+TOMBSTONE_SHARDS = tuple(f"{index:02x}" for index in range(256))
+
 _FULL_DISK_ERRORS = {errno.ENOSPC, errno.EDQUOT}
 
 
@@ -65,9 +67,15 @@ class Volume:
         """Return the stored form of `name`, unverified."""
         require_valid_name(name)
         with self._convert_errors():
-            stored = self._backend.find_object(_LIVE_PREFIX + name)
-            if self.find_tombstone(name) is not None:
-                raise ObjectDeletedError(name)
+            try:
+                stored = self._backend.find_object(LIVE_PREFIX + name)
+            except OSError as error:
+                if error.errno == errno.EIO:
+                    raise ObjectDamagedError(f"the object {name} is unreadable: {error}") from error
+                raise
+            finally:
+                if self.find_tombstone(name) is not None:
+                    raise ObjectDeletedError(name)
         if stored is None:
             raise ObjectNotFoundError(name)
         return stored
@@ -88,12 +96,18 @@ class Volume:
                     return path
         return None
 
+    def list_tombstones(self, shard: str) -> list[str]:
+        """Return the sorted deleted paths in one of `TOMBSTONE_SHARDS`."""
+        with self._convert_errors():
+            children = self._backend.list_children(f"deleted/{shard}")
+        return sorted(filter(is_valid_name, (child.replace("~", "/") for child in children)))
+
     def list_names(self, prefix: str) -> list[str]:
         """Return the stored names that start with `prefix`, even if they have a tombstone."""
         require_valid_prefix(prefix)
         with self._convert_errors():
-            names = self._backend.list_names(_LIVE_PREFIX + prefix)
-        return sorted(filter(is_valid_name, (name.removeprefix(_LIVE_PREFIX) for name in names)))
+            names = self._backend.list_names(LIVE_PREFIX + prefix)
+        return sorted(filter(is_valid_name, (name.removeprefix(LIVE_PREFIX) for name in names)))
 
     def delete_objects(self, path: str) -> None:
         """Write the tombstone of `path`, and remove the objects that it includes."""
@@ -104,9 +118,9 @@ class Volume:
             except OSError as error:
                 if error.errno not in _FULL_DISK_ERRORS:
                     raise
-                self._backend.remove_objects(_LIVE_PREFIX + path)
+                self._backend.remove_objects(LIVE_PREFIX + path)
                 self._backend.create_object(_build_tombstone_name(path), b"")
-            self._backend.remove_objects(_LIVE_PREFIX + path)
+            self._backend.remove_objects(LIVE_PREFIX + path)
 
     def measure_spare_bytes(self) -> int | None:
         """Return the available bytes beyond the reserve, or None if there is no known limit."""
@@ -114,22 +128,20 @@ class Volume:
             return self._measure_excess_bytes(reserve_share=1.0)
 
     def _store_copy(self, name: str, stored: bytes) -> None:
-        if self._backend.create_object(_LIVE_PREFIX + name, stored):
+        if self._backend.create_object(LIVE_PREFIX + name, stored):
             return
         try:
-            existing = self._backend.find_object(_LIVE_PREFIX + name)
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
+            existing = self.read_object(name)
+        except ObjectDamagedError:
             existing = None
         if existing != stored:
             if existing is not None and decode_content(name, existing) is not None:
                 raise ObjectConflictError(name)
-            self._backend.replace_object(_LIVE_PREFIX + name, stored)
+            self._backend.replace_object(LIVE_PREFIX + name, stored)
 
     def _require_no_tombstone(self, name: str) -> None:
         if (path := self.find_tombstone(name)) is not None:
-            self._backend.remove_objects(_LIVE_PREFIX + path)
+            self._backend.remove_objects(LIVE_PREFIX + path)
             raise ObjectDeletedError(name)
 
     def _require_space(self, name: str, byte_count: int) -> None:

@@ -70,4 +70,6 @@ async def open_object_store(config: StoreConfig) -> ObjectStore:
         return await open_location(config.object_location)
     if isinstance(config, SqliteConfig):
         return await open_location(f"{await asyncio.to_thread(Path(config.path).resolve)}.objects")
-    raise LatticeError(ErrorCode.INVALID_REQUEST, "a replica set needs an object_location")
+    from lattice_exchange.objects.replicated import ReplicatedObjectStore
+
+    return ReplicatedObjectStore(config.list_object_addresses(), config.tls)

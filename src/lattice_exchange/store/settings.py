@@ -7,6 +7,9 @@ from lattice_exchange.protocol.network.tls import TlsFiles
 
 STORE_CONFIG_FORMAT_VERSION = 1
 
+_OBJECT_PORT_OFFSET = 1000
+_MAX_PORT = 65535
+
 
 class StoreSettings(
     msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="kind"
@@ -38,9 +41,33 @@ class MongoConfig(StoreSettings, frozen=True, tag="mongodb"):
             new quotes off the secondaries, and is off because quotes then wait for each
             election. Turn it on, on all nodes together, only if both secondaries are much further
             away than the primary. journal/quotes-without-primary.md has the comparison.
+        object_addresses: `host:port` of every replica's object server, in the order of
+            `addresses`. By default each is on the `compute_object_port` of its replica.
     """
 
     addresses: tuple[str, ...]
     tls: TlsFiles
     timeout_seconds: float = 8.0
     primary_only: bool = False
+    object_addresses: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.object_location and not self.object_location.startswith("s3://"):
+            raise ValueError(
+                f"with replicas, object_location must be s3://BUCKET/PREFIX, got "
+                f"{self.object_location!r}; a directory is each replica's object_directory"
+            )
+
+    def list_object_addresses(self) -> tuple[str, ...]:
+        """Return `object_addresses`, or their defaults."""
+        return self.object_addresses or tuple(
+            f"{host}:{compute_object_port(int(port))}"
+            for host, _, port in (address.rpartition(":") for address in self.addresses)
+        )
+
+
+def compute_object_port(database_port: int) -> int:
+    """Return the default port of the object server beside the database on `database_port`."""
+    port = database_port + _OBJECT_PORT_OFFSET
+    return port if port <= _MAX_PORT else database_port - _OBJECT_PORT_OFFSET

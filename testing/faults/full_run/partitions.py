@@ -53,7 +53,7 @@ class PartitionInjector(Injector):
         self._ports = {record.id: [] for record in cluster.state.list_processes()} | {"client": []}
         for record in cluster.state.list_processes("replica"):
             endpoint = load_replica_config(Path(record.config_file)).endpoint
-            self._ports[record.id] = [endpoint.database_port, endpoint.supervisor_port]
+            self._ports[record.id] = endpoint.list_ports()
         for record in cluster.state.list_processes("exchange"):
             config = tomllib.loads(Path(record.config_file).read_text())
             self._ports[record.id] = [config["api_port"], config["gateway_port"]]

@@ -105,7 +105,7 @@ def _configure_store(state: ClusterState, state_directory: Path) -> StoreConfig:
         (state_directory / "store").mkdir(exist_ok=True, mode=0o700)
         return SqliteConfig(str(state_directory / "store" / "lattice.sqlite3"))
     endpoints = [
-        ReplicaEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port())
+        ReplicaEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port(), reserve_port())
         for _ in range(state.replica_count)
     ]
     files = provision_replica_set(state_directory / REPLICA_DIRECTORY_NAME, endpoints)

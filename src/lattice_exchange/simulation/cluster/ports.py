@@ -20,14 +20,20 @@ def reserve_port() -> int:
     excludes other clusters in the meantime, and does not block the server.
     """
     for port in random.SystemRandom().sample(PORT_RANGE, MAX_ATTEMPT_COUNT):
-        reservation = socket.socket(type=socket.SOCK_DGRAM)
-        try:
-            reservation.bind((LOOPBACK_HOST, port))
-            with socket.socket() as probe:
-                probe.bind((LOOPBACK_HOST, port))
-        except OSError:
-            reservation.close()
-        else:
-            _reservations.append(reservation)
+        if try_reserve_port(port):
             return port
     raise LatticeError(ErrorCode.UNAVAILABLE, f"found no free loopback port in {PORT_RANGE}")
+
+
+def try_reserve_port(port: int) -> bool:
+    """Reserve `port` like `reserve_port`, and return whether it was free."""
+    reservation = socket.socket(type=socket.SOCK_DGRAM)
+    try:
+        reservation.bind((LOOPBACK_HOST, port))
+        with socket.socket() as probe:
+            probe.bind((LOOPBACK_HOST, port))
+    except OSError:
+        reservation.close()
+        return False
+    _reservations.append(reservation)
+    return True

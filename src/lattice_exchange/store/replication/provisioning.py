@@ -72,6 +72,10 @@ def provision_replica_set(
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, f"expected {REPLICA_COUNT} distinct replicas: {addresses}"
         )
+    sockets = [(endpoint.host, port) for endpoint in endpoints for port in endpoint.list_ports()]
+    if duplicates := sorted({item for item in sockets if sockets.count(item) > 1}):
+        message = f"two servers would listen on each of {duplicates}; choose other ports"
+        raise LatticeError(ErrorCode.INVALID_REQUEST, message)
     directory = directory.absolute()
     _require_same_authority(directory)
     authority = CertificateAuthority.load_or_create(directory / "authority")
@@ -87,6 +91,10 @@ def provision_replica_set(
     if store_config_file.exists():
         existing = read_config_file(store_config_file, MongoConfig)
         store_config = msgspec.structs.replace(existing, addresses=addresses, tls=client_tls)
+    # Defaults are not written, so that they follow an edit of `addresses`.
+    has_object_port = any(endpoint.object_port for endpoint in endpoints)
+    object_addresses = tuple(x.object_address for x in endpoints) if has_object_port else ()
+    store_config = msgspec.structs.replace(store_config, object_addresses=object_addresses)
     write_private_file(store_config_file, msgspec.toml.encode(store_config))
     return ReplicaSetFiles(config_files, tuple(data_directories), store_config, store_config_file)
 

@@ -43,6 +43,7 @@ from lattice_exchange.store.replication.messages import (
     WriteSpool,
     require_recovery_version,
 )
+from lattice_exchange.store.replication.object_server import supervise_object_server
 from lattice_exchange.store.replication.planning import ALL_INDEXES
 from lattice_exchange.store.replication.recovery import RecoveryCoordinator
 from lattice_exchange.store.replication.server import MongodServer
@@ -107,6 +108,7 @@ class Supervisor:
                 tasks.create_task(self._coordinate_recovery())
                 tasks.create_task(self._membership.maintain_peer_connections())
                 tasks.create_task(self._wall_clock.sample_clock())
+                tasks.create_task(supervise_object_server(self._config))
         finally:
             listener.close()
             await self._membership.close()

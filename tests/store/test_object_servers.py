@@ -1,0 +1,91 @@
+"""The object servers that the replicas' supervisors run."""
+
+import asyncio
+import contextlib
+import json
+
+import msgspec
+import pytest
+
+from lattice_exchange.objects.base import ObjectUnavailableError
+from lattice_exchange.store.config import load_store_config, open_object_store
+from lattice_exchange.store.replication.config import load_replica_config
+from lattice_exchange.store.settings import MongoConfig
+from testing.cli import call_lattice, run_lattice_json
+from testing.object_servers import list_stored_names
+from testing.replica_set import run_replica_set
+from testing.waiting import wait_until
+
+
+def call_objects(config, method_name, *arguments):
+    async def call_method():
+        objects = await open_object_store(config)
+        try:
+            return await getattr(objects, method_name)(*arguments)
+        finally:
+            await objects.close()
+
+    return asyncio.run(call_method())
+
+
+def test_supervisors_start_and_restart_the_servers_and_a_replaced_replica_is_repaired(tmp_path):
+    names = [f"keys/{index}" for index in range(12)]
+
+    def repair_completely():
+        with contextlib.suppress(ObjectUnavailableError):
+            return call_objects(replica_set.store_config, "repair_objects", names).is_complete
+
+    with run_replica_set(tmp_path, object_directory="disk") as replica_set:
+        directories = [path.with_name("disk") for path in replica_set.files.replica_config_files]
+        config_file = replica_set.files.replica_config_files[0]
+        wait_until(repair_completely, "all object servers answer")
+        for name in names:
+            call_objects(replica_set.store_config, "put_object", name, name.encode())
+        (server,) = replica_set.list_object_servers(0)
+        server.kill()
+        replica_set.kill_replicas(1)
+        rows = json.loads(
+            call_lattice("replica", "status", "--config", config_file, "--json").stdout
+        )
+        directories[1].rename(tmp_path / "lost-disk")
+        replica_set.start_replicas(1)
+        wait_until(repair_completely, "the objects are repaired")
+
+        assert replica_set.count_log_events(0, "object_server_restarting") == 1
+        assert rows[1]["object_spare_bytes"] is None
+        assert rows[2]["object_spare_bytes"] > 0
+        copies = [name for directory in directories for name in list_stored_names(directory)]
+        assert min(map(copies.count, names)) >= 2
+        assert call_objects(replica_set.store_config, "get_object", names[0]) == b"keys/0"
+
+
+@pytest.mark.parametrize(
+    ("addresses", "expected_addresses"),
+    [
+        (("a", "b:5000", "c:65000:7"), ("a:28017", "b:6000", "c:64000")),
+        (("a:1:2:3", "a:27017", "a:27019"), ("a:3", "a:28017", "a:28019")),
+    ],
+)
+def test_replicas_and_nodes_agree_on_the_object_ports(tmp_path, addresses, expected_addresses):
+    files = run_lattice_json("replica", "provision", "--directory", tmp_path, *addresses)
+
+    store_config = load_store_config(tmp_path / "client" / "store.toml")
+    endpoints = [load_replica_config(tmp_path / x).endpoint for x in files["replica_config_files"]]
+    assert store_config.list_object_addresses() == expected_addresses
+    assert tuple(endpoint.object_address for endpoint in endpoints) == expected_addresses
+
+
+def test_files_without_object_settings_use_the_default_ports(tmp_path):
+    call_lattice("replica", "provision", "--directory", tmp_path, "a", "b", "c")
+    table = msgspec.toml.decode((tmp_path / "client" / "store.toml").read_bytes())
+    table = {key: value for key, value in table.items() if not key.startswith("object")}
+
+    assert "object" not in (tmp_path / "replica-0" / "replica.toml").read_text()
+    assert msgspec.convert(table, MongoConfig).list_object_addresses()[0] == "a:28017"
+
+
+def test_object_port_that_another_server_uses_is_refused(tmp_path):
+    result = call_lattice("replica", "provision", "--directory", tmp_path, "a:5000", "a:6000", "b")
+
+    assert result.returncode != 0
+    assert "two servers would listen" in result.stderr
