@@ -57,6 +57,11 @@ RAW_DECODER_COUNTS = {
     "seller.records.record_store": 3,
     "seller.records.segment_store": 1,
     "seller.state.database": 4,
+    # The object servers' routes: `tests/objects/test_server_faults.py`.
+    "objects.link": 3,
+    "objects.server": 1,
+    # What a supervisor has just read with `read_config_file`, passed to its child.
+    "store.replication.object_server": 1,
     # An archive's commit: this file.
     "recovery.archive.runs": 2,
     # A signed document and a delivered model: `test_unknown_versions.py`.

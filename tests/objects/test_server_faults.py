@@ -300,6 +300,13 @@ async def test_only_a_node_or_replica_of_the_same_authority_is_served(servers, o
     assert await objects.get_object("key") == b"content"
 
 
+async def test_server_of_another_version_is_unavailable_and_not_empty(objects, monkeypatch):
+    monkeypatch.setattr("lattice_exchange.objects.link.ROUTE_PREFIX", "/v999")
+
+    with pytest.raises(ObjectUnavailableError, match="404"):
+        await objects.get_object("key")
+
+
 def test_two_servers_cannot_share_a_directory(servers):
     config = msgspec.structs.replace(servers.configs[1], directory=servers.configs[0].directory)
     command = [sys.executable, "-m", "testing.object_servers", msgspec.json.encode(config)]

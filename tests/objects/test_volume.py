@@ -17,6 +17,7 @@ from lattice_exchange.objects.base import (
 from lattice_exchange.objects.directory import DirectoryBackend
 from lattice_exchange.objects.names import build_hashed_name, encode_content
 from lattice_exchange.objects.replicated import compute_spare_bytes
+from lattice_exchange.objects.single import open_location
 from lattice_exchange.objects.volume import Volume
 from lattice_exchange.protocol.errors import LatticeError
 from testing.object_servers import damage_objects
@@ -135,6 +136,14 @@ def test_absent_parent_directory_is_not_created(tmp_path):
 
     with pytest.raises(ObjectUnavailableError, match="unmounted"):
         write_content(volume, "a")
+
+
+@pytest.mark.anyio
+async def test_layout_of_a_later_release_is_refused(tmp_path):
+    (tmp_path / "format-version").write_text("2\n")
+
+    with pytest.raises(LatticeError, match="unsupported_version"):
+        await open_location(str(tmp_path))
 
 
 def test_iteration_resumes_after_any_name(backend):

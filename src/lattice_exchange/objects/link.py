@@ -19,7 +19,12 @@ from lattice_exchange.objects.base import (
     ObjectStoreFullError,
     ObjectUnavailableError,
 )
-from lattice_exchange.objects.messages import STATUS_BY_ERROR_TYPE, Listing, ServerStatus
+from lattice_exchange.objects.messages import (
+    ROUTE_PREFIX,
+    STATUS_BY_ERROR_TYPE,
+    Listing,
+    ServerStatus,
+)
 from lattice_exchange.objects.names import decode_content
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -163,7 +168,9 @@ class ServerLink:
         timeout = aiohttp.ClientTimeout(total=timeout_seconds or self._timeout_seconds)
         try:
             payload = _BufferPayload(body) if body else body
-            request = self._session.request(method, route + name, data=payload, timeout=timeout)
+            request = self._session.request(
+                method, ROUTE_PREFIX + route + name, data=payload, timeout=timeout
+            )
             async with request as response:
                 answer = await response.read()
         except (aiohttp.ClientError, OSError) as error:

@@ -13,6 +13,8 @@ from lattice_exchange.objects.base import (
 )
 from lattice_exchange.protocol.errors import LatticeError
 
+# Starts every route. A server of another version answers 404, and so counts as unavailable.
+ROUTE_PREFIX = "/v1"
 # An absent object is not 404, which a server also answers to a route that it does not know.
 STATUS_BY_ERROR_TYPE: dict[type[LatticeError], HTTPStatus] = {
     ObjectNotFoundError: HTTPStatus.FAILED_DEPENDENCY,

@@ -16,7 +16,12 @@ from aiohttp.typedefs import Handler
 
 from lattice_exchange.objects.base import MAX_OBJECT_BYTES
 from lattice_exchange.objects.directory import DirectoryBackend
-from lattice_exchange.objects.messages import STATUS_BY_ERROR_TYPE, Listing, ServerStatus
+from lattice_exchange.objects.messages import (
+    ROUTE_PREFIX,
+    STATUS_BY_ERROR_TYPE,
+    Listing,
+    ServerStatus,
+)
 from lattice_exchange.objects.names import CHECKSUM_BYTES, compute_digest
 from lattice_exchange.objects.scrub import Scrubber
 from lattice_exchange.objects.volume import TOMBSTONE_SHARDS, Volume
@@ -55,14 +60,14 @@ class _Routes:
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
-            web.put("/objects/{name:.+}", self._put_object),
-            web.get("/objects/{name:.+}", self._get_object),
-            web.delete("/objects/{name:.+}", self._delete_objects),
-            web.get("/names", self._get_listing),
-            web.get("/tombstones", self._find_tombstones),
-            web.get("/shards", self._get_shard_digests),
-            web.get("/shards/{shard:[0-9a-f]{2}}", self._get_shard),
-            web.get("/status", self._get_status),
+            web.put(ROUTE_PREFIX + "/objects/{name:.+}", self._put_object),
+            web.get(ROUTE_PREFIX + "/objects/{name:.+}", self._get_object),
+            web.delete(ROUTE_PREFIX + "/objects/{name:.+}", self._delete_objects),
+            web.get(ROUTE_PREFIX + "/names", self._get_listing),
+            web.get(ROUTE_PREFIX + "/tombstones", self._find_tombstones),
+            web.get(ROUTE_PREFIX + "/shards", self._get_shard_digests),
+            web.get(ROUTE_PREFIX + "/shards/{shard:[0-9a-f]{2}}", self._get_shard),
+            web.get(ROUTE_PREFIX + "/status", self._get_status),
         ]
 
     async def _put_object(self, request: web.Request) -> web.Response:
@@ -127,6 +132,7 @@ async def serve_objects(config: ServerConfig) -> None:
     backend = DirectoryBackend(Path(config.directory))
     backend.remove_staged_files(min_age_seconds=float("-inf"))
     volume = Volume(backend, config.max_reserve_bytes)
+    volume.require_known_format()
     scrubber = Scrubber(backend, volume)
     application = web.Application(middlewares=[_guard_request], client_max_size=_MAX_BODY_BYTES)
     application.add_routes(_Routes(volume, scrubber).list_routes())

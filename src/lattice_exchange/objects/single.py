@@ -15,10 +15,10 @@ _MAX_RESERVE_BYTES = 2**26
 
 
 class SingleObjectStore(ObjectStore):
-    """The objects in `backend`, which several processes may share."""
+    """The objects in `volume`, which several processes may share."""
 
-    def __init__(self, backend: ObjectBackend) -> None:
-        self._volume = Volume(backend, _MAX_RESERVE_BYTES)
+    def __init__(self, volume: Volume) -> None:
+        self._volume = volume
 
     async def put_object(self, name: str, content: bytes) -> None:
         await asyncio.to_thread(self._write_content, name, content)
@@ -72,14 +72,21 @@ class SingleObjectStore(ObjectStore):
 
 async def open_location(location: str) -> ObjectStore:
     """Open the objects in a directory whose parent exists, or under `s3://BUCKET/PREFIX`."""
+    return SingleObjectStore(await asyncio.to_thread(_open_volume, location))
+
+
+def _open_volume(location: str) -> Volume:
+    backend: ObjectBackend
     if location.startswith("s3://"):
         # Imported here because the S3 library belongs to an optional extra.
         from lattice_exchange.objects.bucket import BucketBackend
 
-        backend = BucketBackend(location)
-        await asyncio.to_thread(require_conditional_writes, backend)
-        return SingleObjectStore(backend)
-    if "://" in location:
+        require_conditional_writes(backend := BucketBackend(location))
+    elif "://" in location:
         message = f"objects are in a directory or in s3://BUCKET/PREFIX, got {location!r}"
         raise LatticeError(ErrorCode.INVALID_REQUEST, message)
-    return SingleObjectStore(DirectoryBackend(Path(location)))
+    else:
+        backend = DirectoryBackend(Path(location))
+    volume = Volume(backend, _MAX_RESERVE_BYTES)
+    volume.require_known_format()
+    return volume

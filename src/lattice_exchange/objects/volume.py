@@ -29,10 +29,14 @@ from lattice_exchange.objects.names import (
     require_valid_prefix,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import require_format_version
 
 LIVE_PREFIX = "live/"
 TOMBSTONE_SHARDS = tuple(f"{index:02x}" for index in range(256))
 
+# The first layout needs no marker.
+_FORMAT_MARKER_NAME = "format-version"
+_FORMAT_VERSION = 1
 _FULL_DISK_ERRORS = {errno.ENOSPC, errno.EDQUOT}
 
 
@@ -48,6 +52,14 @@ class Volume:
     def __init__(self, backend: ObjectBackend, max_reserve_bytes: int) -> None:
         self._backend = backend
         self._max_reserve_bytes = max_reserve_bytes
+
+    def require_known_format(self) -> None:
+        """Raise `unsupported_version` if a later release has marked the layout as its own."""
+        with self._convert_errors():
+            marker = self._backend.find_object(_FORMAT_MARKER_NAME)
+        if marker is not None:
+            version = int(marker) if marker.strip().isdigit() else 0
+            require_format_version(self._backend.location, version, _FORMAT_VERSION)
 
     def write_object(self, name: str, stored: bytes) -> None:
         """Verify `stored`, and write it durably."""
