@@ -5,6 +5,7 @@ from concurrent import futures
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 import psutil
 import pytest
@@ -258,7 +259,25 @@ def test_quote_form_takes_a_budget_in_units_and_never_guesses_the_mode(cluster, 
     for row in page.locator("#quote_cursor").get_by_role("row", name="Compared").all():
         row.get_by_role("checkbox").check()
     page.get_by_role("button", name="Compare the selected quotes").click()
-    expect(page.get_by_role("row", name="Sellers").get_by_role("cell")).to_have_text(["s0000"] * 2)
+    cells = page.get_by_role("row", name=re.compile("^Sellers")).get_by_role("cell")
+    expect(cells).to_have_text(["s0000"] * 2)
+
+
+def test_comparison_shows_the_pooled_gain_of_an_unsold_seller(cluster, page):
+    with cluster.create_client("b0001") as client:
+        with np.load(cluster.market.get_buyer_path("b0001", "validation")) as arrays:
+            features, labels = arrays["features"], 1 - arrays["labels"]
+        task = client.create_task(
+            train=(features[:1_000], labels[:1_000]), validation=(features[1_000:], labels[1_000:])
+        )
+        quotes = [client.request_quote(task, [seller_id]) for seller_id in ("s0000", "s0001")]
+    sign_in(page, cluster.state.buyer_api_keys["b0001"])
+
+    page.goto("/console/comparison?" + "&".join(f"quote_ids={x.quote_id}" for x in quotes))
+
+    assert max(quote.predicted_gain for quote in quotes) < -5
+    cells = page.get_by_role("row", name="every named seller").get_by_role("cell")
+    expect(cells).to_contain_text([f"{quote.predicted_gain:+.1f}" for quote in quotes])
 
 
 def test_refused_payment_names_the_seller_and_offers_a_new_quote(cluster, page):

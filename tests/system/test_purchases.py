@@ -194,6 +194,8 @@ def test_provenance_names_the_model_and_its_audits_and_verifies_offline(
     assert "invalid_signature" in verify_text(saved.replace(SELLER_IDS[0], HARMFUL_ID, 1)).stderr
     model_path.write_bytes(model_path.read_bytes() + b"0")
     assert "invalid_signature" in verify_text(saved).stderr
+    client.download_model(payment, model_path, format="onnx")
+    assert verify_text(saved).returncode == 0
 
 
 def test_clinic_declines_quotes_below_its_minimum_price(cluster, buyer_id, task):

@@ -1,16 +1,20 @@
 """Delivered models as ONNX graphs."""
 
+import base64
 import hashlib
 import json
 
 import onnx
+from google.protobuf.message import DecodeError
 from onnx import TensorProto, helper, numpy_helper
 
 from lattice_exchange.models.export import ExportedModel, decode_model
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # Old versions, which every current runtime reads.
 _OPSET_VERSION = 13
 _IR_VERSION = 7
+_MODEL_FILE_KEY = "model_npz_base64"
 
 
 def convert_to_onnx(model_file: bytes) -> bytes:
@@ -26,9 +30,31 @@ def convert_to_onnx(model_file: bytes) -> bytes:
         "class_names": json.dumps(model.class_names),
         "feature_names": json.dumps(model.feature_names),
         "model_sha256": hashlib.sha256(model_file).hexdigest(),
+        _MODEL_FILE_KEY: base64.b64encode(model_file).decode(),
     }
     helper.set_model_props(converted, metadata)
     return bytes(converted.SerializeToString())
+
+
+def extract_model_file(content: bytes) -> bytes:
+    """Return the `.npz` file of which the untrusted `content` is the unchanged conversion.
+
+    Raises:
+        LatticeError: `invalid_file` if it has none, or `invalid_signature` if it computes another.
+    """
+    try:
+        model = onnx.load_model_from_string(content)
+        metadata = {item.key: item.value for item in model.metadata_props}
+        model_file = base64.b64decode(metadata[_MODEL_FILE_KEY], validate=True)
+    except (DecodeError, KeyError, ValueError):
+        raise LatticeError(
+            ErrorCode.INVALID_FILE,
+            f"expected an NPZ file, or an ONNX file with the metadata {_MODEL_FILE_KEY}: download "
+            "the model again",
+        ) from None
+    if model != onnx.load_model_from_string(convert_to_onnx(model_file)):
+        raise LatticeError(ErrorCode.INVALID_SIGNATURE, "the ONNX model has been changed")
+    return model_file
 
 
 def _build_graph(model: ExportedModel) -> onnx.GraphProto:

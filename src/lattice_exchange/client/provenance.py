@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from lattice_exchange.client.model_formats import restore_model_file
 from lattice_exchange.protocol import api_payments
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.key_ring import KeyRing, verify_unrevoked
@@ -26,6 +27,7 @@ def verify_provenance(
     """Verify and decode an untrusted statement of provenance, offline.
 
     Args:
+        model_path: A downloaded NPZ or ONNX file.
         key_ring: Required, as for `verify_receipt`.
 
     Raises:
@@ -37,13 +39,13 @@ def verify_provenance(
     payload = verify_unrevoked(signed, api_payments.Provenance, public_key, key_ring)
     if model_path is not None:
         try:
-            digest = hashlib.sha256(Path(model_path).read_bytes()).hexdigest()
+            digest = hashlib.sha256(restore_model_file(Path(model_path).read_bytes())).hexdigest()
         except OSError as error:
             raise LatticeError(ErrorCode.INVALID_FILE, f"{model_path}: {error.strerror}") from None
         if digest != payload.model_sha256:
             raise LatticeError(
                 ErrorCode.INVALID_SIGNATURE,
-                f"{model_path} has the SHA-256 digest {digest}, but the .npz model of payment "
-                f"{payload.payment_id} has {payload.model_sha256}",
+                f"the model in {model_path} has the SHA-256 digest {digest}, but "
+                f"that of payment {payload.payment_id} has {payload.model_sha256}",
             )
     return Provenance(**msgspec.structs.asdict(payload), signed_provenance=signed)

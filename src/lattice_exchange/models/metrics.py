@@ -160,9 +160,14 @@ class Scorer:
     def _find_detected_rows(self, scores: FloatArray, point: OperatingPoint) -> BoolArray:
         """Return whether each row is a true positive at the threshold of `point`."""
         is_positive = self.labels == point.positive_class
-        negatives = scores[~is_positive]
-        rank = max(math.ceil(point.specificity * len(negatives) - 1e-9), 1) - 1
-        return np.asarray(is_positive & (scores > np.partition(negatives, rank)[rank]))
+        threshold = select_threshold(scores[~is_positive], point.specificity)
+        return np.asarray(is_positive & (scores > threshold))
+
+
+def select_threshold(negative_scores: FloatArray, specificity: float) -> float:
+    """Return the lowest score that a share `specificity` of `negative_scores` does not exceed."""
+    rank = max(math.ceil(specificity * len(negative_scores) - 1e-9), 1) - 1
+    return float(np.partition(negative_scores, rank)[rank])
 
 
 def _compute_odds(likelihoods: FloatArray, label: int) -> FloatArray:

@@ -87,6 +87,14 @@ def test_sensitivity_of_label_groups_is_quoted_and_delivered(client, tables):
     probabilities = estimator.predict_proba(validation[0])
     delivered = score_probabilities(probabilities, np.arange(2), validation[1], point).sensitivity
     assert delivered - baseline >= quote.deliverable_gain - 0.5
+    is_detected = estimator.predict(validation[0]) == "Malignant"
+    assert 100 * is_detected[validation[1] == 1].mean() == pytest.approx(delivered, abs=1e-3)
+    assert is_detected[validation[1] == 0].mean() == pytest.approx(0.1, abs=0.002)
+    gains = quote.delivered_class_gains
+    assert gains["malignant"].gain == pytest.approx(
+        quote.delivered_score - quote.current_score, abs=1.1
+    )
+    assert (gains["benign"].current_score, gains["benign"].gain) == (90, 0)
 
 
 def test_mlp_with_1024_hidden_units_is_quoted_and_delivered(cluster, client, tables):

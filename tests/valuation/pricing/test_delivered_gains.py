@@ -90,9 +90,19 @@ def measure_score(metric, probabilities, labels, rows):
     )
 
 
-def measure_subsets(metric, probabilities, labels):
+def apply_threshold(probabilities, labels, is_delivered):
+    """Return values whose largest is class 1 for a tenth of the other classes' rows."""
+    scores, others = probabilities[:, 1], np.delete(probabilities, 1, axis=1)
+    scores = scores / others.max(axis=1) if is_delivered else scores
+    threshold = np.quantile(scores[labels != 1], 0.9, method="inverted_cdf")
+    return np.insert(others, 1, np.where(scores > threshold, 2, -1), axis=1)
+
+
+def measure_subsets(metric, probabilities, labels, *, is_delivered=False):
     groups = np.arange(len(labels)) % 3
     scores = [measure_score(metric, probabilities, labels, groups == x) for x in range(3)]
+    if metric == "sensitivity":
+        probabilities = apply_threshold(probabilities, labels, is_delivered)
     return np.array([*measure_recalls(probabilities, labels), *scores])
 
 
@@ -107,7 +117,8 @@ def test_quoted_figures_are_those_of_the_delivered_model(market, model, metric):
 
     def measure_gains(features, labels):
         before, after = predict_with_few_features(features), predict_probabilities(layers, features)
-        return measure_subsets(metric, after, labels) - measure_subsets(metric, before, labels)
+        scores = measure_subsets(metric, after, labels, is_delivered=True)
+        return scores - measure_subsets(metric, before, labels)
 
     figures = [*quote.delivered_class_gains.values(), *quote.delivered_group_gains.values()]
     expected_scores = measure_subsets(metric, current, VALIDATION.labels)

@@ -10,6 +10,7 @@ from lattice_exchange.exchange.tasks.task_jobs import TaskUpload
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.models.export import Layer
 from lattice_exchange.models.network import apply_layers, compute_log_softmax
+from lattice_exchange.models.operating_point import compute_logit_shifts
 from lattice_exchange.protocol.api_payments import ModelSource
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.estimation.breakdown import DeliveredGains
@@ -72,7 +73,10 @@ def select_model(
         quoted_baseline_score
     )
     gain = rebase_gain(baseline_score, model.gain) + offset
-    return model.source, gain, model.layers, subset_gains
+    *hidden_layers, (weights, biases) = model.layers
+    shifts = compute_logit_shifts(valuator.session.task.scorer, logits)
+    layers = (*hidden_layers, (weights, biases + shifts.astype(biases.dtype)))
+    return model.source, gain, layers, subset_gains
 
 
 def select_task_model(

@@ -13,6 +13,7 @@ import numpy as np
 from scipy.special import expit, logit
 
 from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.models.operating_point import shift_logits, threshold_predictions
 from lattice_exchange.protocol.api_quotes import DeliveredGain
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import RANKING_METRICS
@@ -67,9 +68,11 @@ class Breakdown:
         variance_factor = compute_variance_factor(task)
         row_counts = _compute_effective_row_counts(scorer) / variance_factor
         if (current := task.current_model) is None:
-            baseline = np.mean([*map(scorer.compute_scores, task.baseline_probabilities)], axis=0)
+            likelihoods = (_shift_likelihoods(task.scorer, x) for x in task.baseline_probabilities)
+            baseline = np.mean([*map(scorer.compute_scores, likelihoods)], axis=0)
             return cls(scorer, row_means, None, baseline, row_counts, variance_factor)
-        one_hot = np.eye(task.class_count, dtype=np.float32)[:, current.predictions]
+        predictions = threshold_predictions(task.scorer, current.predictions, current.scores.T)
+        one_hot = np.eye(task.class_count, dtype=np.float32)[:, predictions]
         values = current.scores.T if task.scorer.metric in RANKING_METRICS else one_hot
         score = task.scorer.compute_score(values, is_normalized=True)
         subset_scores = np.where(
@@ -87,6 +90,7 @@ class Breakdown:
 
     def measure_gains(self, logits: FloatArray, expected_loss: float = 0.0) -> FloatArray:
         """Return the gains over the current model, after `expected_loss` points from each score."""
+        logits = shift_logits(self.scorer.scorer, logits)
         scores = self.scorer.compute_scores(
             self.scorer.scorer.compute_likelihoods(logits) if self.scorer.has_groups else logits
         )
@@ -168,6 +172,13 @@ def build_breakdown(session: TaskSession) -> Breakdown:
         lambda: Breakdown.from_task(session.task, ~get_repeated_rows(session)),
         is_retained=True,
     )
+
+
+def _shift_likelihoods(scorer: Scorer, likelihoods: FloatArray) -> FloatArray:
+    if scorer.operating_point is None:
+        return likelihoods
+    logits = np.log(np.maximum(likelihoods, np.finfo(likelihoods.dtype).tiny))
+    return scorer.compute_likelihoods(shift_logits(scorer, logits))
 
 
 def _compute_effective_row_counts(subset_scorer: SubsetScorer) -> FloatArray:
