@@ -11,6 +11,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The challenge of an outcome audit](audit-challenge.md)
 - [Cheats that the evidence cannot show](undetected-cheats.md)
 - [Enrollment speed](audit-speed.md)
+- [Large messages on a clinic's link](clinic-link.md)
 - [The baseline](baseline.md)
 - [512 classes](class-limit.md)
 - [Partial AUROC and average precision](detection-metrics.md)

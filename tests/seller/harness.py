@@ -46,6 +46,7 @@ from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch, SketchScope
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
+from testing.frames import MessageAssembler
 from testing.waiting import wait_until
 
 WIDTH = 16
@@ -222,16 +223,19 @@ def build_round_request(round_index, pilot_id="pilot-1", **changes):
 
 
 class RecordingSocket:
-    """Appends each received frame to `frames`."""
+    """Appends the frame of each whole message to `frames`."""
 
-    def __init__(self, socket, frames):
+    def __init__(self, socket, frames, assembler):
+        self._assembler = assembler
         self.send = socket.send
         self._socket = socket
         self._frames = frames
 
     async def recv(self):
-        self._frames.append(await self._socket.recv())
-        return self._frames[-1]
+        data = await self._socket.recv()
+        if frame := self._assembler.add_frame(data):
+            self._frames.append(frame)
+        return data
 
 
 class ScriptedGateway:
@@ -244,7 +248,7 @@ class ScriptedGateway:
         self.delisted_id = self.offered_receipt = None
         self.channel = self.heartbeat = self.checkpoint = self.commitment_id = None
         self.versions, self.segments, self.stored_counts = {}, (), None
-        self.revision, self.supports_revisions = None, True
+        self.revision, self.assembler = None, MessageAssembler()
         self.stores_checkpoints, self.is_locked = True, False
         self.is_rate_limited = self.rejects_updates = False
         self.schema, self.redirect_url = SCHEMA, None
@@ -360,7 +364,6 @@ class ScriptedGateway:
             self.segments = request.segments
             self.stored_counts = request.stored_counts if request.segments else None
             self.revision = request.revision or self.revision
-        assert self.supports_revisions or not request.revision
         revision_id = request.revision and self.revision and self.revision.revision_id
         return messages.ListingState(
             self.commitment_id, self.segments, self.stored_counts, revision_id
@@ -392,7 +395,7 @@ class ScriptedGateway:
         await server.wait_closed()
 
     async def _serve_connection(self, socket):
-        channel = self.channel = Channel(RecordingSocket(socket, self.frames))
+        channel = self.channel = Channel(RecordingSocket(socket, self.frames, self.assembler))
         await channel.serve_requests(self._handle_message, self.errors.append)
         if self.channel is channel:
             self.channel = self.heartbeat = None
@@ -410,7 +413,6 @@ class ScriptedGateway:
                     heartbeat_interval_seconds=0.1,
                     delisted_id=self.delisted_id,
                     stored_counts=self.stored_counts,
-                    supports_revisions=self.supports_revisions,
                     revision_id=self.revision and self.revision.revision_id,
                 )
             case messages.Checkpoint():

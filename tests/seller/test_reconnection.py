@@ -61,7 +61,10 @@ def test_setting_overrides_the_proxy_of_the_environment(node, monkeypatch, proxy
     assert config.find_proxy_url("wss://exchange.test:8444") == expected_url
 
 
-def test_silent_gateway_delays_no_other_and_a_failed_one_is_dialled_last(node, state, monkeypatch):
+@pytest.mark.parametrize("has_interrupted_upload", [False, True])
+def test_silent_gateway_delays_no_other_and_a_failed_one_is_dialled_last_unless_it_has_an_upload(
+    node, state, monkeypatch, has_interrupted_upload
+):
     config = msgspec.structs.replace(node.config, gateway_urls=("wss://a", "wss://b", "wss://c"))
     dialled_urls, session_urls = [], []
 
@@ -69,7 +72,8 @@ def test_silent_gateway_delays_no_other_and_a_failed_one_is_dialled_last(node, s
         dialled_urls.append(url)
         if url == dialled_urls[0]:
             await asyncio.Future()
-        return AsyncMock(gateway_url=url, get_gateway_time=time.time)
+        pieces = AsyncMock(has_interrupted_message=has_interrupted_upload)
+        return AsyncMock(gateway_url=url, get_gateway_time=time.time, pieces=pieces)
 
     async def run_session(outbox):
         session_urls.append(outbox.gateway_url)
@@ -82,7 +86,7 @@ def test_silent_gateway_delays_no_other_and_a_failed_one_is_dialled_last(node, s
     with pytest.raises(asyncio.CancelledError):
         asyncio.run(dialer.keep_connected())
 
-    assert {dialled_urls[0], *session_urls} == set(config.gateway_urls)
+    assert len({dialled_urls[0], *session_urls}) == (2 if has_interrupted_upload else 3)
 
 
 @pytest.mark.parametrize("is_accepting", [False, True])

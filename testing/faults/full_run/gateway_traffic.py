@@ -3,6 +3,7 @@
 import hashlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from lattice_exchange.protocol.gateway.message_types import Message
 from lattice_exchange.protocol.gateway.seller_channel import Frame
 from testing.faults.checker import Violation
 from testing.faults.history import History
+from testing.frames import MessageAssembler
 
 TRAFFIC_FILE_PREFIX = "gateway-traffic-"
 
@@ -43,11 +45,18 @@ class Reply(NamedTuple):
 
 
 def iterate_frames(state_directory: Path) -> Iterator[GatewayFrame]:
-    """Yield the frames of each process in order. A killed one may have left its last incomplete."""
+    """Yield the frames of each process in order, and each split message after its last piece.
+
+    A killed process may have left its last frame incomplete.
+    """
     for path in state_directory.glob(f"exchanges/*/{TRAFFIC_FILE_PREFIX}*"):
+        assembler = MessageAssembler()
         with path.open("rb") as file:
             while (size := int.from_bytes(file.read(4))) and len(data := file.read(size)) == size:
-                yield msgspec.msgpack.decode(data, type=GatewayFrame)
+                yield (frame := msgspec.msgpack.decode(data, type=GatewayFrame))
+                with suppress(LatticeError):  # It is a handshake or a control frame.
+                    if (content := assembler.add_frame(frame.content)) not in (None, frame.content):
+                        yield msgspec.structs.replace(frame, content=content)
 
 
 def iterate_replies(frames: Iterable[GatewayFrame]) -> Iterator[Reply]:

@@ -36,6 +36,8 @@ from lattice_exchange.protocol.gateway.seller_channel import Channel
 from lattice_exchange.protocol.gateway.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.gateway.training_messages import (
     Budget,
+    MixtureAnswer,
+    MixtureRequest,
     OpenTraining,
     TrainingOpened,
     TrainingRound,
@@ -307,7 +309,7 @@ class ScriptedSeller:
         self.commitment_id, self.segments = None, []
         self.headers = build_handshake_headers(secrets.token_hex(8))
         self.is_sending_heartbeats = True
-        self.supports_mixtures = False
+        self._session_number = 0
         self.logistic_step = 0.001
         self.requests, self.overrides = [], {}
         self.opened_sessions, self.computed_rounds, self._latest_rounds = {}, Counter(), {}
@@ -331,7 +333,8 @@ class ScriptedSeller:
         await self._stack.enter_async_context(
             run_in_background(self.channel.serve_requests(self._handle_request, _raise_error))
         )
-        hello = messages.Hello(supports_mixtures=self.supports_mixtures)
+        self._session_number += 1
+        hello = messages.Hello(session_number=self._session_number)
         self.welcome = await self.send_request(hello, messages.Welcome)
         await self._stack.enter_async_context(run_in_background(self._send_heartbeats()))
 
@@ -432,6 +435,8 @@ class ScriptedSeller:
                 return TrainingOpened(0.1, 400, next_round_index=latest_index + 1)
             case TrainingRound():
                 return self._train_round(request)
+            case MixtureRequest():
+                return MixtureAnswer()
         return messages.Acknowledgement()
 
     def _prove_possession(self, request, segments):

@@ -88,12 +88,3 @@ async def test_segment_ranks_after_one_from_a_clock_that_was_ahead(market):
     verdict = await offer_manifest(second, second.commit_table())
 
     assert node.evidence.compute_enrollment_sequence(verdict.segment_id) > future_sequence
-
-
-@run_with_market()
-async def test_node_of_the_previous_release_gets_no_unknown_field(market):
-    seller = await market.add_listed_seller()
-
-    (verdict,) = seller.list_requests(messages.EnrollmentVerdict)
-
-    assert "receipt" not in msgspec.to_builtins(verdict)

@@ -25,11 +25,6 @@ def set_answer(seller, payload):
     seller.overrides[MixtureRequest] = reply_with(MixtureAnswer(msgspec.msgpack.encode(payload)))
 
 
-async def upgrade_seller(seller, node_index=0):
-    seller.supports_mixtures = True
-    await seller.connect_to_gateway(node_index)
-
-
 async def wait_for_payloads(market, seller, request_count):
     """Return the listing's mixtures, after that many requests and the end of its pilots."""
     node = market.nodes[-1]
@@ -48,7 +43,6 @@ async def wait_for_payloads(market, seller, request_count):
 @run_with_market()
 async def test_mixtures_follow_reissues_appends_withdrawals_and_restores(market):
     seller, store = await market.add_seller(policy=Policy()), market.nodes[0].store
-    await upgrade_seller(seller)
     segments = [
         await seller.enroll_segment(seller.commit_table(rows))
         for rows in (slice(9_000), slice(9_000, 14_500))
@@ -69,16 +63,15 @@ async def test_mixtures_follow_reissues_appends_withdrawals_and_restores(market)
 
 @run_with_market()
 async def test_earlier_listing_gains_a_mixture_that_no_price_can_read(market):
-    seller, node = await market.add_listed_seller(policy=Policy()), market.nodes[0]
-    assert await wait_for_payloads(market, seller, request_count=0) == []
+    seller, node = await market.add_seller(policy=Policy()), market.nodes[0]
+    seller.overrides[MixtureRequest] = reply_with(Refusal(RefusalCode.NOT_APPROVED))
+    await seller.enroll_table()
+    assert await wait_for_payloads(market, seller, request_count=1) == []
     pilot_ids = node.evidence.get_solo_pilot_ids(seller.commitment_id)
     for result in await node.evidence.get_pilot_results(pilot_ids):
         earlier = msgspec.structs.replace(result, mixture_rho=0.0)
         await node.store.put_object(f"evidence/pilot/{result.pilot_id}", earlier)
     version = await node.evidence.refresh_index()
-    seller.overrides[MixtureRequest] = reply_with(Refusal(RefusalCode.NOT_APPROVED))
-    await upgrade_seller(seller)
-    assert await wait_for_payloads(market, seller, request_count=1) == []
 
     set_answer(seller, build_payload())
     seller.policy = Policy(approved_purposes=("pilot",))
@@ -100,7 +93,6 @@ async def test_invalid_answer_is_discarded_and_not_requested_again(market):
     for payload in (*invalid, build_payload(np.nan), "text"):
         seller = await market.add_seller(policy=Policy())
         set_answer(seller, payload)
-        await upgrade_seller(seller)
         await seller.enroll_table()
         assert await wait_for_payloads(market, seller, request_count=1) == []
         await seller.publish_segments(seller.segments)
@@ -111,7 +103,6 @@ async def test_invalid_answer_is_discarded_and_not_requested_again(market):
 async def test_another_node_repeats_the_request_after_a_crash(market):
     seller = await market.add_seller(policy=Policy())
     seller.block_requests(MixtureRequest)
-    await upgrade_seller(seller)
     await seller.enroll_table()
     (request,) = await wait_until(lambda: seller.list_requests(MixtureRequest))
     await market.wait_for_reason(seller, None)

@@ -14,7 +14,6 @@ from tests.exchange.market.harness import build_references, run_with_market, wai
 from tests.exchange.market.test_mixture_collection import (
     build_payload,
     set_answer,
-    upgrade_seller,
     wait_for_payloads,
 )
 
@@ -112,7 +111,6 @@ async def test_sketch_implies_no_audit_budget_that_earlier_pilots_spent(
 async def test_simulation_reads_no_mixture_without_the_approval_of_pilots(market):
     seller, node = await market.add_seller(policy=Policy()), market.nodes[0]
     set_answer(seller, build_payload())
-    await upgrade_seller(seller)
     await seller.enroll_table()
     await wait_for_payloads(market, seller, request_count=1)
     cache = node.market_caches.get_cache()

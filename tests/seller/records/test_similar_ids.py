@@ -20,6 +20,7 @@ from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import SourceFile
 from tests.seller.harness import (
     FEATURES,
+    LABELS,
     SCHEMA,
     add_selection,
     create_state,
@@ -172,14 +173,31 @@ def test_export_matches_frames_within_the_rounding_error(state):
     assert erase_selection(state, sources=[source]).erased_count == 1_200
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="both frames are as near")
-def test_erasure_refuses_a_renumbered_frame_within_the_rounding_error(state):
+def iterate_renumbered_frames(state):
+    """Yield files in which one frame has the ID of its nearest neighbor, and another label."""
     features = add_frames_within_the_rounding_error(state)
-    nearest_index = 1 + np.linalg.norm(features[1:] - features[0], axis=1).argmin()
-    source = write_selection(state, np.arange(1), features=features[[nearest_index]])
+    for index in range(0, 1_200, 24):
+        distances = np.linalg.norm(features - features[index], axis=1)
+        distances[index] = np.inf
+        indices = np.array([index])
+        yield write_selection(
+            state,
+            indices,
+            features=features[[distances.argmin()]],
+            labels=(LABELS[indices] + 1) % SCHEMA.class_count,
+        )
 
-    with pytest.raises(LatticeError, match="as after renumbering"):
-        erase_selection(state, sources=[source])
+
+def test_erasure_refuses_a_renumbered_frame_within_the_rounding_error(state):
+    for source in iterate_renumbered_frames(state):
+        with pytest.raises(LatticeError, match="as after renumbering"):
+            erase_selection(state, sources=[source])
+
+
+def test_correction_refuses_a_renumbered_frame_within_the_rounding_error(state):
+    for source in iterate_renumbered_frames(state):
+        with pytest.raises(LatticeError, match="renumber"):
+            correct_records(state, source, SimilarityOptions())
 
 
 def test_erasure_refuses_other_images_of_one_patient_far_from_the_reference_mean(state):

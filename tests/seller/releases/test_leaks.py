@@ -116,7 +116,7 @@ def find_leaks(node, gateway, replies):
     with node.open_clinic() as clinic:
         identities = RecordStore(clinic.state, SCHEMA).map_index().identities
         logged = node.log_file.read_bytes() + msgspec.json.encode(clinic.state.list_sent_messages())
-    output = b"".join(gateway.frames) + logged
+    output = b"".join([*gateway.frames, *gateway.assembler.contents.values(), logged])
     updates = [reply.parameters for reply in replies if isinstance(reply, TrainingUpdate)]
     return (
         find_binary_leaks(output, np.append(identities["fingerprint"], identities["tokens"]))

@@ -67,22 +67,15 @@ def list_retained_ids(clinic, gateway):
     return gateway.revision and sorted(gateway.revision.retained_pilot_ids)
 
 
-def test_withdrawal_outdates_what_read_the_batch_once_the_gateway_can_be_told(
-    clinic, node, gateway
-):
+def test_withdrawal_outdates_what_read_the_batch_once_the_node_runs(clinic, node, gateway):
     run_pilot(gateway, "job", purpose="training", buyer_id="buyer")
-    gateway.supports_revisions = False
     node.kill()
 
     report = erase_selection(clinic.state, batch_numbers=[2], withdraws_evidence=True)
 
     assert report.warnings[0].startswith("2 pilots and training jobs")
-    node.start()
-    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id)
-    assert list_retained_ids(clinic, gateway) is None
     assert clinic.get_status().is_erasure_pending
-    gateway.supports_revisions = True
-    node.restart()
+    node.start()
     gateway.wait_for_heartbeat(lambda heartbeat: gateway.revision)
     assert list_retained_ids(clinic, gateway) == ["solo-first"]
     assert clinic.wait_for_erasure(300)

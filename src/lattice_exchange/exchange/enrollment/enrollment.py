@@ -270,7 +270,7 @@ class EnrollmentService:
 
     async def _announce_verdict(self, session: SellerSession, enrollment: Enrollment) -> None:
         manifest_hash, segment_id, receipt = enrollment.manifest_hash, enrollment.commitment_id, b""
-        if segment_id is not None and session.session_number:  # Release 0.2.0 sends no number.
+        if segment_id is not None:
             await self.evidence.refresh_index()
             sequence = self.evidence.compute_enrollment_sequence(segment_id)
             receipt = create_receipt(self.derivation_secret, manifest_hash, sequence)

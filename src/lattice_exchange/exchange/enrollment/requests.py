@@ -92,7 +92,6 @@ class SellerRequestHandler:
         listing = await self.listings.get_listing_state(seller_id)
         await self.challenger.refresh_overdue_flag(session)
         session.session_number = session.session_number or hello.session_number
-        session.supports_mixtures |= hello.supports_mixtures
         return messages.Welcome(
             schema_hash=schema_hash,
             schema=None if is_schema_known else msgspec.msgpack.encode(schema),
@@ -105,7 +104,6 @@ class SellerRequestHandler:
             reference_class_counts=await self.schemas.count_reference_classes(schema.version),
             stored_counts=listing.stored_counts,
             schema_version=encode_schema_version(schema.version),
-            supports_revisions=True,
             revision_id=listing.revision_id,
         )
 

@@ -46,6 +46,7 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.gateway import seller_handshake as handshake
 from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.pieces import PieceBuffers
 from lattice_exchange.protocol.gateway.seller_channel import Channel, Handler, RefusedError
 from lattice_exchange.protocol.gateway.seller_handshake import ConnectionRefusal
 from lattice_exchange.protocol.gateway.seller_messages import (
@@ -78,7 +79,6 @@ _FAILOVER_ISOLATION_SECONDS = 5.5
 # A gateway with a shortage advises a session to fail over after this long. That limits the moves of
 # a seller that can reach only such gateways. It refuses none, because the seller may have no other.
 _FAILOVER_SHORTAGE_SECONDS = 5.0
-# The `join` of protocol version 1 prints only the status.
 _REFUSAL_STATUSES = {
     ConnectionRefusal.STORE_UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
     ConnectionRefusal.UPGRADE_REQUIRED: HTTPStatus.UPGRADE_REQUIRED,
@@ -134,6 +134,7 @@ class Gateway:
             lambda: TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
         )
         self._frame_limits: dict[str, FrameLimits] = {}
+        self._piece_buffers: defaultdict[str, PieceBuffers] = defaultdict(PieceBuffers)
         self._roster_published_at = 0.0
         self._isolated_seconds = 0.0
         self._accepting_seconds = math.inf
@@ -203,7 +204,8 @@ class Gateway:
                 session.grace_seconds = 0.0
                 connection.transport.abort()
             elif is_uploading:
-                # The seller's pings are queued too, so it gets an unsolicited pong (RFC 6455).
+                # The link has slowed down under a window of pieces. The seller's pings are queued
+                # too, so it gets an unsolicited pong (RFC 6455).
                 session.silent_seconds = min(session.silent_seconds, max_silence_seconds / 2)
                 session.tasks.start_task("pong", _send_pong, connection)
             elif session.silent_seconds > max_silence_seconds:
@@ -372,6 +374,7 @@ class Gateway:
             max_concurrent_requests=1,
             throttle_frame=connection.throttle_frame,
             protocol_version=connection.protocol_version,
+            buffers=PieceBuffers(max_bytes=0),
         )
         with suppress(TimeoutError):
             async with asyncio.timeout(_JOIN_TIMEOUT_SECONDS):
@@ -383,6 +386,7 @@ class Gateway:
             connection,
             throttle_frame=connection.throttle_frame,
             protocol_version=connection.protocol_version,
+            buffers=self._piece_buffers[seller_id],
         )
         instance_id = connection.get_header(handshake.INSTANCE_HEADER)
         session = SellerSession(
@@ -444,6 +448,7 @@ class Gateway:
             decode=relay_messages.decode_relay_message,
             max_concurrent_requests=relay_messages.MAX_CONCURRENT_RELAYS,
             protocol_version=connection.protocol_version,
+            splits_messages=False,
         )
         await _serve_channel(channel, self._handle_peer_request)
 

@@ -78,9 +78,7 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
         """Return whether the seller's process has left this connection for that of `other`."""
         if self.instance_id != other.instance_id:
             return False
-        if self.session_number or other.session_number:
-            return self.session_number < other.session_number
-        return self.connected_at < other.connected_at and self.heartbeat != other.heartbeat
+        return self.session_number < other.session_number
 
     @property
     def has_pilots_due(self) -> bool:

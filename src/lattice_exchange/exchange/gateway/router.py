@@ -47,7 +47,9 @@ class _PeerChannel(Channel):
 
     def __init__(self, connection: ClientConnection) -> None:
         version = read_negotiated_version(connection.response)
-        super().__init__(connection, decode=decode_relay_message, protocol_version=version)
+        super().__init__(
+            connection, decode=decode_relay_message, protocol_version=version, splits_messages=False
+        )
         self._connection = connection
         self._is_in_use = asyncio.Event()
 

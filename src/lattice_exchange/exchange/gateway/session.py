@@ -74,7 +74,6 @@ class SellerSession:
             after a heartbeat does.
         is_redial_expected: Whether the gateway has closed the connection to get a new greeting.
         session_number: That of the seller's `Hello`, or None before it.
-        supports_mixtures: See `Hello`.
         overlap_seconds: Time for which another process of the seller has also been connected.
         shortage_seconds: Time for which this node has had a shortage and another has had none.
         policy_change_count: The heartbeats that had another policy than the previous one.
@@ -106,7 +105,6 @@ class SellerSession:
         self.silent_seconds = self.grace_seconds = 0.0
         self.is_grace_renewable = False
         self.session_number: int | None = None
-        self.supports_mixtures = False
         self.is_audit_overdue = self.has_pending_audit = False
         self.is_disconnected = self.is_closed = self.is_redial_expected = False
         self.policy_change_count, self.has_missing_pilots = 0, False

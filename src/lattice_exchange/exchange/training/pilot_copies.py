@@ -45,7 +45,7 @@ class _Content(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class PilotCopies:
-    """The copies at the seller of one session. A node of release 0.2.0 keeps none.
+    """The copies at the seller of one session.
 
     Its methods raise `SellerUnresponsiveError`, and ignore a refusal.
     """
@@ -88,8 +88,6 @@ class PilotCopies:
 
     async def _list_copied_counts(self) -> dict[str, int] | None:
         """Return each copy's generation count by pilot ID. The counts are unproven."""
-        if not self.session.session_number:
-            return None
         try:
             copies = await self._request_seller(ListPilotCopies(), PilotCopyList)
         except RefusedError:

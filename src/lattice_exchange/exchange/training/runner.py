@@ -18,6 +18,7 @@ import structlog
 
 from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
+from lattice_exchange.exchange.background import get_loop_time
 from lattice_exchange.exchange.failure_backoff import FailureBackoff
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
@@ -48,6 +49,8 @@ _RETRY_DELAY_SECONDS = 0.5
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 1.0, 600.0
 _MAX_PILOT_ATTEMPT_COUNT = 8
 _SOLO_STATE_INTERVAL_ROUNDS = 8
+# On a slow link, fewer rounds than that may fit between two resets.
+_MAX_UNSTORED_SECONDS = 2.0
 # Attempts at one round without a quorum, after which a pilot ends with what it has. A buyer waits
 # for an outcome audit or a training job; nobody waits for a solo pilot, which is suspended instead
 # if its seller has failed to answer.
@@ -333,7 +336,8 @@ class PilotRunner:
         if not is_state_storable(plan.architecture):  # Release 0.4.0 has planned it.
             return state
         timeout_seconds = plan.total_round_count * self.config.round_timeout_seconds
-        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        stored_at = get_loop_time()
+        deadline = stored_at + timeout_seconds
         is_revised = partial(self._is_revised, job)
         while state.round_index < plan.total_round_count:
             next_state = None
@@ -346,8 +350,10 @@ class PilotRunner:
             is_failure = is_challenge and next_state.has_failed_challenge
             if is_failure and federation.abandon_resumed_sessions():
                 break  # The seller's stored update may answer another request.
-            if is_challenge or _should_store_state(plan, state, next_state):
+            is_due = get_loop_time() - stored_at > _MAX_UNSTORED_SECONDS
+            if is_challenge or is_due or _should_store_state(plan, state, next_state):
                 await store.put_object(state_key, next_state, fence=fence)
+                stored_at = get_loop_time()
             if is_challenge:  # No later update can stand in for this one.
                 await self.archive.wait_for_writes()
             state = next_state

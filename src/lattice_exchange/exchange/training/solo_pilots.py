@@ -128,8 +128,6 @@ class SoloPilotScheduler:
 
     async def _collect_mixtures(self, session: SellerSession, commitment_id: str) -> bool:
         """Return False if the seller has refused a request."""
-        if not session.supports_mixtures:
-            return True
         candidate = self.runner.build_candidate(session.seller_id, commitment_id, "pilot")
         requests = await self.mixtures.plan_requests(commitment_id, candidate.remaining_rho)
         if not requests:

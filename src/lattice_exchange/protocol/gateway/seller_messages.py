@@ -35,9 +35,9 @@ from lattice_exchange.protocol.gateway.training_messages import (
 )
 from lattice_exchange.protocol.schema_versions import OptionalSchemaVersion
 
-PROTOCOL_VERSION = 2
-# A release that raises `PROTOCOL_VERSION` goes on speaking the previous one.
-MIN_PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
+# For a rolling upgrade, a release raises only `PROTOCOL_VERSION`, and goes on speaking this one.
+MIN_PROTOCOL_VERSION = 3
 
 # The largest message is an enrollment answer of up to 40 MiB.
 MAX_FRAME_BYTES = 41 * 2**20
@@ -237,14 +237,12 @@ class Hello(Message, frozen=True, forbid_unknown_fields=False):
 
     Attributes:
         schema_hash: Names the schema that the seller has.
-        session_number: Increases with each session of the process. Release 0.2.0 sends none.
-        supports_mixtures: The node decodes `MixtureRequest`, unlike release 0.3.0.
+        session_number: Increases with each session of the process.
         schema_version: Without `schema_hash`, the schema that the seller requests.
     """
 
     schema_hash: Identifier | None = None
     session_number: Count = 0
-    supports_mixtures: bool = False
     schema_version: OptionalSchemaVersion = UNSET
 
 
@@ -262,7 +260,6 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
         sequence_number: That of the newest `Heartbeat` from the seller's key.
         reference_class_counts: The public reference set's rows of each class.
         stored_counts: Those of `commitment_id`.
-        supports_revisions: The gateway decodes a `TrainingRevision`, unlike release 0.4.0.
         revision_id: That of `commitment_id`.
     """
 
@@ -277,7 +274,6 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     reference_class_counts: Annotated[tuple[Count, ...], Meta(max_length=4_096)] = ()
     stored_counts: StoredCounts | None = None
     schema_version: OptionalSchemaVersion = UNSET
-    supports_revisions: bool = False
     revision_id: Identifier | None = None
 
 
@@ -290,7 +286,6 @@ class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
         is_enrolling: The seller is preparing or proving a commitment.
         has_enrollment_problem: Its latest attempt has ended without a listing.
         sequence_number: Increases with each change of another field, also across restarts.
-            Release 0.2.0 sends none.
     """
 
     commitment_id: Identifier | None
@@ -353,7 +348,7 @@ class ListingState(Message, frozen=True, omit_defaults=True):
     """The seller's listed commitment, if any, and its segments, oldest first.
 
     Attributes:
-        revision_id: Only in the reply to a request with a revision. Release 0.4.0 would refuse it.
+        revision_id: Only in the reply to a request with a revision.
     """
 
     commitment_id: Identifier | None = None
@@ -434,7 +429,7 @@ class EnrollmentVerdict(Message, frozen=True, omit_defaults=True):
     """The ID that may now be published, or None after a rejection. Reply: `Acknowledgement`.
 
     Attributes:
-        receipt: Proves the segment's enrollment rank. A node of release 0.2.0 gets none.
+        receipt: Proves the segment's enrollment rank.
     """
 
     manifest_hash: Identifier

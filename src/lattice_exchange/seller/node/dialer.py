@@ -69,10 +69,16 @@ class Dialer:
     async def keep_connected(self) -> None:
         """Run one session after another, until cancelled."""
         self._record_status(ConnectionStatus())
-        outbox = None
+        outbox, upload_url = None, None
         while True:
-            if outbox := outbox or await self._dial_any_gateway(self._urls):
-                outbox = await self._serve_connection(outbox)
+            # Only the gateway of an interrupted upload has its first part.
+            urls = sorted(self._urls, key=lambda url: url != upload_url)
+            if served := outbox or await self._dial_any_gateway(urls):
+                outbox = await self._serve_connection(served)
+                if served.pieces.has_interrupted_message:
+                    upload_url = served.gateway_url
+                elif served.has_sent_heartbeat:
+                    upload_url = None
             if outbox is None:
                 self._record_status(ConnectionStatus(problem=self._summarize_dial_problems()))
                 await asyncio.sleep(next(self._delays))

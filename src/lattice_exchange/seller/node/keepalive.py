@@ -1,7 +1,7 @@
 """Detects a gateway that has stopped, without mistaking a slow link for one.
 
-A ping timeout would fail during a long upload, because the ping waits behind it. So any received
-byte shows that the gateway runs, and the gateway sends pongs while an upload is arriving.
+A ping timeout would fail when a link slows down during an upload, because the ping waits behind it.
+So any received byte shows that the gateway runs, and the gateway sends pongs while bytes arrive.
 """
 
 import asyncio

@@ -35,7 +35,7 @@ from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 
 _REJECTED_UPDATE_PROBLEM = (
     "the exchange cannot verify an erasure's update, and the node keeps sending it; ask the "
-    "operator whether the exchange runs an older release"
+    "operator"
 )
 
 _logger = logging.getLogger(__name__)
@@ -67,9 +67,7 @@ class ListingService:
             self.record_listing(
                 ListingState(welcome.commitment_id, welcome.segments, welcome.stored_counts)
             )
-            revisions.record_published_revision(
-                self._state, welcome.revision_id, is_supported=welcome.supports_revisions
-            )
+            revisions.record_published_revision(self._state, welcome.revision_id)
             # Release 0.4.0 withdrew a batch without the pilots that had no segment of it.
             pilot_ids = revisions.list_withdrawn_pilot_ids(self._state)
             if pilot_ids := pilot_ids + revisions.list_untested_pilot_ids(self._state):

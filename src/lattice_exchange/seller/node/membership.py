@@ -37,7 +37,7 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
             schemas would probe a file: each one shows whether the file has a label that it lacks.
     """
     schema_hash = state.get_settings().schema_hash
-    hello = Hello(schema_hash, next(_session_numbers), supports_mixtures=True)
+    hello = Hello(schema_hash, next(_session_numbers))
     welcome = await channel.send_request(hello, Welcome, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
     if welcome.schema_hash != schema_hash:
         with state.edit_settings() as settings:
@@ -56,7 +56,7 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
 
 async def request_schema(channel: Channel, schema_version: int) -> Welcome:
     """Return the `Welcome` that carries a published schema, without storing anything."""
-    hello = Hello(None, next(_session_numbers), True, encode_schema_version(schema_version))
+    hello = Hello(None, next(_session_numbers), encode_schema_version(schema_version))
     welcome = await channel.send_request(hello, Welcome, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
     if decode_schema_version(welcome.schema_version) != schema_version:
         raise LatticeError(

@@ -16,6 +16,7 @@ from websockets.frames import CloseCode
 
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.gateway.message_types import Message
+from lattice_exchange.protocol.gateway.pieces import PieceBuffers
 from lattice_exchange.protocol.gateway.seller_channel import Channel, FrameKind
 from lattice_exchange.protocol.gateway.seller_handshake import (
     build_handshake_headers,
@@ -35,6 +36,8 @@ REQUEST_TIMEOUT_SECONDS = 30.0
 _OPEN_TIMEOUT_SECONDS = 5.0
 # It is not stored, so that a copy of the data directory runs under another one.
 _INSTANCE_ID = secrets.token_hex(16)
+# A download continues on any later connection of this process.
+_PIECE_BUFFERS = PieceBuffers()
 
 _logger = logging.getLogger(__name__)
 
@@ -45,7 +48,8 @@ class Outbox(Channel):
     def __init__(
         self, socket: ClientConnection, config: SellerConfig, state: SellerState, gateway_url: str
     ) -> None:
-        super().__init__(socket, protocol_version=read_negotiated_version(socket.response))
+        version = read_negotiated_version(socket.response)
+        super().__init__(socket, protocol_version=version, buffers=_PIECE_BUFFERS)
         self._keep_sent_messages = config.keep_sent_messages
         self._state = state
         self.gateway_url = gateway_url

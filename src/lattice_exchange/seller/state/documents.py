@@ -359,7 +359,6 @@ class RevisionStatus(msgspec.Struct):
     """The ID of the node's `TrainingRevision`, and the one that the exchange lists.
 
     Attributes:
-        is_supported: The latest gateway decodes a revision.
         is_test_due: The records have changed since each `TrainingBaseline` was compared with them.
         pilot_test_count: The tests that the pilot budget may have paid for in one generation.
         generation_count: The generations of solo pilots, up to that one.
@@ -367,7 +366,6 @@ class RevisionStatus(msgspec.Struct):
 
     revision_id: str | None = None
     published_id: str | None = None
-    is_supported: bool = False
     is_test_due: bool = False
     pilot_test_count: int = 0
     generation_count: int = 0

@@ -162,27 +162,25 @@ def is_revision_unlisted(state: SellerState) -> bool:
 def is_revision_pending(state: SellerState) -> bool:
     """Return whether the node has yet to test for a revision, or to send one."""
     status = get_revision_status(state)
-    return status.is_test_due or (status.is_supported and is_revision_unlisted(state))
+    return status.is_test_due or is_revision_unlisted(state)
 
 
 def build_revision(state: SellerState) -> TrainingRevision | None:
-    """Return the revision to publish, if there is one and the gateway decodes it."""
+    """Return the revision to publish, if there is one."""
     status = get_revision_status(state)
-    if status.revision_id is None or not status.is_supported:
+    if status.revision_id is None:
         return None
     sessions = sorted(list_current_sessions(state), key=lambda x: x.request.purpose != "pilot")
     pilot_ids = tuple(session.request.pilot_id for session in sessions if not _is_lost(session))
     return TrainingRevision(status.revision_id, pilot_ids[:MAX_RETAINED_PILOT_COUNT])
 
 
-def record_published_revision(
-    state: SellerState, published_id: str | None, *, is_supported: bool = True
-) -> None:
+def record_published_revision(state: SellerState, published_id: str | None) -> None:
     """Store the revision that the exchange lists."""
     with state.open_transaction():
         status = get_revision_status(state)
-        if (status.published_id, status.is_supported) != (published_id, is_supported):
-            status.published_id, status.is_supported = published_id, is_supported
+        if status.published_id != published_id:
+            status.published_id = published_id
             state.put_document(status)
 
 

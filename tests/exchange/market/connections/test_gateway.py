@@ -17,7 +17,7 @@ from lattice_exchange.privacy.accounting import ORDERS
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway import seller_messages as messages
-from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.gateway.seller_channel import Channel, RefusedError, encode_frame
 from lattice_exchange.protocol.gateway.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.gateway.training_messages import TrainingUpdate
 from lattice_exchange.protocol.network import certificates
@@ -251,7 +251,7 @@ async def test_every_unsolicited_frame_is_charged_by_its_size(
 
     monkeypatch.setattr(TokenBucket, "wait_for_tokens", record_tokens)
 
-    await seller.channel.send_frame(kind, 2**40, message)
+    await seller.connection.send(encode_frame(kind, 2**40, message))
     await seller.send_request(messages.Hello(), messages.Welcome)
 
     assert token_counts == pytest.approx([expected_token_count, 1], abs=0.01)

@@ -73,6 +73,7 @@ class SteppedNodes:
 
 def connect_seller(view, seller_id, connected_at=0.0, is_paused=False):
     fields = {"node_id": view.node_id, "gateway_url": "", "connected_at": connected_at}
+    fields["session_number"] = 1 + round(connected_at)
     heartbeat = Heartbeat(None, Policy(paused=is_paused), BUDGET)
     view.set_local(seller_id, Presence(seller_id=seller_id, heartbeat=heartbeat, **fields))
 

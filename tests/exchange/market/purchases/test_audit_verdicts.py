@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.audits import outcome
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.training import reservations, solo_pilots
@@ -382,6 +383,8 @@ async def test_audit_after_an_append_trains_on_the_piloted_table(market, monkeyp
 
 @run_with_market(outcome_audit_share=1.0)
 async def test_shortfall_with_appended_rows_neither_marks_nor_pays_a_seller(market, monkeypatch):
+    # The scripted updates must be a mere shortfall, which appended rows could explain.
+    monkeypatch.setattr(outcome, "is_audit_useless", lambda *_: False)
     monkeypatch.setattr(solo_pilots, "GENERATION_GROWTH", 1e9)
     seller, quote_fields = await add_piloted_seller(market, is_honest=False)
     first_segments = seller.segments

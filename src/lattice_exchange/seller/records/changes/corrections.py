@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.datasets.labels import encode_labels
+from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.changes.delisting import DelistingReporter
 from lattice_exchange.seller.records.identifiers import generate_keys, hash_role_ids
@@ -21,6 +22,7 @@ from lattice_exchange.seller.records.record_index import (
 )
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import open_store_for_writing
+from lattice_exchange.seller.records.rival_records import require_no_rivals
 from lattice_exchange.seller.records.similarity import (
     IdReader,
     SimilarityOptions,
@@ -92,6 +94,8 @@ def correct_records(
             "give a stored record to an erased patient. If that is right, `erase` those records",
         )
         require_no_conflicts(match, find_similar_patients(match, is_moved), options, read_ids)
+        if is_export:
+            _require_certain_records(match, is_relabelled | is_moved)
         metadata["label"][match.row_indices[is_relabelled]] = records.labels[is_relabelled]
         metadata["patient"][match.row_indices[is_moved]] = match.patient_keys[is_moved]
         index.add_ids("patient_id", records.ids["patient_id"][is_moved])
@@ -106,6 +110,14 @@ def correct_records(
         unknown_count=int(match.is_new.sum()),
         warnings=[*warnings, *reporter.build_report().warnings],
     )
+
+
+def _require_certain_records(match: FileMatch, is_changed: BoolArray) -> None:
+    values = np.stack([match.records.labels.astype(np.uint64), match.patient_keys], axis=1)
+    _, value_indices = np.unique(values[is_changed], axis=0, return_inverse=True)
+    effects = np.zeros(len(match.index.identities), np.int64)
+    effects[match.row_indices[is_changed]] = 1 + value_indices
+    require_no_rivals(match, is_changed, effects)
 
 
 def _read_corrections(

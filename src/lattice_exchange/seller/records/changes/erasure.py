@@ -39,6 +39,7 @@ from lattice_exchange.seller.records.record_index import (
 )
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
+from lattice_exchange.seller.records.rival_records import require_no_rivals
 from lattice_exchange.seller.records.sketch_selection import hash_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.records.unit_counts import count_returned_units
@@ -287,6 +288,9 @@ class _Selection:
             "have the ID of a stored record with other features, as after renumbering. Correct "
             "the file, or name the records with --record-id",
         )
+        is_named, effects = match.row_indices >= 0, np.zeros(len(index.identities), np.int64)
+        effects[match.row_indices[is_named]] = 1
+        require_no_rivals(match, is_named, effects)
         ids, known = records.ids["record_id"], index.list_identities()
         is_unknown = match.has_record_id & ~find_members(ids["key"], known["record"])
         unnamed_keys = find_unnamed_keys(match, is_unknown)
