@@ -90,7 +90,7 @@ RAW_DECODER_COUNTS = {
     # No version: a pipe to a child process, a cache keyed by code or version, or package data.
     "embedding.checkpoint": 1,
     "exchange.market.peer_queries": 2,
-    "exchange.placement.peers": 3,
+    "exchange.placement.peers": 4,
     "exchange.workers.aligned_pickles": 2,
     "exchange.workers.worker_process": 2,
     "seller.node.worker": 1,
@@ -98,6 +98,8 @@ RAW_DECODER_COUNTS = {
     "simulation.truth_cache": 3,
     "valuation.estimation.constants": 1,
     "valuation.simulation.constants": 1,
+    # No version: a node's own logs, whose reader skips a line that it cannot decode.
+    "exchange.traces.recorder": 1,
     # No version: temporary files that only their own process reads.
     "ledger.payment_verification": 2,
     "store.external_sort": 1,
@@ -208,24 +210,27 @@ def is_decodable(record_type):
     return True
 
 
-def iterate_later_values(info):
+def iterate_later_values(info, ancestors=()):
     """For each version within `info`, yield a value in which only that version is present."""
-    if isinstance(info, inspect.StructType):
-        tag = {info.tag_field: info.tag} if info.tag else {}
+    if isinstance(info, inspect.StructType) and info.cls not in ancestors:
+        tag, ancestors = {info.tag_field: info.tag} if info.tag else {}, (*ancestors, info.cls)
         for field in info.fields:
             is_version = field.name == "format_version"
-            for value in [UNKNOWN_VERSION] if is_version else iterate_later_values(field.type):
+            values = (
+                [UNKNOWN_VERSION] if is_version else iterate_later_values(field.type, ancestors)
+            )
+            for value in values:
                 yield {**tag, field.encode_name: value}
     elif isinstance(info, inspect.CollectionType):
-        yield from ([value] for value in iterate_later_values(info.item_type))
+        yield from ([value] for value in iterate_later_values(info.item_type, ancestors))
     elif isinstance(info, inspect.DictType):
-        yield from ({"key": value} for value in iterate_later_values(info.value_type))
+        yield from ({"key": value} for value in iterate_later_values(info.value_type, ancestors))
     elif isinstance(info, inspect.TupleType):
         for item_type in info.item_types:
-            yield from ([value] for value in iterate_later_values(item_type))
+            yield from ([value] for value in iterate_later_values(item_type, ancestors))
     elif isinstance(info, inspect.UnionType):
         for member in info.types:
-            yield from iterate_later_values(member)
+            yield from iterate_later_values(member, ancestors)
 
 
 def test_every_version_field_is_checked_at_any_depth():
